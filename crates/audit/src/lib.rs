@@ -1,0 +1,1 @@
+//! The `audit` layer; see docs/design.md.

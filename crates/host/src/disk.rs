@@ -1,0 +1,34 @@
+//! One folder of files.
+//!
+//! The real disk blocks the calling thread, so these are only for dedicated tasks. After a crash,
+//! unsynced writes may be present, absent or torn, and unsynced changes of names undone.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+
+pub trait Disk: Send + Sync {
+    /// Makes an empty file, in place of any of that name.
+    fn create<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
+    fn open<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
+    /// Atomic, and replaces `to`.
+    fn rename<'a>(&'a self, from: &'a str, to: &'a str) -> BoxFuture<'a, io::Result<()>>;
+    /// Handles that are already open stay readable.
+    fn remove<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<()>>;
+    /// File names, sorted.
+    fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>>;
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_names(&self) -> BoxFuture<'_, io::Result<()>>;
+    fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>>;
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at<'a>(&'a self, offset: u64, buffer: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>>;
+    fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
+    fn size(&self) -> BoxFuture<'_, io::Result<u64>>;
+    fn truncate(&self, size: u64) -> BoxFuture<'_, io::Result<()>>;
+    /// Makes all earlier writes, and the size, durable.
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+}

@@ -1,0 +1,78 @@
+//! Everything that a node gets from the machine it runs on: time, tasks, randomness, the network
+//! and a disk. Product code reaches these only through a [`Host`], so that the simulator can run
+//! the shipped code from a seed.
+
+mod disk;
+mod net;
+mod time;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use disk::{Disk, File};
+pub use futures::future::BoxFuture;
+pub use net::{Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+pub use time::Instant;
+
+/// Clocks, tasks and randomness.
+pub trait Runtime: Send + Sync {
+    /// Monotonic, and keeps counting while the process is paused. Leases rest on this clock.
+    fn now(&self) -> Instant;
+    /// Microseconds since 1970. May jump, so no promise may rest on it.
+    fn wall_micros(&self) -> i64;
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    /// Runs a task that never blocks.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs a long-lived task on a thread of its own. Only such a task may use a [`Disk`] or
+    /// compute for milliseconds at a time.
+    fn spawn_dedicated(&self, name: &str, priority: Priority, task: BoxFuture<'static, ()>);
+    fn random(&self) -> u64;
+    /// How many threads can usefully run at once.
+    fn cores(&self) -> usize;
+    /// Ends the process, as after a failed fsync (R1). The caller must do nothing more: in the
+    /// simulator this returns, and the node's tasks are never polled again.
+    fn halt(&self, reason: &str);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A client may be waiting for this work.
+    Foreground,
+    /// Yields the processor to everything else.
+    Background,
+}
+
+/// One process's view of its machine.
+#[derive(Clone)]
+pub struct Host {
+    pub runtime: Arc<dyn Runtime>,
+    pub network: Arc<dyn Network>,
+}
+
+impl Host {
+    pub fn now(&self) -> Instant {
+        self.runtime.now()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.runtime.random()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.runtime.sleep_until(self.now() + duration)
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(Box::pin(task));
+    }
+
+    /// The future's output, or `None` if `limit` passes first.
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        let deadline = self.now() + limit;
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = async { self.runtime.sleep_until(deadline).await } => None,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Messages between nodes.
+//!
+//! A message arrives whole and undamaged or not at all. It may be lost, late, repeated or
+//! overtaken, and every protocol above this one must be right in all of those cases.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// Bounds what one frame from a peer can make us allocate.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// Takes each message with the link that it came on. It runs on the network's own task, so it
+/// must not block. It is never called from inside [`Route::send`].
+pub type Inbox = Arc<dyn Fn(&Link, Bytes) + Send + Sync>;
+
+/// One connection. A dialled link closes when its last handle is dropped.
+pub type Link = Arc<dyn Route>;
+
+pub trait Route: Send + Sync {
+    /// Queues a message without waiting. False if it was dropped: the link's bounded queue is
+    /// full, or the peer is known to be unreachable.
+    fn send(&self, message: Bytes) -> bool;
+    /// Bytes accepted and not yet handed to the network.
+    fn queued_bytes(&self) -> usize;
+    /// True while the connection is known to be closed or refused. A hint: silence leaves it false.
+    fn is_broken(&self) -> bool;
+}
+
+pub trait Network: Send + Sync {
+    /// Accepts links at `address` for the life of the process.
+    fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()>;
+    /// A link of its own to `address`, which connects, and reconnects, in the background. Messages
+    /// sent while it connects are queued. Replies go to `inbox`.
+    fn dial(&self, address: &str, inbox: Inbox) -> Link;
+}

@@ -1,0 +1,94 @@
+//! The boundary between the engine, which knows what pages mean, and the volume, which keeps them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::{BoxFuture, Instant};
+
+use crate::{GroupId, Lsn, Page, PageId, Record};
+
+/// Bounds one batch's records, so that it fits one message. It also limits a transaction's size.
+pub const MAX_BATCH_BYTES: usize = 48 << 20;
+
+/// The volume as of the end of one batch. Storage keeps that state readable for as long as a clone
+/// lives: the oldest one is this reader's floor (R6).
+#[derive(Clone, Debug)]
+pub struct ReadPoint(pub Arc<Tails>);
+
+/// Each group's last slice at or before `lsn`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Tails {
+    pub lsn: Lsn,
+    /// By group. Groups past the end have no slice yet.
+    pub groups: Vec<Lsn>,
+}
+
+impl Tails {
+    pub fn of(&self, group: GroupId) -> Lsn {
+        self.groups.get(group.index()).copied().unwrap_or(Lsn::ZERO)
+    }
+
+    pub fn set(&mut self, group: GroupId, lsn: Lsn) {
+        if self.groups.len() <= group.index() {
+            self.groups.resize(group.index() + 1, Lsn::ZERO);
+        }
+        self.groups[group.index()] = lsn;
+    }
+}
+
+impl ReadPoint {
+    pub fn lsn(&self) -> Lsn {
+        self.0.lsn
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The reader lost its lease on the floor. It needs a new snapshot.
+    #[error("snapshot too old")]
+    TooOld,
+    /// No complete copy answered for many seconds. The same read may succeed later.
+    #[error("no copy of group {} can be reached", .0.0)]
+    Unavailable(GroupId),
+}
+
+/// Page reads, for writer and replicas alike.
+pub trait Pages: Send + Sync {
+    /// The page as of `at`, which must be durable. A page never written is all zeros.
+    fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>>;
+}
+
+/// The right to extend the log, for one epoch.
+pub trait Log: Send + Sync {
+    /// Ships a batch without waiting. `lsn` follows the last one given, and `records` has at least
+    /// one record and at most one for a page. The engine bounds what is in flight (R3). After the
+    /// epoch is lost, batches go nowhere. Never calls back into [`Compute`].
+    fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint;
+    /// The shortest interval between batches that this fleet takes well under sustained load.
+    fn pace(&self) -> Duration;
+}
+
+/// What the volume tells the engine. Calls never overlap, and must not wait for I/O.
+///
+/// An engine starts with no read point. `skip` makes it a replica, `lead` makes that replica the
+/// writer, and `depose` returns it to the start.
+pub trait Compute: Send + Sync {
+    /// Moves to `to` without its records: cached copies of `changed`, or of every page if that is
+    /// `None`, are not good from there on.
+    fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>);
+    /// Applies the next durable batch, which ends at `to`.
+    fn follow(&self, to: ReadPoint, records: &[Record<'_>]);
+    /// The current read point holds every commit acknowledged before `as_of` (R10).
+    fn fresh(&self, as_of: Instant);
+    /// The current read point is the cut; the next batch is `first`.
+    fn lead(&self, log: Arc<dyn Log>, first: Lsn);
+    /// Every batch up to `point` is on four of six copies.
+    fn durable(&self, point: ReadPoint);
+    /// No successor can open before `until`, so reads may be answered till then (R11).
+    fn leased(&self, until: Instant);
+    /// Refuses new commits from now on. Resolves once all ordered ones are durable.
+    fn drain(&self) -> BoxFuture<'static, ()>;
+    /// The epoch is over, and its lease with it. Commits that are not durable have an unknown
+    /// outcome, and no cached page can be trusted.
+    fn depose(&self);
+}

@@ -1,0 +1,1 @@
+//! The `meta` layer; see docs/design.md.

@@ -1,0 +1,1 @@
+//! The `protocol` layer; see docs/design.md.

@@ -1,0 +1,1 @@
+//! The `server` layer; see docs/design.md.

@@ -1,0 +1,1 @@
+//! The `sql` layer; see docs/design.md.

@@ -1,0 +1,1 @@
+//! The `volume` layer; see docs/design.md.
