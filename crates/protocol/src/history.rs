@@ -1,0 +1,70 @@
+//! Where each past epoch was cut, which tells anyone whether a slice is live or annulled.
+
+use ledgerline_log::{Epoch, Lsn};
+use serde::{Deserialize, Serialize};
+
+/// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cut {
+    pub epoch: Epoch,
+    pub at: Lsn,
+}
+
+/// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
+/// other and their lengths compare them. An epoch that died in recovery has no entry, and no slices.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History(Vec<Cut>);
+
+/// What a sender knows of epochs and cuts. Every message carries one (R5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    pub epoch: Epoch,
+    pub history_len: u32,
+}
+
+impl History {
+    pub fn cuts(&self) -> &[Cut] {
+        &self.0
+    }
+
+    pub fn view(&self, epoch: Epoch) -> View {
+        View { epoch, history_len: self.0.len() as u32 }
+    }
+
+    /// A recorded cut is a durable point.
+    pub fn last_cut(&self) -> Lsn {
+        self.0.last().map_or(Lsn::ZERO, |cut| cut.at)
+    }
+
+    pub fn is_annulled(&self, lsn: Lsn) -> bool {
+        let successor = self.0.partition_point(|cut| cut.epoch <= lsn.epoch());
+        self.0.get(successor).is_some_and(|cut| lsn > cut.at)
+    }
+
+    pub fn push(&mut self, cut: Cut) {
+        assert!(self.0.last().is_none_or(|last| last.epoch < cut.epoch && last.at <= cut.at));
+        assert!(cut.at.epoch() < cut.epoch);
+        self.0.push(cut);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_is_judged_by_the_first_cut_after_its_epoch() {
+        let lsn = |text: &str| text.parse::<Lsn>().unwrap();
+        let mut history = History::default();
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO });
+        history.push(Cut { epoch: Epoch(3), at: lsn("1/7") });
+        history.push(Cut { epoch: Epoch(4), at: lsn("1/7") });
+        history.push(Cut { epoch: Epoch(6), at: lsn("4/2") });
+        for live in ["1/1", "1/7", "4/2", "6/1", "6/900"] {
+            assert!(!history.is_annulled(lsn(live)), "{live}");
+        }
+        for annulled in ["1/8", "3/1", "4/3"] {
+            assert!(history.is_annulled(lsn(annulled)), "{annulled}");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Which group a page belongs to, and which nodes hold each group.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use ledgerline_log::{GroupId, PageId};
+use serde::{Deserialize, Serialize};
+
+pub const COPIES: usize = 6;
+/// Survives the loss of a zone, and meets every read quorum (P2).
+pub const WRITE_QUORUM: usize = 4;
+/// Is still there after a zone and a node (P1), and denies an old writer its four (P3).
+pub const READ_QUORUM: usize = 3;
+pub const ZONES: usize = 3;
+/// With three in a zone, a zone and a node could hold all four copies of a commit (R8).
+pub const COPIES_PER_ZONE: usize = COPIES / ZONES;
+
+/// Names a storage node's *disk*: drawn at random when an empty or condemned one is formatted. So
+/// a wiped node is a stranger at a known address, and cannot vote for what it once held (R9).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+/// Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u32);
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {:x}", self.0)
+    }
+}
+
+/// Fixed when the volume is made. Pages are striped over `stripe_groups` groups; when those are
+/// full, the next pages are striped over as many new ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Geometry {
+    pub stripe_groups: u32,
+    pub group_pages: u64,
+}
+
+impl Geometry {
+    pub fn stripe_pages(&self) -> u64 {
+        u64::from(self.stripe_groups) * self.group_pages
+    }
+
+    pub fn group_of(&self, page: PageId) -> GroupId {
+        let groups = u64::from(self.stripe_groups);
+        GroupId((page.0 / self.stripe_pages() * groups + page.0 % groups) as u32)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: SegmentId,
+    pub node: NodeId,
+}
+
+/// One of a group's six places. Voter and newcomer are always in the same zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    pub voter: Segment,
+    /// Copying, in order to replace the voter. It has no vote until that is recorded (R8).
+    pub newcomer: Option<Segment>,
+}
+
+impl Seat {
+    pub fn segments(&self) -> impl Iterator<Item = Segment> + use<> {
+        [Some(self.voter), self.newcomer].into_iter().flatten()
+    }
+}
+
+/// Two seats in each zone. No node holds two segments of a group, newcomers included.
+pub type Seats = [Seat; COPIES];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub zone: String,
+    pub address: String,
+    /// Which half of its zone the node is in. Where it can, a group has one copy in each half, so
+    /// that a slow relay delays only one.
+    pub lane: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Layout {
+    pub geometry: Geometry,
+    /// Rises with every change.
+    pub version: u64,
+    /// Every node that has a segment, and those that could be given one.
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub groups: Vec<Seats>,
+    pub next_segment: SegmentId,
+}
+
+impl Layout {
+    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Seats)> {
+        (0..).map(GroupId).zip(&self.groups)
+    }
+
+    pub fn new_segment(&mut self, node: NodeId) -> Segment {
+        let id = self.next_segment;
+        self.next_segment = SegmentId(id.0 + 1);
+        Segment { id, node }
+    }
+}

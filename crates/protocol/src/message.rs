@@ -1,0 +1,286 @@
+//! What is said to a storage node, and what it answers, on the link that the request came on.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Geometry, History, NodeId, SegmentId, View};
+
+/// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
+/// older epoch stores the new one; and one with a shorter history takes the one in the body, if
+/// there is one, or else answers [`Answer::Behind`] (R5). Only `Relay` and `Describe` skip all that.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    pub to: NodeId,
+    pub view: View,
+    pub body: Ask,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ask {
+    // From the epoch's holder. From an older epoch these do nothing, and get `Answer::Fenced`.
+    Append(Append),
+    Fence(Fence),
+    /// Answered by an [`Ack`] of every segment.
+    Assign(Assign),
+    CatchUp(CatchUp),
+    /// This boot of the disk lacks something that it acknowledged. The node records the verdict
+    /// and starts again as a new, empty node (R9).
+    Condemn {
+        boot: u64,
+    },
+
+    // From any database node, of any epoch.
+    /// Has no answer.
+    Learn(History),
+    ReadPage(ReadPage),
+    ListChanges(ListChanges),
+    /// Do you still hear the epoch's holder?
+    Inquire {
+        id: u64,
+    },
+    Describe,
+
+    /// Pass each frame on, unread, and pass back what returns in [`Answer::Relayed`].
+    Relay(Vec<Branch>),
+    /// Between storage nodes, in an encoding of their own.
+    Peer(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    pub from: NodeId,
+    /// The node's view when it made the reply. A holder counts nothing from another view (R1).
+    pub view: View,
+    pub body: Answer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    Ack(Ack),
+    Report(Report),
+    Fenced,
+    /// The request was dropped; send the history first.
+    Behind,
+    /// The request was for another disk than the one now at this address.
+    WrongNode {
+        wanted: NodeId,
+    },
+    Page {
+        id: u64,
+        page: Result<Bytes, Refusal>,
+    },
+    /// For each group asked about, the pages changed, or `None` if the segment cannot say.
+    Changes {
+        id: u64,
+        groups: Vec<(GroupId, Option<Vec<PageId>>)>,
+    },
+    /// Time since the last of: this boot, a rise of the epoch, and a message from the epoch's holder
+    /// with `hears_you` set.
+    Hearing {
+        id: u64,
+        silent_for: Duration,
+    },
+    Description(Box<Description>),
+    /// Encoded replies of other nodes, none of them itself `Relayed`.
+    Relayed(Vec<Bytes>),
+    Peer(Bytes),
+}
+
+/// Slices to journal; with none, a heartbeat. Always answered by an [`Ack`], though one may answer
+/// several. Slices may repeat, and may come out of order: one that does not link to the complete
+/// point is held until the hole before it is filled.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Append {
+    /// Echoed, to confirm the epoch (R10, R11).
+    pub round: u64,
+    pub durable: Lsn,
+    /// No reader needs a state before this. It never falls: a lower one says nothing.
+    pub floor: Lsn,
+    /// The holder has had a reply from this node lately.
+    pub hears_you: bool,
+    /// Acknowledge every segment, since an earlier acknowledgment may have been lost.
+    pub ack_all: bool,
+    pub batches: Vec<Shipment>,
+}
+
+/// Some of one batch's slices, as [`ledgerline_log::Slices`] reads them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shipment {
+    pub header: BatchHeader,
+    pub slices: Bytes,
+}
+
+/// One start of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Boot {
+    /// As in the node's registration.
+    pub number: u64,
+    /// The journal position that the disk held.
+    pub position: u64,
+}
+
+/// Sent after each fsync that moves a complete point, whether by an append or by filling a hole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ack {
+    pub boot: Boot,
+    /// Rises with all that the node saves. A disk that still has this position has everything that
+    /// was acknowledged with it.
+    pub position: u64,
+    /// The highest round of this epoch that the node has received.
+    pub round: u64,
+    /// The assignment in force, or `None` if this boot has not been given one.
+    pub assignment: Option<AssignmentId>,
+    /// Complete points, on disk (R1): those that moved, and those of segments sent a slice again.
+    pub segments: Vec<Progress>,
+    pub health: Health,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    pub segment: SegmentId,
+    pub complete: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Health {
+    /// A moving average of the journal's fsync.
+    pub fsync_micros: u32,
+    pub disk_full: bool,
+    pub stored_bytes: u64,
+    /// Received from peers since this boot.
+    pub copied_bytes: u64,
+}
+
+/// Step 2 of recovery: store the epoch, and only then answer with a [`Report`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    /// Echoed, so that a recovery that starts over takes only fresh reports.
+    pub attempt: u32,
+    pub history: History,
+    pub hears_you: bool,
+}
+
+/// Covers every slice that the node acknowledged, or ever will, in an earlier epoch; and no slice
+/// that is annulled, or not yet on disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub attempt: u32,
+    pub boot: Boot,
+    pub position: u64,
+    /// The highest durable point that the node has been told.
+    pub durable: Lsn,
+    /// The header of each batch named in some segment's `above`.
+    pub batches: Vec<BatchHeader>,
+    pub segments: Vec<SegmentReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentReport {
+    pub segment: SegmentId,
+    /// The last slice that is within the complete point and at or below [`Report::durable`].
+    pub settled: Lsn,
+    /// The slices after that, in order, up to the complete point.
+    pub above: Vec<Lsn>,
+}
+
+/// Later assignments compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AssignmentId {
+    pub epoch: Epoch,
+    pub layout_version: u64,
+}
+
+/// All the segments that a node should hold. It makes those that it lacks, empty, and deletes the
+/// rest. A newcomer is just a segment whose hole starts at the beginning.
+///
+/// This also admits a boot. Until then the node's journal position does not move, so that a disk
+/// that was rolled back cannot grow past what it lost before the holder has looked at it (R9).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assign {
+    pub id: AssignmentId,
+    /// Any other boot ignores the assignment, but still answers.
+    pub boot: u64,
+    pub history: History,
+    pub geometry: Geometry,
+    pub segments: Vec<Assigned>,
+    pub addresses: Vec<(NodeId, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assigned {
+    pub group: GroupId,
+    pub segment: SegmentId,
+    /// Only so that lost metadata can be rebuilt from the fleet.
+    pub voting: bool,
+    /// The group's other nodes, nearest first.
+    pub peers: Vec<NodeId>,
+}
+
+/// Segments that are behind, most endangered first. Repeated while they stay so. A segment cannot
+/// see by itself that it missed the *last* slice of an idle group, or of a dead writer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// Limits this node's copying of files for wants that are not urgent.
+    pub bytes_per_second: u64,
+    pub hears_you: bool,
+    pub wants: Vec<Want>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Want {
+    pub group: GroupId,
+    /// In recovery this may be above every durable point.
+    pub upto: Lsn,
+    /// Commits are waiting for this copy: go ahead of all others, at full speed.
+    pub urgent: bool,
+    /// Peers known to be complete up to there, best first.
+    pub sources: Vec<NodeId>,
+}
+
+/// Answered only by a segment that is complete up to `upto`, with nothing later applied (R6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadPage {
+    pub id: u64,
+    pub group: GroupId,
+    pub page: PageId,
+    /// The group's last slice at the reader's read point, which is durable.
+    pub upto: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// A slice after `upto` has been folded.
+    TooOld,
+    /// No such segment, a hole, a bad block or a full queue: ask another copy.
+    TryAnother,
+}
+
+/// Which pages do the slices in `after < lsn <= upto` change? Lets a replica that missed those
+/// batches keep the rest of its cache.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListChanges {
+    pub id: u64,
+    pub after: Lsn,
+    /// Each group with its `upto`.
+    pub groups: Vec<(GroupId, Lsn)>,
+}
+
+/// What a node's disk says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Description {
+    pub name: String,
+    pub zone: String,
+    pub history: History,
+    /// The last one stored.
+    pub assignment: Option<Assign>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Branch {
+    pub address: String,
+    /// An encoded [`Request`], perhaps itself a `Relay`.
+    pub frame: Bytes,
+}

@@ -1,0 +1,77 @@
+//! What the metadata store holds.
+//!
+//! Epoch, history, membership and marks are one value under one key. So a claim reads them all in
+//! the step that takes the epoch, and a write that is conditional on the value's version is
+//! conditional on the epoch too.
+
+use std::collections::BTreeMap;
+
+use ledgerline_log::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Layout, NodeId};
+
+pub const VOLUME_KEY: &str = "volume";
+/// Followed by the node's name; the value is a [`Registration`].
+pub const STORAGE_PREFIX: &str = "storage/";
+/// Followed by the node's name; the value is a [`DatabaseNode`].
+pub const DATABASE_PREFIX: &str = "database/";
+
+/// Changed only by a claim, or by the epoch's holder.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VolumeState {
+    pub epoch: Epoch,
+    pub holder: Claimant,
+    pub history: History,
+    pub layout: Layout,
+    pub marks: BTreeMap<NodeId, Mark>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claimant {
+    pub name: String,
+    /// Where replicas subscribe.
+    pub address: String,
+    /// Drawn for each claim, so that a claimant can learn whether a write of unknown outcome won.
+    pub nonce: u64,
+}
+
+/// A node's highest acknowledged journal position (R9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub position: u64,
+    /// The boot that acknowledged it.
+    pub boot: u64,
+    /// Whether that boot is known to have lost nothing that still matters.
+    pub checked: bool,
+}
+
+/// Written by a storage node at each start, before it listens, and by operators' commands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The disk that the node last started on.
+    pub id: NodeId,
+    pub zone: String,
+    pub address: String,
+    /// Where the node serves metrics, if it does.
+    pub http_address: Option<String>,
+    /// Rises with each start under this name, whatever the disk. The first is 1.
+    pub boot: u64,
+    /// Disks found older than their mark, or damaged below it. The verdict is for good (R9).
+    pub condemned: Vec<NodeId>,
+    /// An operator wants the node emptied. Kept across starts.
+    pub draining: bool,
+    /// An operator vouches that this boot's disk lost nothing.
+    pub vouched_boot: Option<u64>,
+}
+
+/// Written by a database node at each start, so that tools can find it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseNode {
+    pub zone: String,
+    /// For other nodes, and for status and admin calls.
+    pub address: String,
+    /// For PostgreSQL clients.
+    pub sql_address: String,
+    pub http_address: Option<String>,
+}
