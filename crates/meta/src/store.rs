@@ -1,0 +1,67 @@
+//! The interface that both backends give.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+/// No call takes much longer than this, so callers need no timeout of their own.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Names one write. A key's versions rise, and never repeat, even after it is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versioned<T = Bytes> {
+    pub value: T,
+    pub version: Version,
+}
+
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Put {
+    Written(Version),
+    /// The key was not at the expected version. This call changed nothing, and never will.
+    Conflict,
+}
+
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delete {
+    Deleted,
+    /// The key was not at the expected version. This call changed nothing, and never will.
+    Conflict,
+}
+
+/// The store did not answer. The outcome of a write is unknown: it may have landed, and it may
+/// still land at any later time at which its condition holds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the metadata store is unavailable: {0}")]
+pub struct Unavailable(pub String);
+
+/// Every call is linearizable. A call may fail at once, so callers pause before they try again.
+pub trait Store: Send + Sync {
+    fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>>;
+
+    /// Every key that starts with `prefix`, whole and in order, as of one moment.
+    fn list<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<(String, Versioned)>, Unavailable>>;
+
+    /// Writes if the key is at `expected`, where `None` means absent.
+    fn put_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Option<Version>,
+        value: Bytes,
+    ) -> BoxFuture<'a, Result<Put, Unavailable>>;
+
+    fn delete_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Version,
+    ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
+}
