@@ -1,1 +1,35 @@
-//! The `value` layer; see docs/design.md.
+//! SQL's values: types, errors, wire and storage formats, casts, operators and functions.
+//!
+//! Nothing here knows of a catalog, a session or a disk. README.md says why the formats are right.
+
+mod aggregate;
+mod array;
+pub mod builtin;
+mod cast;
+mod context;
+pub mod datetime;
+mod error;
+pub mod json;
+pub mod key;
+mod numeric;
+mod resolve;
+pub mod row;
+pub mod state;
+mod types;
+mod typmod;
+mod value;
+pub mod wire;
+
+pub use aggregate::{Accumulator, Aggregate};
+pub use array::{Array, Dimension};
+pub use builtin::{Body, Builtin, Comparison, IntOp, Rows, ScalarFn, SetFn, Volatility};
+pub use cast::{Cast, Coercion};
+pub use context::{Context, ObjectNames, TimeZone};
+pub use datetime::Interval;
+pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use json::Jsonb;
+pub use numeric::Numeric;
+pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_operator};
+pub use types::{Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
+pub use typmod::{NO_TYPMOD, apply_typmod};
+pub use value::{MAX_VALUE_BYTES, Record, Text, Value};

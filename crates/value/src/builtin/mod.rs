@@ -1,0 +1,118 @@
+//! The built-in operators, functions and aggregates that need no catalog.
+//!
+//! Look candidates up by name here, then choose one with [`crate::resolve_function`] or
+//! [`crate::resolve_operator`].
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use crate::{Aggregate, Context, Field, Resolved, Result, Signature, Type, Value};
+
+/// Arguments come cast to [`Resolved::args`]; variadic ones come flat, not in an array.
+pub type ScalarFn = fn(&Context, &[Value]) -> Result<Value>;
+pub type SetFn = fn(&Context, &[Value]) -> Result<Rows>;
+/// A set, made as it is read. Each item is a record if [`Builtin::columns`] has several.
+pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    Immutable,
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Body {
+    Scalar(ScalarFn),
+    Set(SetFn),
+    Aggregate(Aggregate),
+}
+
+#[derive(Debug)]
+pub struct Builtin {
+    pub name: &'static str,
+    pub signature: Signature,
+    /// The caller must not pass a null. Instead the result is null, the set is empty, or the
+    /// aggregate skips the row.
+    pub strict: bool,
+    pub volatility: Volatility,
+    pub body: Body,
+    /// A set's column names and types, where it names them (`json_each`); else empty.
+    pub columns: Arc<[Field]>,
+    /// Set if this operator is just `Value::cmp`, so that indexes, hashing and sorting serve it.
+    pub comparison: Option<Comparison>,
+    /// Set if this operator is integer arithmetic, which an executor may do in line.
+    pub int_op: Option<IntOp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Comparison {
+    Eq,
+    Ne,
+    Lt,
+    Le,
+    Gt,
+    Ge,
+}
+
+impl Comparison {
+    #[inline]
+    pub fn holds(self, order: Ordering) -> bool {
+        match self {
+            Comparison::Eq => order.is_eq(),
+            Comparison::Ne => order.is_ne(),
+            Comparison::Lt => order.is_lt(),
+            Comparison::Le => order.is_le(),
+            Comparison::Gt => order.is_gt(),
+            Comparison::Ge => order.is_ge(),
+        }
+    }
+
+    /// The same test with its operands exchanged.
+    pub fn commuted(self) -> Comparison {
+        match self {
+            Comparison::Lt => Comparison::Gt,
+            Comparison::Le => Comparison::Ge,
+            Comparison::Gt => Comparison::Lt,
+            Comparison::Ge => Comparison::Le,
+            symmetric => symmetric,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IntOp;
+impl IntOp {
+    /// Fails on overflow of the operator's result type, and on division by zero.
+    pub fn apply(self, _left: i64, _right: i64) -> Result<i64> {
+        todo!()
+    }
+}
+
+/// Every overload of a function, set-returning function or aggregate; empty if there is none.
+pub fn functions(_name: &str) -> &'static [Builtin] {
+    todo!()
+}
+
+/// Every overload of an operator. A prefix operator has one parameter. `LIKE` is `~~`, and so on.
+pub fn operators(_name: &str) -> &'static [Builtin] {
+    todo!()
+}
+
+/// Chooses among [`functions`] alone.
+pub fn function(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>> {
+    crate::resolve_function(name, functions(name).iter().map(|f| (f, &f.signature)), args)
+}
+
+/// Chooses among [`operators`] alone.
+pub fn operator(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>> {
+    crate::resolve_operator(name, operators(name).iter().map(|f| (f, &f.signature)), args)
+}
+
+/// Quotes an identifier if it needs it.
+pub fn quote_ident(_name: &str) -> String {
+    todo!()
+}
+pub fn quote_literal(_text: &str) -> String {
+    todo!()
+}

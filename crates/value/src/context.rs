@@ -1,0 +1,63 @@
+//! What evaluation may know of the world outside its arguments.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub use crate::datetime::TimeZone;
+use crate::{Oid, Result, Type};
+
+/// The catalog's side of `regclass` and its kin.
+pub trait ObjectNames: Send + Sync {
+    /// How the object is shown, or `None` if there is none with this OID.
+    fn name_of(&self, kind: &Type, oid: Oid) -> Option<String>;
+    /// `name` is as the user wrote it, so it may be quoted and qualified. It is never a number.
+    fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid>;
+}
+
+/// A session keeps one and updates its fields. Times are as in [`crate::Value::TimestampTz`].
+#[derive(Clone)]
+pub struct Context {
+    pub time_zone: TimeZone,
+    pub transaction_time: i64,
+    pub statement_time: i64,
+    /// The present, for `clock_timestamp()`.
+    pub clock: fn() -> i64,
+    /// Unpredictable bits, for `gen_random_uuid()`.
+    pub entropy: fn() -> u128,
+    pub names: Option<Arc<dyn ObjectNames>>,
+    /// The state behind `random()` and `setseed()`; clones share it.
+    random: Arc<AtomicU64>,
+}
+
+impl Context {
+    /// In UTC, with the system's clock and entropy.
+    pub fn new() -> Context {
+        let now = crate::datetime::now();
+        Context {
+            time_zone: TimeZone::UTC,
+            transaction_time: now,
+            statement_time: now,
+            clock: crate::datetime::now,
+            entropy: rand::random,
+            names: None,
+            random: Arc::new(AtomicU64::new(rand::random())),
+        }
+    }
+
+    pub fn set_seed(&self, seed: u64) {
+        self.random.store(seed, Ordering::Relaxed);
+    }
+
+    /// Uniform in [0, 1).
+    pub fn random(&self) -> f64 {
+        use rand::{Rng, SeedableRng};
+        let step = self.random.fetch_add(1, Ordering::Relaxed);
+        rand::rngs::SmallRng::seed_from_u64(step).random()
+    }
+}
+
+impl Default for Context {
+    fn default() -> Context {
+        Context::new()
+    }
+}

@@ -1,0 +1,313 @@
+//! SQL types, numbered as PostgreSQL numbers them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::{Result, Text, Value, error};
+
+pub type Oid = u32;
+
+/// What overload resolution groups types by: `pg_type.typcategory`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Category {
+    Array = b'A',
+    Boolean = b'B',
+    Composite = b'C',
+    DateTime = b'D',
+    Enum = b'E',
+    Numeric = b'N',
+    Pseudo = b'P',
+    String = b'S',
+    Timespan = b'T',
+    User = b'U',
+    Unknown = b'X',
+    Internal = b'Z',
+}
+
+macro_rules! types {
+    ($($variant:ident $oid:literal $array:literal $name:literal $shown:literal
+        $length:literal $category:ident,)*) => {
+        /// A type without its modifier; a modifier is an `i32` in PostgreSQL's encoding.
+        #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+        pub enum Type {
+            $($variant,)*
+            /// Of any number of dimensions; the element is never itself an array.
+            Array(Arc<Type>),
+            Enum(Arc<EnumType>),
+            /// A table's row type, or a record whose fields are known.
+            Composite(Arc<CompositeType>),
+        }
+
+        impl Type {
+            /// Every built-in type but the arrays.
+            pub const BUILTIN: &[Type] = &[$(Type::$variant),*];
+
+            pub fn oid(&self) -> Oid {
+                match self {
+                    $(Type::$variant => $oid,)*
+                    Type::Array(element) => element.array_oid(),
+                    Type::Enum(ty) => ty.oid,
+                    Type::Composite(ty) => ty.oid,
+                }
+            }
+
+            /// The OID of arrays of this type, or 0 if there are none.
+            pub fn array_oid(&self) -> Oid {
+                match self {
+                    $(Type::$variant => $array,)*
+                    Type::Array(_) => 0,
+                    Type::Enum(ty) => ty.array_oid,
+                    Type::Composite(ty) => ty.array_oid,
+                }
+            }
+
+            /// `pg_type.typname`: `int8`, `_text`.
+            pub fn name(&self) -> String {
+                match self {
+                    $(Type::$variant => $name.into(),)*
+                    Type::Array(element) => format!("_{}", element.name()),
+                    Type::Enum(ty) => ty.name.clone(),
+                    Type::Composite(ty) => ty.name.clone(),
+                }
+            }
+
+            /// `pg_type.typlen`: negative if the length varies.
+            pub fn length(&self) -> i16 {
+                match self {
+                    $(Type::$variant => $length,)*
+                    Type::Enum(_) => 4,
+                    Type::Array(_) | Type::Composite(_) => -1,
+                }
+            }
+
+            pub fn category(&self) -> Category {
+                match self {
+                    $(Type::$variant => Category::$category,)*
+                    Type::Array(_) => Category::Array,
+                    Type::Enum(_) => Category::Enum,
+                    Type::Composite(_) => Category::Composite,
+                }
+            }
+
+            /// The built-in type with this `pg_type.typname`.
+            pub fn from_name(name: &str) -> Option<Type> {
+                match name {
+                    $($name => Some(Type::$variant),)*
+                    _ => Type::from_name(name.strip_prefix('_').filter(|n| !n.starts_with('_'))?)
+                        .filter(|element| element.array_oid() != 0)
+                        .map(Type::array),
+                }
+            }
+
+            /// The built-in type with this OID.
+            pub fn from_oid(oid: Oid) -> Option<Type> {
+                match oid {
+                    0 => None,
+                    $($oid => Some(Type::$variant),)*
+                    _ => Type::BUILTIN.iter().find(|ty| ty.array_oid() == oid).cloned()
+                        .map(Type::array),
+                }
+            }
+        }
+
+        /// The name in messages: `bigint`, `text[]`.
+        impl fmt::Display for Type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                match self {
+                    $(Type::$variant => f.write_str($shown),)*
+                    Type::Array(element) => write!(f, "{element}[]"),
+                    Type::Enum(ty) => f.write_str(&ty.name),
+                    Type::Composite(ty) => f.write_str(&ty.name),
+                }
+            }
+        }
+    };
+}
+
+types! {
+    Bool 16 1000 "bool" "boolean" 1 Boolean,
+    Bytea 17 1001 "bytea" "bytea" -1 User,
+    Char 18 1002 "char" "\"char\"" 1 Internal,
+    Name 19 1003 "name" "name" 64 String,
+    Int8 20 1016 "int8" "bigint" 8 Numeric,
+    Int2 21 1005 "int2" "smallint" 2 Numeric,
+    Int2Vector 22 1006 "int2vector" "int2vector" -1 Array,
+    Int4 23 1007 "int4" "integer" 4 Numeric,
+    RegProc 24 1008 "regproc" "regproc" 4 Numeric,
+    Text 25 1009 "text" "text" -1 String,
+    Oid 26 1028 "oid" "oid" 4 Numeric,
+    Xid 28 1011 "xid" "xid" 4 User,
+    OidVector 30 1013 "oidvector" "oidvector" -1 Array,
+    Json 114 199 "json" "json" -1 User,
+    PgNodeTree 194 0 "pg_node_tree" "pg_node_tree" -1 Internal,
+    Float4 700 1021 "float4" "real" 4 Numeric,
+    Float8 701 1022 "float8" "double precision" 8 Numeric,
+    Unknown 705 0 "unknown" "unknown" -2 Unknown,
+    AclItem 1033 1034 "aclitem" "aclitem" 12 User,
+    BpChar 1042 1014 "bpchar" "character" -1 String,
+    Varchar 1043 1015 "varchar" "character varying" -1 String,
+    Date 1082 1182 "date" "date" 4 DateTime,
+    Time 1083 1183 "time" "time without time zone" 8 DateTime,
+    Timestamp 1114 1115 "timestamp" "timestamp without time zone" 8 DateTime,
+    TimestampTz 1184 1185 "timestamptz" "timestamp with time zone" 8 DateTime,
+    Interval 1186 1187 "interval" "interval" 16 Timespan,
+    Numeric 1700 1231 "numeric" "numeric" -1 Numeric,
+    RegProcedure 2202 2207 "regprocedure" "regprocedure" 4 Numeric,
+    RegOper 2203 2208 "regoper" "regoper" 4 Numeric,
+    RegOperator 2204 2209 "regoperator" "regoperator" 4 Numeric,
+    RegClass 2205 2210 "regclass" "regclass" 4 Numeric,
+    RegType 2206 2211 "regtype" "regtype" 4 Numeric,
+    Record 2249 2287 "record" "record" -1 Pseudo,
+    Any 2276 0 "any" "\"any\"" 4 Pseudo,
+    AnyArray 2277 0 "anyarray" "anyarray" -1 Pseudo,
+    Void 2278 0 "void" "void" 4 Pseudo,
+    Trigger 2279 0 "trigger" "trigger" 4 Pseudo,
+    AnyElement 2283 0 "anyelement" "anyelement" 4 Pseudo,
+    AnyNonArray 2776 0 "anynonarray" "anynonarray" 4 Pseudo,
+    Uuid 2950 2951 "uuid" "uuid" 16 User,
+    AnyEnum 3500 0 "anyenum" "anyenum" 4 Pseudo,
+    Jsonb 3802 3807 "jsonb" "jsonb" -1 User,
+    RegNamespace 4089 4090 "regnamespace" "regnamespace" 4 Numeric,
+    RegRole 4096 4097 "regrole" "regrole" 4 Numeric,
+    AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo,
+    AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo,
+}
+
+impl Type {
+    /// Arrays of this type. An array type is its own, since dimensions are no part of a type.
+    pub fn array(self) -> Type {
+        match self {
+            Type::Array(_) => self,
+            element => Type::Array(Arc::new(element)),
+        }
+    }
+
+    /// The element type of an array, an `int2vector` or an `oidvector`.
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Type::Array(element) => Some(element),
+            Type::Int2Vector => Some(&Type::Int2),
+            Type::OidVector => Some(&Type::Oid),
+            _ => None,
+        }
+    }
+
+    /// An anonymous record type with these fields. Clients see it as `record`.
+    pub fn record_of(fields: impl Into<Arc<[Field]>>) -> Type {
+        Type::Composite(Arc::new(CompositeType {
+            oid: Type::Record.oid(),
+            array_oid: Type::Record.array_oid(),
+            name: "record".into(),
+            fields: fields.into(),
+        }))
+    }
+
+    pub fn is_preferred(&self) -> bool {
+        use Type::*;
+        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval)
+    }
+
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
+    }
+
+    /// An OID that is written as the name of what it identifies.
+    pub fn is_reg(&self) -> bool {
+        use Type::*;
+        matches!(
+            self,
+            RegProc
+                | RegProcedure
+                | RegOper
+                | RegOperator
+                | RegClass
+                | RegType
+                | RegNamespace
+                | RegRole
+        )
+    }
+
+    pub fn is_polymorphic(&self) -> bool {
+        use Type::*;
+        matches!(
+            self,
+            AnyElement | AnyArray | AnyNonArray | AnyEnum | AnyCompatible | AnyCompatibleArray
+        )
+    }
+
+    /// Whether SQL may sort, group and index by this type.
+    pub fn is_ordered(&self) -> bool {
+        match self {
+            Type::Json | Type::Void | Type::Trigger => false,
+            Type::Array(element) => element.is_ordered(),
+            Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),
+            _ => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Field {
+    pub name: String,
+    pub ty: Type,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct CompositeType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub name: String,
+    pub fields: Arc<[Field]>,
+}
+
+/// Two versions of one enum type, before and after `ALTER TYPE`, are equal.
+#[derive(Debug)]
+pub struct EnumType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub name: String,
+    /// In order of rank.
+    pub labels: Vec<Arc<EnumLabel>>,
+}
+
+#[derive(Debug)]
+pub struct EnumLabel {
+    /// What rows and keys store, and what comparisons use, so it never changes. Leave gaps between
+    /// ranks, for labels that are added in the middle later.
+    pub rank: i64,
+    pub name: Text,
+}
+
+impl EnumType {
+    pub fn by_name(&self, name: &str) -> Result<Value> {
+        let label = self.labels.iter().find(|label| label.name == name);
+        label.map(|label| Value::Enum(label.clone())).ok_or_else(|| {
+            error!(
+                INVALID_TEXT_REPRESENTATION,
+                "invalid input value for enum {}: \"{name}\"", self.name
+            )
+        })
+    }
+
+    pub fn by_rank(&self, rank: i64) -> Result<Value> {
+        match self.labels.binary_search_by_key(&rank, |label| label.rank) {
+            Ok(index) => Ok(Value::Enum(self.labels[index].clone())),
+            Err(_) => Err(error!(DATA_CORRUPTED, "enum {} has no label {rank}", self.name)),
+        }
+    }
+}
+
+impl PartialEq for EnumType {
+    fn eq(&self, other: &EnumType) -> bool {
+        self.oid == other.oid
+    }
+}
+
+impl Eq for EnumType {}
+
+impl std::hash::Hash for EnumType {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.oid.hash(state);
+    }
+}
