@@ -3,7 +3,9 @@
 //! the shipped code from a seed.
 
 mod disk;
+mod metrics;
 mod net;
+pub mod real;
 mod time;
 
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 pub use disk::{Disk, File};
 pub use futures::future::BoxFuture;
+pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use net::{Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
 pub use time::Instant;
 
@@ -47,6 +50,7 @@ pub enum Priority {
 pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
+    pub metrics: Metrics,
 }
 
 impl Host {

@@ -1,0 +1,302 @@
+//! One link's queue, and the moving of its bytes while it has a connection.
+//!
+//! A sender writes to the socket itself when nothing is queued, so the usual message costs one
+//! system call and wakes no task. Only when the socket is full do messages queue, and the link's
+//! task then writes many of them in each call.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, BufRead, IoSlice, Read, Write};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+use super::frame::{self, HEADER_BYTES, Splitter};
+use crate::{Counter, Inbox, Link, MAX_MESSAGE_BYTES, Metrics, Route};
+
+/// Past this a link drops what it is given, so a stuck peer cannot use up the sender's memory.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A larger message is written by the link's task, so that its sender is not held up.
+const MAX_DIRECT_BYTES: usize = 1 << 20;
+const FRAMES_PER_WRITE: usize = 64;
+const READ_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// Shared by all the links that a thread reads, as a writer has thousands.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+#[derive(Clone)]
+pub(super) struct Traffic {
+    messages_sent: Counter,
+    bytes_sent: Counter,
+    bytes_received: Counter,
+    dropped: Counter,
+}
+
+impl Traffic {
+    pub(super) fn new(metrics: &Metrics) -> Self {
+        Self {
+            messages_sent: metrics.counter("net_sent_messages", "Messages sent to other nodes"),
+            bytes_sent: metrics.counter("net_sent_bytes", "Bytes sent to other nodes"),
+            bytes_received: metrics.counter("net_received_bytes", "Bytes from other nodes"),
+            dropped: metrics.counter("net_dropped_messages", "Messages refused by a full link"),
+        }
+    }
+}
+
+/// A greeted, and perhaps encrypted, socket.
+pub(super) struct Connection {
+    socket: Arc<TcpStream>,
+    tls: Option<Box<rustls::Connection>>,
+}
+
+impl Connection {
+    pub(super) fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
+        Self { socket: Arc::new(socket), tls: tls.map(Box::new) }
+    }
+}
+
+/// What a link's users hold. Dropping the last one tells the link's task to end.
+pub(super) struct Handle(pub(super) Arc<Channel>);
+
+pub(super) struct Channel {
+    outbox: Mutex<Outbox>,
+    queued_bytes: AtomicUsize,
+    broken: AtomicBool,
+    /// Signalled when a sender leaves bytes for the task to write.
+    backlog: Notify,
+    pub(super) abandoned: Notify,
+    traffic: Traffic,
+}
+
+#[derive(Default)]
+struct Outbox {
+    connection: Option<Connection>,
+    frames: VecDeque<([u8; HEADER_BYTES], Bytes)>,
+    /// How much of the first frame this connection has taken.
+    written: usize,
+    /// The task has been told to write, so senders only queue.
+    backlogged: bool,
+}
+
+impl Route for Handle {
+    fn send(&self, message: Bytes) -> bool {
+        let channel = &self.0;
+        if self.is_broken() {
+            return false;
+        }
+        if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes() >= MAX_QUEUED_BYTES {
+            channel.traffic.dropped.inc();
+            return false;
+        }
+        let (header, size) = (frame::header(&message), HEADER_BYTES + message.len());
+        channel.traffic.messages_sent.inc();
+        channel.traffic.bytes_sent.inc_by(size as u64);
+
+        let mut outbox = channel.outbox.lock();
+        channel.queued_bytes.fetch_add(size, Relaxed);
+        outbox.frames.push_back((header, message));
+        // Any error is left for the task, which meets it again and closes the connection.
+        if !outbox.backlogged
+            && (size > MAX_DIRECT_BYTES || outbox.write(&channel.queued_bytes).is_err())
+        {
+            outbox.backlogged = true;
+            channel.backlog.notify_one();
+        }
+        true
+    }
+
+    fn queued_bytes(&self) -> usize {
+        self.0.queued_bytes.load(Relaxed)
+    }
+
+    fn is_broken(&self) -> bool {
+        self.0.broken.load(Relaxed)
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.abandoned.notify_one();
+    }
+}
+
+impl Channel {
+    pub(super) fn new(traffic: Traffic) -> Arc<Self> {
+        Arc::new(Self {
+            outbox: Mutex::default(),
+            queued_bytes: AtomicUsize::new(0),
+            broken: AtomicBool::new(false),
+            backlog: Notify::new(),
+            abandoned: Notify::new(),
+            traffic,
+        })
+    }
+
+    /// Drops the connection and all that waited for it. `broken` is for a peer that is known to be
+    /// gone, rather than merely silent.
+    pub(super) fn reset(&self, broken: bool) {
+        let mut outbox = self.outbox.lock();
+        self.broken.store(broken, Relaxed);
+        *outbox = Outbox::default();
+        self.queued_bytes.store(0, Relaxed);
+    }
+
+    /// Moves messages both ways until the connection fails, and returns why it did.
+    pub(super) async fn serve(
+        &self,
+        connection: Connection,
+        handle: &Weak<Handle>,
+        inbox: &Inbox,
+    ) -> io::Error {
+        let socket = connection.socket.clone();
+        let encrypted = connection.tls.is_some();
+        self.outbox.lock().connection = Some(connection);
+        self.broken.store(false, Relaxed);
+        let Err(error) = tokio::select! {
+            biased;
+            ended = self.write_backlog(&socket) => ended,
+            ended = self.read(&socket, encrypted, handle, inbox) => ended,
+        };
+        error
+    }
+
+    async fn write_backlog(&self, socket: &TcpStream) -> io::Result<std::convert::Infallible> {
+        loop {
+            let write = || {
+                let mut outbox = self.outbox.lock();
+                let result = outbox.write(&self.queued_bytes);
+                outbox.backlogged = result.is_err();
+                result
+            };
+            socket.async_io(Interest::WRITABLE, write).await?;
+            self.backlog.notified().await;
+        }
+    }
+
+    async fn read(
+        &self,
+        socket: &TcpStream,
+        encrypted: bool,
+        handle: &Weak<Handle>,
+        inbox: &Inbox,
+    ) -> io::Result<std::convert::Infallible> {
+        let (mut splitter, mut messages) = (Splitter::default(), Vec::new());
+        if encrypted {
+            // The handshake may have read past its own end.
+            self.decrypt(&[], &mut splitter, &mut messages)?;
+        }
+        loop {
+            if let Some(link) = handle.upgrade() {
+                let link: Link = link;
+                messages.drain(..).for_each(|message| inbox(&link, message));
+            }
+            messages.shrink_to(FRAMES_PER_WRITE);
+            tokio::task::consume_budget().await;
+            socket.readable().await?;
+            READ_BUFFER.with_borrow_mut(|buffer| {
+                let bytes = read_ready(socket, buffer)?;
+                self.traffic.bytes_received.inc_by(bytes.len() as u64);
+                if encrypted {
+                    self.decrypt(bytes, &mut splitter, &mut messages)
+                } else {
+                    splitter.feed(bytes, &mut messages)
+                }
+            })?;
+        }
+    }
+
+    fn decrypt(
+        &self,
+        mut bytes: &[u8],
+        splitter: &mut Splitter,
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
+        loop {
+            // Locked for one record at a time, as senders need the same session.
+            let mut outbox = self.outbox.lock();
+            let tls = outbox.connection.as_mut().and_then(|connection| connection.tls.as_mut());
+            let tls = tls.ok_or(io::ErrorKind::NotConnected)?;
+            let state = tls.process_new_packets();
+            let state = state.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            let mut plain = state.plaintext_bytes_to_read();
+            while plain > 0 {
+                let mut reader = tls.reader();
+                let chunk = reader.fill_buf()?;
+                splitter.feed(chunk, messages)?;
+                let taken = chunk.len();
+                reader.consume(taken);
+                plain -= taken;
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            if tls.read_tls(&mut bytes)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}
+
+/// What the socket holds now, which may be nothing.
+fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    let mut filled = 0;
+    let result = socket.try_io(Interest::READABLE, || {
+        filled = (&*SockRef::from(socket)).read(buffer)?;
+        match filled {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            // A short read emptied the socket. Saying so saves the call that would find that out.
+            short if short < buffer.len() => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        }
+    });
+    match result {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(&buffer[..filled]),
+    }
+}
+
+impl Outbox {
+    /// Writes all that is queued, or fails with `WouldBlock` having written what it could.
+    fn write(&mut self, queued_bytes: &AtomicUsize) -> io::Result<()> {
+        let connection = self.connection.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let mut socket = &*SockRef::from(&*connection.socket);
+        loop {
+            while let Some(tls) = connection.tls.as_mut().filter(|tls| tls.wants_write()) {
+                tls.write_tls(&mut socket)?;
+            }
+            if self.frames.is_empty() {
+                self.frames.shrink_to(FRAMES_PER_WRITE);
+                return Ok(());
+            }
+            let mut slices = [IoSlice::new(&[]); 2 * FRAMES_PER_WRITE];
+            for (pair, (header, message)) in slices.chunks_mut(2).zip(&self.frames) {
+                pair.copy_from_slice(&[IoSlice::new(header), IoSlice::new(message)]);
+            }
+            let mut slices = &mut slices[..2 * self.frames.len().min(FRAMES_PER_WRITE)];
+            IoSlice::advance_slices(&mut slices, self.written);
+            let taken = match &mut connection.tls {
+                Some(tls) => tls.writer().write_vectored(slices)?,
+                None => socket.write_vectored(slices)?,
+            };
+            if taken == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            queued_bytes.fetch_sub(taken, Relaxed);
+            self.written += taken;
+            while let Some((_, message)) = self.frames.front()
+                && self.written >= HEADER_BYTES + message.len()
+            {
+                self.written -= HEADER_BYTES + message.len();
+                self.frames.pop_front();
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The machine itself: tokio, TCP and a folder of files.
+
+mod disk;
+mod frame;
+mod greeting;
+mod link;
+mod network;
+mod runtime;
+mod timer;
+mod tls;
+
+use std::sync::Arc;
+
+pub use disk::Folder;
+pub use greeting::WIRE_VERSION;
+pub use network::{TcpNetwork, bind};
+pub use runtime::TokioRuntime;
+pub use tls::{NODE_NAME, Tls};
+
+use crate::{Host, Metrics};
+
+/// A host on the current tokio runtime. With `tls`, it talks only to holders of a certificate from
+/// the same authority.
+pub fn host(tls: Option<Tls>) -> Host {
+    let metrics = Metrics::default();
+    Host {
+        runtime: Arc::new(TokioRuntime::current()),
+        network: Arc::new(TcpNetwork::new(tls, &metrics)),
+        metrics,
+    }
+}

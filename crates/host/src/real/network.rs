@@ -1,0 +1,234 @@
+//! Making and accepting TCP connections, and making them again.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{Channel, Connection, Handle, Traffic};
+use super::{Tls, greeting};
+use crate::{Counter, Inbox, Link, Metrics, Network};
+
+/// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
+/// and the fourth means that a link is never idle for long after a partition ends.
+const SILENCE_LIMIT: Duration = Duration::from_millis(2100);
+/// An idle link is probed, or it would never learn that the other end gave up.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel repeats a lost SYN only after a second, so attempts overlap.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(400);
+const CONNECT_LIMIT: Duration = Duration::from_secs(4);
+/// The pause before dialling again is an eighth of the outage so far, within these bounds: a
+/// restart is noticed at once, and a dead zone costs its peers little.
+const MIN_REDIAL: Duration = Duration::from_millis(10);
+const MAX_REDIAL: Duration = Duration::from_millis(250);
+/// With `MAX_HANDSHAKES`, bounds what strangers can hold.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+const MAX_HANDSHAKES: usize = 2048;
+const MAX_ACCEPTED_LINKS: usize = 16384;
+const LISTEN_BACKLOG: u32 = 4096;
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct TcpNetwork(Arc<Endpoint>);
+
+struct Endpoint {
+    runtime: tokio::runtime::Handle,
+    tls: Option<Tls>,
+    traffic: Traffic,
+    refused: Counter,
+    last_complaint: Mutex<Option<Instant>>,
+}
+
+impl TcpNetwork {
+    /// Must be called inside a tokio runtime.
+    pub fn new(tls: Option<Tls>, metrics: &Metrics) -> Self {
+        Self(Arc::new(Endpoint {
+            runtime: tokio::runtime::Handle::current(),
+            tls,
+            traffic: Traffic::new(metrics),
+            refused: metrics.counter(
+                "net_refused_connections",
+                "Connections closed for a bad greeting, certificate or frame",
+            ),
+            last_complaint: Mutex::new(None),
+        }))
+    }
+}
+
+impl Network for TcpNetwork {
+    fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
+        let _runtime = self.0.runtime.enter();
+        self.0.runtime.spawn(self.0.clone().accept_all(bind(address)?, inbox));
+        Ok(())
+    }
+
+    fn dial(&self, address: &str, inbox: Inbox) -> Link {
+        let channel = Channel::new(self.0.traffic.clone());
+        let link = Arc::new(Handle(channel.clone()));
+        let (endpoint, address, handle) =
+            (self.0.clone(), address.to_owned(), Arc::downgrade(&link));
+        self.0.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = endpoint.stay_connected(&address, &channel, &handle, &inbox) => {}
+                () = channel.abandoned.notified() => {}
+            }
+        });
+        link
+    }
+}
+
+/// A listener that can take a whole fleet's connections at once, or an error that names the address.
+pub fn bind(address: &str) -> io::Result<TcpListener> {
+    let listen = || {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    listen().map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })
+}
+
+impl Endpoint {
+    async fn accept_all(self: Arc<Self>, listener: TcpListener, inbox: Inbox) {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let links = Arc::new(Semaphore::new(MAX_ACCEPTED_LINKS));
+        loop {
+            let (socket, peer) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    // Most likely out of file descriptors, which closing links will free.
+                    self.complain("a new peer", &error);
+                    sleep(MAX_REDIAL).await;
+                    continue;
+                }
+            };
+            let permits =
+                (handshakes.clone().try_acquire_owned(), links.clone().try_acquire_owned());
+            let (Ok(handshake), Ok(link)) = permits else {
+                self.complain(&peer.to_string(), &io::Error::other("too many connections"));
+                continue;
+            };
+            let (endpoint, inbox) = (self.clone(), inbox.clone());
+            tokio::spawn(async move {
+                let greeted = endpoint.handshake(socket, Side::Listener).await;
+                drop(handshake);
+                endpoint.serve_accepted(greeted, peer, &inbox).await;
+                drop(link);
+            });
+        }
+    }
+
+    async fn serve_accepted(
+        &self,
+        greeted: io::Result<Connection>,
+        peer: SocketAddr,
+        inbox: &Inbox,
+    ) {
+        let channel = Channel::new(self.traffic.clone());
+        let link = Arc::new(Handle(channel.clone()));
+        let error = match greeted {
+            Ok(connection) => channel.serve(connection, &Arc::downgrade(&link), inbox).await,
+            Err(error) => error,
+        };
+        channel.reset(true);
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.complain(&peer.to_string(), &error);
+        }
+    }
+
+    async fn stay_connected(
+        &self,
+        address: &str,
+        channel: &Channel,
+        handle: &Weak<Handle>,
+        inbox: &Inbox,
+    ) {
+        let mut down_since = Instant::now();
+        loop {
+            let connected = async { self.handshake(connect(address).await?, Side::Dialler).await };
+            let error = match Box::pin(connected).await {
+                Ok(connection) => {
+                    let since = Instant::now();
+                    let error = channel.serve(connection, handle, inbox).await;
+                    // A peer that refuses our certificate does so just after the handshake.
+                    if since.elapsed() > MAX_REDIAL {
+                        down_since = Instant::now();
+                    }
+                    error
+                }
+                Err(error) => error,
+            };
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.complain(address, &error);
+            }
+            let silent = error.kind() == io::ErrorKind::TimedOut;
+            channel.reset(!silent);
+            if !silent {
+                sleep((down_since.elapsed() / 8).clamp(MIN_REDIAL, MAX_REDIAL)).await;
+            }
+        }
+    }
+
+    async fn handshake(&self, mut socket: TcpStream, side: Side) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+        SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
+        let handshake = async {
+            greeting::exchange(&mut socket, self.tls.is_some()).await?;
+            let (socket, session) = match (&self.tls, side) {
+                (None, _) => return Ok(Connection::new(socket, None)),
+                (Some(tls), Side::Dialler) => tls.connect(socket).await?,
+                (Some(tls), Side::Listener) => tls.accept(socket).await?,
+            };
+            Ok(Connection::new(socket, Some(session)))
+        };
+        // Boxed, or every link's task would keep room for a TLS handshake all its life.
+        timeout(HANDSHAKE_LIMIT, Box::pin(handshake)).await?
+    }
+
+    /// Counted always but logged rarely, so that a stranger cannot fill the log.
+    fn complain(&self, peer: &str, error: &io::Error) {
+        self.refused.inc();
+        let mut last = self.last_complaint.lock();
+        if last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!(peer, "connection refused: {error}");
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Side {
+    Dialler,
+    Listener,
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let attempts = async {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(TcpStream::connect(address));
+            if let Ok(Some(outcome)) = timeout(CONNECT_INTERVAL, attempts.next()).await {
+                return outcome;
+            }
+        }
+    };
+    let socket = timeout(CONNECT_LIMIT, attempts).await??;
+    // Dialling a closed local port can connect a socket to itself, and keep its owner out.
+    if socket.local_addr()? == socket.peer_addr()? {
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(socket)
+}

@@ -1,0 +1,80 @@
+//! Tasks on tokio, and dedicated tasks on threads of their own.
+
+use std::time::SystemTime;
+
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+
+use super::timer;
+use crate::{Instant, Priority, Runtime};
+
+/// Low enough to give way to commits, but not so low that a background thread which holds a lock
+/// is starved while they wait for it.
+const BACKGROUND_NICENESS: i32 = 10;
+
+pub struct TokioRuntime {
+    handle: Handle,
+    cores: usize,
+}
+
+impl TokioRuntime {
+    /// Must be called inside a tokio runtime, whose number of workers becomes [`Runtime::cores`].
+    pub fn current() -> Self {
+        let handle = Handle::current();
+        Self { cores: handle.metrics().num_workers(), handle }
+    }
+}
+
+/// Unlike `CLOCK_MONOTONIC` this counts through a suspend, as a lease must.
+pub(super) fn now() -> Instant {
+    let time = clock_gettime(ClockId::Boottime);
+    Instant::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+impl Runtime for TokioRuntime {
+    fn now(&self) -> Instant {
+        now()
+    }
+
+    fn wall_micros(&self) -> i64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(timer::Sleep::new(self.handle.clone(), deadline))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.handle.spawn(task);
+    }
+
+    fn spawn_dedicated(&self, name: &str, priority: Priority, task: BoxFuture<'static, ()>) {
+        let handle = self.handle.clone();
+        let started = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            if priority == Priority::Background {
+                // On Linux niceness belongs to the thread. A refusal costs only speed.
+                let thread = Some(rustix::thread::gettid());
+                rustix::process::setpriority_process(thread, BACKGROUND_NICENESS).ok();
+            }
+            let _runtime = handle.enter();
+            timer::block_on(task);
+        });
+        if let Err(error) = started {
+            self.halt(&format!("cannot start thread {name}: {error}"));
+        }
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn cores(&self) -> usize {
+        self.cores
+    }
+
+    fn halt(&self, reason: &str) {
+        tracing::error!("stopping: {reason}");
+        std::process::exit(1);
+    }
+}

@@ -1,0 +1,72 @@
+//! Mutual TLS between nodes. Holding a certificate for [`NODE_NAME`] from the cluster's own
+//! authority is what makes a process a member; addresses play no part, as they change.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::crypto::ring::{self, cipher_suite};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The name that every node's certificate carries.
+pub const NODE_NAME: &str = "node.ledgerline";
+
+#[derive(Clone)]
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn from_pem(authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Self> {
+        Self::build(authority, certificate, key).map_err(io::Error::other)
+    }
+
+    fn build(
+        authority: &[u8],
+        certificate: &[u8],
+        key: &[u8],
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let mut roots = RootCertStore::empty();
+        for root in CertificateDer::pem_slice_iter(authority) {
+            roots.add(root?)?;
+        }
+        let roots = Arc::new(roots);
+        let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(key)?;
+
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs no cmake")]
+        let mut provider = ring::default_provider();
+        provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+        let members =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(members)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    pub(super) async fn connect(&self, socket: TcpStream) -> io::Result<(TcpStream, Connection)> {
+        let name = ServerName::try_from(NODE_NAME).expect("a valid name");
+        let stream = TlsConnector::from(self.client.clone()).connect(name, socket).await?;
+        let (socket, session) = stream.into_inner();
+        Ok((socket, session.into()))
+    }
+
+    pub(super) async fn accept(&self, socket: TcpStream) -> io::Result<(TcpStream, Connection)> {
+        let stream = TlsAcceptor::from(self.server.clone()).accept(socket).await?;
+        let (socket, session) = stream.into_inner();
+        Ok((socket, session.into()))
+    }
+}

@@ -1,0 +1,162 @@
+//! The real host, on real sockets, threads and files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::real::{self, Folder, NODE_NAME, Tls};
+use ledgerline_host::{Disk, Host, Inbox, Link, Priority};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+
+fn free_address() -> String {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+/// Certificates from a new authority.
+fn new_cluster() -> Tls {
+    let authority_key = rcgen::KeyPair::generate().unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let authority = params.self_signed(&authority_key).unwrap();
+    let key = rcgen::KeyPair::generate().unwrap();
+    let params = rcgen::CertificateParams::new([NODE_NAME.to_owned()]).unwrap();
+    let node = params.signed_by(&key, &authority, &authority_key).unwrap();
+    Tls::from_pem(authority.pem().as_bytes(), node.pem().as_bytes(), key.serialize_pem().as_bytes())
+        .unwrap()
+}
+
+fn echo() -> Inbox {
+    Arc::new(|link: &Link, message| assert!(link.send(message)))
+}
+
+fn collector() -> (Inbox, mpsc::UnboundedReceiver<Bytes>) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    (Arc::new(move |_: &Link, message| drop(sender.send(message))), receiver)
+}
+
+async fn until(host: &Host, condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            host.sleep(Duration::from_millis(2)).await;
+        }
+    };
+    host.timeout(Duration::from_secs(60), wait).await.expect("the condition never held");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_of_every_size_arrive_whole_with_and_without_tls() {
+    for tls in [None, Some(new_cluster())] {
+        let (host, address) = (real::host(tls), free_address());
+        host.network.listen(&address, echo()).unwrap();
+        let (inbox, mut replies) = collector();
+        let link = host.network.dial(&address, inbox);
+        let sizes = (0..3000).chain([70_000, 9 << 20, 0, 500_000, 1]);
+        let messages: Vec<Bytes> = sizes.map(|size| vec![size as u8; size].into()).collect();
+        // The first round is queued while the link connects; the second is written directly.
+        for _ in 0..2 {
+            messages.iter().for_each(|message| assert!(link.send(message.clone())));
+            for message in &messages {
+                assert!(replies.recv().await.unwrap() == message);
+            }
+            until(&host, || link.queued_bytes() == 0).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refused_link_is_broken_until_its_peer_listens() {
+    let (host, address) = (real::host(None), free_address());
+    let (inbox, mut replies) = collector();
+    let link = host.network.dial(&address, inbox);
+    until(&host, || link.is_broken()).await;
+    assert!(!link.send("lost".into()));
+    host.network.listen(&address, echo()).unwrap();
+    until(&host, || link.send("found".into())).await;
+    assert_eq!(replies.recv().await.unwrap(), "found");
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_gets_a_bounded_queue() {
+    let stuck = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let link = real::host(None).network.dial(&stuck.local_addr().unwrap().to_string(), echo());
+    let message = Bytes::from(vec![0; 1 << 20]);
+    assert!((0..100).any(|_| !link.send(message.clone())));
+}
+
+#[tokio::test]
+async fn dropping_a_dialled_link_closes_it() {
+    let (host, address) = (real::host(None), free_address());
+    let (sender, mut accepted) = mpsc::unbounded_channel();
+    let inbox = Arc::new(move |link: &Link, _| drop(sender.send(link.clone())));
+    host.network.listen(&address, inbox).unwrap();
+    let link = host.network.dial(&address, echo());
+    link.send("hello".into());
+    let far_end = accepted.recv().await.unwrap();
+    drop(link);
+    until(&host, || far_end.is_broken()).await;
+}
+
+#[tokio::test]
+async fn strangers_are_not_heard() {
+    let (host, address) = (real::host(Some(new_cluster())), free_address());
+    let (inbox, mut heard) = collector();
+    host.network.listen(&address, inbox).unwrap();
+    for stranger in [None, Some(new_cluster())] {
+        let link = real::host(stranger).network.dial(&address, echo());
+        link.send("raise the epoch".into());
+        until(&host, || link.is_broken()).await;
+    }
+    assert!(heard.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn another_version_or_a_bad_frame_closes_that_connection() {
+    let (host, address) = (real::host(None), free_address());
+    let (inbox, mut heard) = collector();
+    host.network.listen(&address, inbox).unwrap();
+    let greeting = [&b"LDGRL"[..], &real::WIRE_VERSION.to_le_bytes(), &[0]].concat();
+    let oversized = [&greeting[..], &[0xff; 8]].concat();
+    let zeros = [&greeting[..], &[0; 8]].concat();
+    for bytes in [b"LDGRL\xff\xff\0".to_vec(), oversized, zeros] {
+        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&bytes).await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.ok();
+    }
+    let link = host.network.dial(&address, echo());
+    link.send("still serving".into());
+    assert_eq!(heard.recv().await.unwrap(), "still serving");
+}
+
+#[tokio::test]
+async fn a_dedicated_task_never_wakes_early() {
+    let host = real::host(None);
+    let (done, finished) = oneshot::channel();
+    let inner = host.clone();
+    let task = async move {
+        let (start, nap) = (inner.now(), Duration::from_micros(300));
+        let naps: futures::stream::FuturesUnordered<_> =
+            (1..4).map(|n| inner.sleep(nap * n)).collect();
+        futures::StreamExt::count(naps).await;
+        assert!(inner.timeout(nap, std::future::pending::<()>()).await.is_none());
+        done.send(inner.now().since(start) >= nap * 4).unwrap();
+    };
+    host.runtime.spawn_dedicated("napper", Priority::Background, Box::pin(task));
+    assert!(finished.await.unwrap());
+}
+
+#[tokio::test]
+async fn a_folder_has_one_owner_and_old_handles_stay_readable() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("new/data");
+    let folder = Folder::lock(&path).unwrap();
+    assert!(Folder::lock(&path).err().unwrap().to_string().contains("in use"));
+    let old = folder.create("journal").await.unwrap();
+    old.write_at(0, b"old").await.unwrap();
+    assert_eq!(folder.create("journal").await.unwrap().size().await.unwrap(), 0);
+    let mut bytes = [0; 3];
+    old.read_at(0, &mut bytes).await.unwrap();
+    assert_eq!(&bytes, b"old");
+    assert_eq!(folder.list().await.unwrap(), ["journal"]);
+    assert!(Folder::read_only(&path).unwrap().remove("journal").await.is_err());
+}
