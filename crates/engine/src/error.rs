@@ -1,0 +1,75 @@
+//! What can go wrong, sorted by what the caller does next.
+
+use std::time::Duration;
+
+use ledgerline_log::Malformed;
+use ledgerline_log::port::ReadError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    // Go to another node.
+    /// 25006
+    #[error("this node is not the writer")]
+    ReadOnly,
+    /// 57P03. `lag` is `None` if this node has not yet heard from a writer.
+    #[error("this replica is too far behind the writer")]
+    Stale { lag: Option<Duration> },
+    /// 40001. The transaction has not committed, and never will.
+    #[error("this node stopped being the writer")]
+    Deposed,
+
+    // Find out what happened.
+    /// 08007
+    #[error("this node stopped being the writer before the commit was known to be durable")]
+    OutcomeUnknown,
+
+    // Run the transaction again.
+    /// 40001
+    #[error("could not serialize access due to concurrent update")]
+    ConcurrentUpdate,
+    /// 40001
+    #[error("could not serialize access due to read/write dependencies among transactions")]
+    Serialization,
+    /// 40P01
+    #[error("deadlock detected")]
+    Deadlock,
+    /// 53000. Refused before it had a place in the order (R3).
+    #[error("too many commits are waiting for storage")]
+    Overloaded,
+    /// 72000
+    #[error("snapshot too old")]
+    SnapshotTooOld,
+    /// 58030
+    #[error("no copy of group {group} can be reached")]
+    Unavailable { group: u32 },
+
+    // The client asked for this.
+    /// 55P03
+    #[error("could not obtain lock")]
+    LockNotAvailable,
+    /// 55P03
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout,
+    /// 57014
+    #[error("canceling statement due to user request")]
+    Cancelled,
+
+    // Do not try again.
+    /// 54000
+    #[error("{what} exceeds the limit of {limit} bytes")]
+    TooLarge { what: &'static str, limit: usize },
+    /// XX001
+    #[error("the volume is damaged: {0}")]
+    Corrupt(#[from] Malformed),
+}
+
+impl From<ReadError> for Error {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::TooOld => Self::SnapshotTooOld,
+            ReadError::Unavailable(group) => Self::Unavailable { group: group.0 },
+        }
+    }
+}
