@@ -1,1 +1,19 @@
-//! The `sql` layer; see docs/design.md.
+//! SQL over the engine's transactions: parser, binder, planner, executor, catalog, PL/pgSQL and
+//! sessions. README.md follows a statement through them.
+
+pub mod catalog;
+mod context;
+pub mod parse;
+mod rows;
+mod scalar;
+mod statement;
+mod table;
+
+pub use context::{Context, EngineResult, engine_error};
+pub use rows::Rows;
+pub use scalar::Scalar;
+pub use statement::{
+    Command, Outcome, Plan, Portal, ResultColumn, Variable, Variables, compile, execute,
+    resolve_type,
+};
+pub use table::{TableReader, TableWriter, build_index, validate_foreign_key};

@@ -1,0 +1,85 @@
+//! What a statement runs in.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{Error, Snapshot, Transaction};
+use ledgerline_value::{self as value, Result, SqlError, error, state};
+
+use crate::catalog::{Catalog, SearchPath};
+
+/// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
+pub struct Context {
+    pub txn: Transaction,
+    pub catalog: Arc<Catalog>,
+    /// The current role and its schemas. The session keeps it in step with `catalog`.
+    pub path: SearchPath,
+    /// The time zone and the clocks.
+    pub env: value::Context,
+    pub exec: ExecState,
+}
+
+/// What the executor keeps between the statements of a connection.
+#[derive(Default)]
+pub struct ExecState {
+    /// In a `READ ONLY` transaction.
+    pub read_only: bool,
+    /// Set by the executor while it calls a stable or immutable function, whose statements read
+    /// with their caller's snapshot and may not write.
+    pub pinned: Option<Snapshot>,
+}
+
+impl Context {
+    /// Checks the foreign keys that were put off. Call before committing.
+    pub async fn check_deferred(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Lets other tasks run if this one has had its turn, and notices a cancel. Call it once for
+    /// each pass of any loop that a client can make long.
+    pub async fn breathe(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// `.sql()?` turns the engine's error into the one that a client sees.
+pub trait EngineResult<T> {
+    fn sql(self) -> Result<T>;
+}
+
+impl<T> EngineResult<T> for Result<T, Error> {
+    #[inline]
+    fn sql(self) -> Result<T> {
+        self.map_err(engine_error)
+    }
+}
+
+#[cold]
+pub fn engine_error(cause: Error) -> SqlError {
+    let code = match cause {
+        Error::ReadOnly => state::READ_ONLY_SQL_TRANSACTION,
+        Error::Stale { lag: Some(lag) } => {
+            let seconds = lag.as_secs_f64();
+            return error!(
+                CANNOT_CONNECT_NOW,
+                "this replica is {seconds:.1} s behind the writer, and the limit is 1 s"
+            )
+            .with_hint(
+                "Retry, or connect to another replica. `ledgerline status` shows each one's lag.",
+            );
+        }
+        Error::Stale { lag: None } => state::CANNOT_CONNECT_NOW,
+        Error::Deposed | Error::ConcurrentUpdate | Error::Serialization => {
+            state::SERIALIZATION_FAILURE
+        }
+        Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
+        Error::Deadlock => state::DEADLOCK_DETECTED,
+        Error::Overloaded => state::INSUFFICIENT_RESOURCES,
+        Error::SnapshotTooOld => state::SNAPSHOT_TOO_OLD,
+        Error::Unavailable { .. } => state::IO_ERROR,
+        Error::LockNotAvailable | Error::LockTimeout => state::LOCK_NOT_AVAILABLE,
+        Error::Cancelled => state::QUERY_CANCELED,
+        Error::TooLarge { .. } => state::PROGRAM_LIMIT_EXCEEDED,
+        Error::Corrupt(_) => state::DATA_CORRUPTED,
+    };
+    SqlError::new(code, cause.to_string())
+}

@@ -1,0 +1,77 @@
+//! A batch of rows.
+
+use ledgerline_value::Value;
+
+/// Rows of one width, end to end in one buffer. Reusing it makes small results free of allocation.
+#[derive(Clone, Debug, Default)]
+pub struct Rows {
+    values: Vec<Value>,
+    /// Kept apart from `values` because a row may have no columns.
+    len: usize,
+    width: usize,
+}
+
+impl Rows {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.len = 0;
+    }
+
+    #[inline]
+    pub fn row(&self, index: usize) -> &[Value] {
+        &self.values[index * self.width..][..self.width]
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, index: usize) -> &mut [Value] {
+        &mut self.values[index * self.width..][..self.width]
+    }
+
+    /// Moves a row's values out, and leaves nulls.
+    #[inline]
+    pub fn take_row(&mut self, index: usize) -> impl Iterator<Item = Value> {
+        self.row_mut(index).iter_mut().map(std::mem::take)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[Value]> {
+        (0..self.len).map(|index| self.row(index))
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: impl IntoIterator<Item = Value>) {
+        self.values.extend(row);
+        self.end_row();
+    }
+
+    /// Adds a value to the row that [`Rows::end_row`] will complete.
+    #[inline]
+    pub fn push_value(&mut self, value: Value) {
+        self.values.push(value);
+    }
+
+    #[inline]
+    pub fn end_row(&mut self) {
+        if self.len == 0 {
+            self.width = self.values.len();
+        }
+        self.len += 1;
+        assert_eq!(self.values.len(), self.len * self.width, "rows of differing widths");
+    }
+
+    #[inline]
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+        self.values.truncate(self.len * self.width);
+    }
+}
