@@ -42,7 +42,13 @@ impl Scalar {
 
     /// Converts the result; `None` if there is no such cast. A bare literal is still `unknown`
     /// until this is called.
-    pub fn cast(self, cx: &Context, ty: &Type, typmod: i32, how: Coercion) -> Result<Option<Scalar>> {
+    pub fn cast(
+        self,
+        cx: &Context,
+        ty: &Type,
+        typmod: i32,
+        how: Coercion,
+    ) -> Result<Option<Scalar>> {
         todo!()
     }
 

@@ -13,12 +13,20 @@ pub struct TableWriter;
 
 impl TableWriter {
     /// Rows will give `columns`; the others take their defaults.
-    pub async fn new(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {
+    pub async fn new(
+        cx: &mut Context,
+        table: &Relation,
+        columns: &[ColumnId],
+    ) -> Result<TableWriter> {
         todo!()
     }
 
     /// For rewriting a table: the same, but with no triggers and no foreign key checks.
-    pub async fn for_rewrite(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {
+    pub async fn for_rewrite(
+        cx: &mut Context,
+        table: &Relation,
+        columns: &[ColumnId],
+    ) -> Result<TableWriter> {
         todo!()
     }
 
