@@ -1,0 +1,247 @@
+//! What is inside a record: operations that address cells by slot, so that applying one compares
+//! no keys.
+//!
+//! Each starts with the varint `slot << 3 | kind`:
+//!
+//! | Kind | Then |
+//! |---|---|
+//! | format | tree (the level takes the slot's place) |
+//! | insert one | key length, value length and flag, key, value |
+//! | insert many | a count, one cell as above, and the others as differences from the one before |
+//! | remove | a count |
+//! | overwrite | an offset in the value, and as many new bytes as old |
+//! | splice | an offset, the number of old bytes, and the new bytes |
+
+use std::ops::Range;
+
+use super::edit::MISFIT;
+use super::{Cell, PAGE_SIZE, Page};
+use crate::{Lsn, Malformed, varint};
+
+const FORMAT: usize = 0;
+const INSERT_ONE: usize = 1;
+const INSERT_MANY: usize = 2;
+const REMOVE: usize = 3;
+const OVERWRITE: usize = 4;
+const SPLICE: usize = 5;
+const KIND_BITS: u32 = 3;
+
+/// Appends operations to a record's change. Slots count as the earlier operations left them.
+pub struct Change<'a>(pub &'a mut Vec<u8>);
+
+impl Change<'_> {
+    /// Empties the page, whatever it held.
+    pub fn format(&mut self, tree: u64, level: u8) {
+        self.start(FORMAT, level.into());
+        varint::put(self.0, tree);
+    }
+
+    pub fn insert<'c>(&mut self, slot: usize, mut cells: impl ExactSizeIterator<Item = Cell<'c>>) {
+        let count = cells.len();
+        let Some(mut previous) = cells.next() else { return };
+        if count == 1 {
+            self.start(INSERT_ONE, slot);
+        } else {
+            self.start(INSERT_MANY, slot);
+            self.number(count);
+        }
+        self.cell(previous);
+        for cell in cells {
+            let key = common_prefix(previous.key, cell.key);
+            let value = common_prefix(previous.value, cell.value);
+            self.number(key);
+            self.number(value);
+            self.cell(Cell { key: &cell.key[key..], value: &cell.value[value..], ..cell });
+            previous = cell;
+        }
+    }
+
+    pub fn remove(&mut self, slots: Range<usize>) {
+        if !slots.is_empty() {
+            self.start(REMOVE, slots.start);
+            self.number(slots.len());
+        }
+    }
+
+    /// Turns the value `old` into `new`, logging only the part that differs.
+    pub fn update(&mut self, slot: usize, old: &[u8], new: &[u8]) {
+        let offset = common_prefix(old, new);
+        let (old, new) = (&old[offset..], &new[offset..]);
+        let suffix = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
+        if old.len() > suffix || new.len() > suffix {
+            self.splice(slot, offset..offset + old.len() - suffix, &new[..new.len() - suffix]);
+        }
+    }
+
+    /// Replaces the range `old` of the slot's value.
+    pub fn splice(&mut self, slot: usize, old: Range<usize>, new: &[u8]) {
+        self.start(if old.len() == new.len() { OVERWRITE } else { SPLICE }, slot);
+        self.number(old.start);
+        if old.len() != new.len() {
+            self.number(old.len());
+        }
+        varint::put_bytes(self.0, new);
+    }
+
+    fn start(&mut self, kind: usize, slot: usize) {
+        self.number(slot << KIND_BITS | kind);
+    }
+
+    fn cell(&mut self, cell: Cell<'_>) {
+        self.number(cell.key.len());
+        self.number(cell.value.len() << 1 | usize::from(cell.external));
+        self.0.extend_from_slice(cell.key);
+        self.0.extend_from_slice(cell.value);
+    }
+
+    fn number(&mut self, number: usize) {
+        varint::put(self.0, number as u64);
+    }
+}
+
+/// Whether the change gives the same page whatever it is applied to.
+#[inline]
+pub fn starts_afresh(change: &[u8]) -> bool {
+    change.first().is_some_and(|&byte| usize::from(byte) % (1 << KIND_BITS) == FORMAT)
+}
+
+/// For tests of the layers that carry records: a change that adds `payload` as the page's first
+/// cell. If `afresh` it empties the page first; otherwise it is valid for any page with room.
+pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    if afresh {
+        Change(&mut bytes).format(1, 0);
+    }
+    Change(&mut bytes).insert(0, [Cell::new(&[], payload)].into_iter());
+    bytes
+}
+
+impl Page {
+    /// Applies one record of the batch `lsn`. After an error the page is of no use.
+    pub fn apply(&mut self, lsn: Lsn, mut change: &[u8]) -> Result<(), Malformed> {
+        while !change.is_empty() {
+            self.apply_operation(&mut change, None)?;
+        }
+        self.0[..8].copy_from_slice(&lsn.0.to_le_bytes());
+        Ok(())
+    }
+
+    /// Like [`Page::apply`], and appends to `undo` a change that brings the old cells back. Says
+    /// whether any cell left the page.
+    pub fn apply_reversibly(
+        &mut self,
+        lsn: Lsn,
+        mut change: &[u8],
+        undo: &mut Vec<u8>,
+    ) -> Result<bool, Malformed> {
+        let (start, mut shrank) = (undo.len(), false);
+        while !change.is_empty() {
+            let earlier = undo.len() - start;
+            let kind = self.apply_operation(&mut change, Some(Change(undo)))?;
+            shrank |= kind == FORMAT || kind == REMOVE;
+            // The last operation is undone first.
+            undo[start..].rotate_left(earlier);
+        }
+        self.0[..8].copy_from_slice(&lsn.0.to_le_bytes());
+        Ok(shrank)
+    }
+
+    fn apply_operation(
+        &mut self,
+        input: &mut &[u8],
+        undo: Option<Change<'_>>,
+    ) -> Result<usize, Malformed> {
+        let head = number(input)?;
+        let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
+        if kind != FORMAT {
+            self.check_header()?;
+        }
+        match kind {
+            FORMAT => {
+                let level = u8::try_from(slot).map_err(|_| MISFIT)?;
+                let tree = varint::take(input)?;
+                if let Some(mut undo) = undo {
+                    undo.format(self.tree(), self.level());
+                    self.save_cells(0..self.len(), undo)?;
+                }
+                self.format(tree, level);
+            }
+            INSERT_ONE | INSERT_MANY => {
+                let count = if kind == INSERT_ONE { 1 } else { number(input)? };
+                for index in 0..count {
+                    self.insert_encoded(slot + index, index > 0, input)?;
+                }
+                if let Some(mut undo) = undo {
+                    undo.remove(slot..slot + count);
+                }
+            }
+            REMOVE => {
+                let slots = slot..slot + number(input)?;
+                if let Some(undo) = undo {
+                    self.save_cells(slots.clone(), undo)?;
+                }
+                self.remove(slots)?;
+            }
+            OVERWRITE | SPLICE => {
+                let offset = number(input)?;
+                let old_length = if kind == SPLICE { Some(number(input)?) } else { None };
+                let new = varint::take_bytes(input)?;
+                let old = offset..offset + old_length.unwrap_or(new.len());
+                if let Some(mut undo) = undo {
+                    let value = &self.0[self.heap_place(slot)?.value];
+                    let saved = value.get(old.clone()).ok_or(MISFIT)?;
+                    undo.splice(slot, offset..offset + new.len(), saved);
+                }
+                self.splice(slot, old, new)?;
+            }
+            _ => return Err(Malformed("operation")),
+        }
+        Ok(kind)
+    }
+
+    fn insert_encoded(
+        &mut self,
+        slot: usize,
+        relative: bool,
+        input: &mut &[u8],
+    ) -> Result<(), Malformed> {
+        let shared = if relative { [number(input)?, number(input)?] } else { [0, 0] };
+        let (key_length, tagged) = (number(input)?, number(input)?);
+        let key = input.split_off(..key_length).ok_or(MISFIT)?;
+        let value = input.split_off(..tagged >> 1).ok_or(MISFIT)?;
+        let external = tagged & 1 == 1;
+        let new = self.open_cell(slot, shared[0] + key.len(), shared[1] + value.len(), external)?;
+        if relative {
+            let previous = self.heap_place(slot - 1)?;
+            let parts = [(previous.key, new.key.start), (previous.value, new.value.start)];
+            for ((source, target), length) in parts.into_iter().zip(shared) {
+                if length > source.len() {
+                    return Err(MISFIT);
+                }
+                self.0.copy_within(source.start..source.start + length, target);
+            }
+        }
+        self.0[new.key.start + shared[0]..new.key.end].copy_from_slice(key);
+        self.0[new.value.start + shared[1]..new.value.end].copy_from_slice(value);
+        Ok(())
+    }
+
+    fn save_cells(&self, slots: Range<usize>, mut undo: Change<'_>) -> Result<(), Malformed> {
+        if slots.clone().any(|slot| self.place(slot).is_none()) {
+            return Err(MISFIT);
+        }
+        undo.insert(slots.start, slots.map(|slot| self.cell(slot)));
+        Ok(())
+    }
+}
+
+/// A slot, count or length: small enough that sums of a few cannot overflow.
+#[inline]
+fn number(input: &mut &[u8]) -> Result<usize, Malformed> {
+    let number = varint::take(input)?;
+    if number < (PAGE_SIZE as u64) << KIND_BITS { Ok(number as usize) } else { Err(MISFIT) }
+}
+
+fn common_prefix(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(a, b)| a == b).count()
+}

@@ -1,0 +1,141 @@
+//! Changes to a page's cells. Each is a pure function of the page's bytes, and fails on a page or
+//! an argument that makes no sense.
+
+use std::ops::Range;
+
+use super::{
+    BAD_PAGE, CAPACITY, CELLS, CURRENT_FORMAT, DEAD, FORMAT, HEAP, LEVEL, PAGE_SIZE, Page, Place,
+    SLOT_BYTES, SLOTS, TREE, heap_bytes,
+};
+use crate::Malformed;
+
+pub(super) const MISFIT: Malformed = Malformed("record for this page");
+
+impl Page {
+    pub(super) fn format(&mut self, tree: u64, level: u8) {
+        self.0.fill(0);
+        self.0[TREE..CELLS].copy_from_slice(&tree.to_le_bytes());
+        self.0[LEVEL] = level;
+        self.0[FORMAT] = CURRENT_FORMAT;
+    }
+
+    /// Adds a cell with the given lengths, for the caller to fill.
+    pub(super) fn open_cell(
+        &mut self,
+        slot: usize,
+        key: usize,
+        value: usize,
+        external: bool,
+    ) -> Result<Place, Malformed> {
+        let (count, bytes) = (self.len(), heap_bytes(key, value));
+        if slot > count || self.used() + SLOT_BYTES + bytes > CAPACITY {
+            return Err(MISFIT);
+        }
+        if (count + 1) * SLOT_BYTES + self.field(HEAP) + bytes > CAPACITY {
+            self.compact()?;
+        }
+        let heap = self.field(HEAP) + bytes;
+        let start = PAGE_SIZE - heap;
+        self.0.copy_within(slot_bytes(slot..count), slot_at(slot + 1));
+        self.set_field(slot_at(slot), start);
+        self.set_field(CELLS, count + 1);
+        self.set_field(HEAP, heap);
+
+        let mut at = start;
+        for length in [key, value << 1 | usize::from(external)] {
+            if length < 0x80 {
+                self.0[at] = length as u8;
+                at += 1;
+            } else {
+                self.0[at] = length as u8 | 0x80;
+                self.0[at + 1] = (length >> 7) as u8;
+                at += 2;
+            }
+        }
+        Ok(Place { start, key: at..at + key, value: at + key..at + key + value, external })
+    }
+
+    pub(super) fn remove(&mut self, slots: Range<usize>) -> Result<(), Malformed> {
+        let count = self.len();
+        if slots.is_empty() || slots.end > count {
+            return Err(MISFIT);
+        }
+        let mut dead = self.field(DEAD);
+        for slot in slots.clone() {
+            let place = self.heap_place(slot)?;
+            self.0[place.start..place.value.end].fill(0);
+            dead += place.value.end - place.start;
+        }
+        if dead > self.field(HEAP) {
+            return Err(BAD_PAGE);
+        }
+        self.0.copy_within(slot_bytes(slots.end..count), slot_at(slots.start));
+        self.0[slot_bytes(count - slots.len()..count)].fill(0);
+        self.set_field(CELLS, count - slots.len());
+        self.set_field(DEAD, dead);
+        Ok(())
+    }
+
+    /// Replaces `old`, a range within the slot's value, by `new`.
+    pub(super) fn splice(
+        &mut self,
+        slot: usize,
+        old: Range<usize>,
+        new: &[u8],
+    ) -> Result<(), Malformed> {
+        let place = self.heap_place(slot)?;
+        if old.end > place.value.len() {
+            return Err(MISFIT);
+        }
+        let old = place.value.start + old.start..place.value.start + old.end;
+        if old.len() == new.len() {
+            self.0[old].copy_from_slice(new);
+            return Ok(());
+        }
+        let (before, after) = (place.key.start..old.start, old.end..place.value.end);
+        let content = [&self.0[before], new, &self.0[after]].concat();
+        self.remove(slot..slot + 1)?;
+        let key = place.key.len();
+        let moved = self.open_cell(slot, key, content.len() - key, place.external)?;
+        self.0[moved.key.start..moved.value.end].copy_from_slice(&content);
+        Ok(())
+    }
+
+    /// A cell that can be changed without harm to the header or the slots.
+    pub(super) fn heap_place(&self, slot: usize) -> Result<Place, Malformed> {
+        self.place(slot).filter(|place| place.start + self.field(HEAP) >= PAGE_SIZE).ok_or(MISFIT)
+    }
+
+    /// Squeezes out dead space. Cells keep their order in the heap, and so their ages.
+    fn compact(&mut self) -> Result<(), Malformed> {
+        self.check()?;
+        let mut cells = Vec::with_capacity(self.len());
+        for slot in 0..self.len() {
+            let place = self.heap_place(slot)?;
+            cells.push((place.start as u16, place.value.end as u16, slot as u16));
+        }
+        cells.sort_unstable();
+        let mut top = PAGE_SIZE;
+        for &(start, end, slot) in cells.iter().rev() {
+            top -= usize::from(end - start);
+            self.0.copy_within(usize::from(start)..usize::from(end), top);
+            self.set_field(slot_at(slot.into()), top);
+        }
+        self.0[slot_at(cells.len())..top].fill(0);
+        self.set_field(HEAP, PAGE_SIZE - top);
+        self.set_field(DEAD, 0);
+        Ok(())
+    }
+
+    fn set_field(&mut self, at: usize, value: usize) {
+        self.0[at..at + 2].copy_from_slice(&(value as u16).to_le_bytes());
+    }
+}
+
+fn slot_at(slot: usize) -> usize {
+    SLOTS + slot * SLOT_BYTES
+}
+
+fn slot_bytes(slots: Range<usize>) -> Range<usize> {
+    slot_at(slots.start)..slot_at(slots.end)
+}

@@ -1,0 +1,209 @@
+//! The page format, and the one `apply` that writer, replicas and storage nodes all use.
+//!
+//! ```text
+//! | lsn 8 | tree 8 | cells 2 | heap 2 | dead 2 | level 1 | format 1 | slots → … zeros … ← heap |
+//! ```
+//!
+//! A slot is the offset of a cell in the heap; slots are in key order. A cell is two lengths, a key
+//! and a value. Every byte that is not in use is zero, so that images compress.
+
+mod change;
+mod edit;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+pub use change::{Change, sample_change, starts_afresh};
+
+use crate::{Lsn, Malformed};
+
+pub const PAGE_SIZE: usize = 8192;
+/// Room for cells and their slots.
+pub const CAPACITY: usize = PAGE_SIZE - SLOTS;
+
+const TREE: usize = 8;
+const CELLS: usize = 16;
+const HEAP: usize = 18;
+const DEAD: usize = 20;
+const LEVEL: usize = 22;
+const FORMAT: usize = 23;
+const SLOTS: usize = 24;
+const SLOT_BYTES: usize = 2;
+const CURRENT_FORMAT: u8 = 1;
+
+const BAD_PAGE: Malformed = Malformed("page");
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Page(Box<[u8; PAGE_SIZE]>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell<'a> {
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    /// `value` only says where the real value is.
+    pub external: bool,
+}
+
+impl<'a> Cell<'a> {
+    pub fn new(key: &'a [u8], value: &'a [u8]) -> Self {
+        Self { key, value, external: false }
+    }
+
+    /// How much of [`CAPACITY`] the cell takes.
+    #[inline]
+    pub fn size(&self) -> usize {
+        SLOT_BYTES + heap_bytes(self.key.len(), self.value.len())
+    }
+}
+
+#[inline]
+fn heap_bytes(key: usize, value: usize) -> usize {
+    2 + usize::from(key >= 0x80) + usize::from(value >= 0x40) + key + value
+}
+
+/// Where a cell lies in its page. The ranges are in bounds.
+struct Place {
+    start: usize,
+    key: Range<usize>,
+    value: Range<usize>,
+    external: bool,
+}
+
+impl Page {
+    /// A page that was never written.
+    pub fn zeroed() -> Self {
+        Self(Box::new([0; PAGE_SIZE]))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        Ok(Self(Box::<[u8]>::from(bytes).try_into().map_err(|_| BAD_PAGE)?))
+    }
+
+    pub fn as_bytes(&self) -> &[u8; PAGE_SIZE] {
+        &self.0
+    }
+
+    /// The last batch that changed this page.
+    #[inline]
+    pub fn lsn(&self) -> Lsn {
+        Lsn(u64::from_le_bytes(*self.0.first_chunk().expect("a page holds its LSN")))
+    }
+
+    /// The tree that the page was last formatted for.
+    #[inline]
+    pub fn tree(&self) -> u64 {
+        u64::from_le_bytes(*self.0[TREE..].first_chunk().expect("a page holds its tree"))
+    }
+
+    /// Zero for a leaf.
+    #[inline]
+    pub fn level(&self) -> u8 {
+        self.0[LEVEL]
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.field(CELLS)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The sum of the cells' sizes.
+    #[inline]
+    pub fn used(&self) -> usize {
+        (self.len() * SLOT_BYTES + self.field(HEAP)).saturating_sub(self.field(DEAD))
+    }
+
+    /// The cell in `slot`, which must exist in a page that passed [`Page::check`].
+    #[inline]
+    pub fn cell(&self, slot: usize) -> Cell<'_> {
+        let Place { key, value, external, .. } = self.place(slot).expect("a checked page's slot");
+        Cell { key: &self.0[key], value: &self.0[value], external }
+    }
+
+    /// Bytes added to the heap since this cell was, which tells ascending inserts from random ones.
+    pub fn age(&self, slot: usize) -> usize {
+        (self.field(SLOTS + slot * SLOT_BYTES) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
+    }
+
+    /// Binary search of the slots from `first` on, answering as [`slice::binary_search`] does.
+    #[inline]
+    pub fn search(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
+        let (mut low, mut high) = (first, self.len());
+        while low < high {
+            let middle = (low + high) / 2;
+            match compare_keys(self.cell(middle).key, key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
+    }
+
+    /// Verifies that the header adds up and that every slot holds a cell.
+    pub fn check(&self) -> Result<(), Malformed> {
+        self.check_header()?;
+        let mut live = 0;
+        for slot in 0..self.len() {
+            let place = self.place(slot).ok_or(BAD_PAGE)?;
+            if place.start < PAGE_SIZE - self.field(HEAP) {
+                return Err(BAD_PAGE);
+            }
+            live += place.value.end - place.start;
+        }
+        if live + self.field(DEAD) == self.field(HEAP) { Ok(()) } else { Err(BAD_PAGE) }
+    }
+
+    #[inline]
+    fn check_header(&self) -> Result<(), Malformed> {
+        let sound = self.0[FORMAT] <= CURRENT_FORMAT
+            && self.len() * SLOT_BYTES + self.field(HEAP) <= CAPACITY
+            && self.field(DEAD) <= self.field(HEAP);
+        if sound { Ok(()) } else { Err(BAD_PAGE) }
+    }
+
+    #[inline]
+    fn field(&self, at: usize) -> usize {
+        usize::from(u16::from_le_bytes([self.0[at], self.0[at + 1]]))
+    }
+
+    #[inline(always)]
+    fn place(&self, slot: usize) -> Option<Place> {
+        if slot >= self.len().min(CAPACITY / SLOT_BYTES) {
+            return None;
+        }
+        let start = self.field(SLOTS + slot * SLOT_BYTES);
+        let mut at = start;
+        let mut length = || {
+            let low = usize::from(*self.0.get(at)?);
+            at += 1;
+            if low < 0x80 {
+                return Some(low);
+            }
+            at += 1;
+            Some(low & 0x7f | usize::from(*self.0.get(at - 1)?) << 7)
+        };
+        let (key, tagged) = (length()?, length()?);
+        let (key, value) = (at..at + key, at + key..at + key + (tagged >> 1));
+        (value.end <= PAGE_SIZE).then_some(Place { start, key, value, external: tagged & 1 == 1 })
+    }
+}
+
+/// The order of byte strings. Keys are short, so whole words beat a call of `memcmp`.
+#[inline]
+pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    while let (Some((a, left_rest)), Some((b, right_rest))) =
+        (left.split_first_chunk(), right.split_first_chunk())
+    {
+        if a != b {
+            return u64::from_be_bytes(*a).cmp(&u64::from_be_bytes(*b));
+        }
+        (left, right) = (left_rest, right_rest);
+    }
+    left.iter().cmp(right)
+}

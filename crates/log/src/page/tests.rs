@@ -1,0 +1,117 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+type Model = Vec<(Vec<u8>, Vec<u8>, bool)>;
+
+fn cells(page: &Page) -> Model {
+    let owned = |cell: Cell<'_>| (cell.key.to_vec(), cell.value.to_vec(), cell.external);
+    (0..page.len()).map(|slot| owned(page.cell(slot))).collect()
+}
+
+fn borrowed(model: &Model) -> impl ExactSizeIterator<Item = Cell<'_>> {
+    model.iter().map(|(key, value, external)| Cell { key, value, external: *external })
+}
+
+fn size(model: &Model) -> usize {
+    borrowed(model).map(|cell| cell.size()).sum()
+}
+
+/// Encodes one operation made from random parts, if it fits, and does it to the model.
+fn operate(model: &mut Model, (kind, at, new): (u8, usize, Model), mut change: Change<'_>) {
+    let slot = at % (model.len() + 1);
+    let fits = size(model) + size(&new) <= CAPACITY;
+    match kind {
+        0 => {
+            change.format(7, 0);
+            model.clear();
+        }
+        1..=6 => {
+            let slots = slot..model.len().min(slot + new.len());
+            change.remove(slots.clone());
+            model.drain(slots);
+        }
+        7..=20 if fits && slot < model.len() => {
+            change.update(slot, &model[slot].1, &new[0].1);
+            model[slot].1 = new[0].1.clone();
+        }
+        _ if fits => {
+            change.insert(slot, borrowed(&new));
+            model.splice(slot..slot, new);
+        }
+        _ => {}
+    }
+}
+
+fn operation() -> impl Strategy<Value = (u8, usize, Model)> {
+    let bytes = || prop_oneof![vec(1..3u8, 0..6), vec(1..3u8, 60..140)];
+    (0..40u8, any::<usize>(), vec((bytes(), bytes(), any::<bool>()), 1..5))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn changes_do_what_they_say_and_can_be_undone(records in vec(vec(operation(), 1..4), 1..60)) {
+        let (mut page, mut model) = (Page::zeroed(), Model::new());
+        for operations in records {
+            let (before, mut change, mut undo) = (model.clone(), Vec::new(), Vec::new());
+            for operation in operations {
+                operate(&mut model, operation, Change(&mut change));
+            }
+            let mut twin = page.clone();
+            page.apply(Lsn(9), &change).unwrap();
+            twin.apply_reversibly(Lsn(9), &change, &mut undo).unwrap();
+            prop_assert!(page == twin);
+            page.check().unwrap();
+            prop_assert_eq!(&cells(&page), &model);
+            prop_assert_eq!(page.used(), size(&model));
+            let in_use = page.0[SLOTS..].iter().filter(|&&byte| byte != 0).count();
+            prop_assert!(in_use <= page.used(), "free space must be zero");
+
+            twin.apply(Lsn(8), &undo).unwrap();
+            prop_assert_eq!(cells(&twin), before);
+        }
+    }
+
+    #[test]
+    fn damaged_pages_and_changes_never_panic(
+        operations in vec(operation(), 40),
+        damage in vec((0..PAGE_SIZE, any::<u8>()), 200),
+    ) {
+        let (mut page, mut model) = (Page::zeroed(), Model::new());
+        for (operation, damage) in operations.into_iter().zip(damage.chunks(5)) {
+            let mut change = Vec::new();
+            operate(&mut model, operation, Change(&mut change));
+            for &(at, byte) in damage {
+                for at in [at, at % 64] {
+                    let mut damaged = page.clone();
+                    damaged.0[at] = byte;
+                    let _ = damaged.apply_reversibly(Lsn(1), &change, &mut Vec::new());
+                }
+                let mut damaged = change.clone();
+                if let Some(target) = damaged.get_mut(at % 8) {
+                    *target = byte;
+                }
+                let _ = page.clone().apply_reversibly(Lsn(1), &damaged, &mut Vec::new());
+            }
+            page.apply(Lsn(1), &change).unwrap();
+        }
+    }
+
+    #[test]
+    fn keys_compare_as_byte_strings(left in vec(0..2u8, 0..20), right in vec(0..2u8, 0..20)) {
+        prop_assert_eq!(compare_keys(&left, &right), left.cmp(&right));
+    }
+}
+
+#[test]
+fn a_change_that_starts_afresh_ignores_the_old_page() {
+    let change = sample_change(true, b"new");
+    assert!(starts_afresh(&change) && !starts_afresh(&sample_change(false, b"new")));
+    let (mut clean, mut dirty) = (Page::zeroed(), Page::from_bytes(&[0xff; PAGE_SIZE]).unwrap());
+    clean.apply(Lsn(3), &change).unwrap();
+    dirty.apply(Lsn(3), &change).unwrap();
+    assert!(clean == dirty);
+}
