@@ -77,7 +77,7 @@ pub enum Answer {
         id: u64,
         groups: Vec<(GroupId, Option<Vec<PageId>>)>,
     },
-    /// Time since the last of: this boot, a rise of the epoch, and a message from the epoch's holder
+    /// Time since the last of: this boot, a rise of the epoch, and an [`Append`] of this epoch
     /// with `hears_you` set.
     Hearing {
         id: u64,
@@ -89,7 +89,8 @@ pub enum Answer {
     Peer(Bytes),
 }
 
-/// Slices to journal; with none, a heartbeat. Always answered by an [`Ack`], though one may answer
+/// Slices to journal; with none, a heartbeat, which is sent during recovery too.
+/// Always answered by an [`Ack`], though one may answer
 /// several. Slices may repeat, and may come out of order: one that does not link to the complete
 /// point is held until the hole before it is filled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -160,7 +161,6 @@ pub struct Fence {
     /// Echoed, so that a recovery that starts over takes only fresh reports.
     pub attempt: u32,
     pub history: History,
-    pub hears_you: bool,
 }
 
 /// Covers every slice that the node acknowledged, or ever will, in an earlier epoch; and no slice
@@ -225,7 +225,6 @@ pub struct Assigned {
 pub struct CatchUp {
     /// Limits this node's copying of files for wants that are not urgent.
     pub bytes_per_second: u64,
-    pub hears_you: bool,
     pub wants: Vec<Want>,
 }
 
