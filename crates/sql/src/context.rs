@@ -5,12 +5,13 @@ use std::sync::Arc;
 use ledgerline_engine::{Error, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
-use crate::catalog::{Catalog, SearchPath};
+use crate::catalog::{Catalog, CatalogCache, SearchPath};
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
 pub struct Context {
     pub txn: Transaction,
     pub catalog: Arc<Catalog>,
+    pub catalogs: Arc<CatalogCache>,
     /// The current role and its schemas. The session keeps it in step with `catalog`.
     pub path: SearchPath,
     /// The time zone and the clocks.
@@ -29,6 +30,21 @@ pub struct ExecState {
 }
 
 impl Context {
+    /// Makes `catalog` the one that the next statement sees, and `path` match it.
+    pub async fn refresh_catalog(&mut self) -> Result<()> {
+        let generation = self.catalog.generation();
+        self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
+        if self.catalog.generation() != generation {
+            self.resolve_path();
+        }
+        Ok(())
+    }
+
+    /// Call when the catalog, the current role or the `search_path` setting has changed.
+    pub fn resolve_path(&mut self) {
+        self.path = self.catalog.search_path(self.path.role, &["$user", "public"]);
+    }
+
     /// Checks the foreign keys that were put off. Call before committing.
     pub async fn check_deferred(&mut self) -> Result<()> {
         Ok(())

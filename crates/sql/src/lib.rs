@@ -3,10 +3,12 @@
 
 pub mod catalog;
 mod context;
+pub mod ddl;
 pub mod parse;
 mod rows;
 mod scalar;
 mod statement;
+pub mod system;
 mod table;
 
 pub use context::{Context, EngineResult, engine_error};

@@ -1,9 +1,39 @@
 //! The catalog: every schema, table, function and role, as an immutable snapshot.
 
-pub type Oid = u32;
-pub type ColumnId = usize;
-pub struct Catalog;
-pub struct SearchPath;
-pub struct Relation;
-pub struct Index;
-pub struct ForeignKey;
+mod constraint;
+mod function;
+mod password;
+mod privilege;
+mod relation;
+mod snapshot;
+mod store;
+mod types;
+
+pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger};
+pub use function::{Function, Language, Parameter, ParameterMode};
+pub use password::ScramVerifier;
+pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
+pub use relation::{
+    Column, ColumnId, Identity, Relation, RelationKind, Sequence, StoredSql, Table, View,
+    ViewSource,
+};
+pub use snapshot::{Catalog, Database, EnumLabel, EnumType, Object, Schema, SearchPath};
+pub use store::{CatalogCache, bootstrap};
+
+pub use ledgerline_engine::TreeId;
+/// Names one object for good. Objects of all kinds draw from one counter.
+pub use ledgerline_value::Oid;
+
+// Tools know these by number, so they are PostgreSQL's.
+pub const BOOTSTRAP_SUPERUSER: Oid = 10;
+pub const PG_CATALOG: Oid = 11;
+pub const PUBLIC_SCHEMA: Oid = 2200;
+pub const INFORMATION_SCHEMA: Oid = 13000;
+pub const FIRST_USER_OID: Oid = 16384;
+
+pub const DATABASE: Oid = 5;
+pub const DATABASE_NAME: &str = "ledgerline";
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "TreeId")]
+struct StoredTreeId(u64);

@@ -1,0 +1,132 @@
+//! What hangs on a table: indexes, constraints and triggers.
+
+use ledgerline_value::Type;
+use serde::{Deserialize, Serialize};
+
+use super::{ColumnId, Oid, StoredSql, TreeId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    /// Also the name of its constraint, if it has one.
+    pub name: String,
+    #[serde(with = "super::StoredTreeId")]
+    pub tree: TreeId,
+    pub keys: Vec<IndexKey>,
+    /// `INCLUDE` columns. They change no answer, and need not be stored.
+    pub include: Vec<ColumnId>,
+    pub unique: bool,
+    pub nulls_not_distinct: bool,
+    /// Only rows for which this is true are in the index.
+    pub predicate: Option<StoredSql>,
+    /// The PRIMARY KEY or UNIQUE constraint that it enforces.
+    pub constraint: Option<Oid>,
+    pub comment: Option<String>,
+    pub constraint_comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexKey {
+    pub source: KeySource,
+    #[serde(with = "super::types")]
+    pub ty: Type,
+    pub descending: bool,
+    pub nulls_first: bool,
+    /// `text_pattern_ops` and its kin. Text sorts by bytes anyway, so this is only kept for dumps.
+    pub operator_class: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum KeySource {
+    Column(ColumnId),
+    Expression(StoredSql),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub expression: StoredSql,
+    /// False after `NOT VALID`: new rows are checked, old ones may break it.
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    pub child: Oid,
+    pub columns: Vec<ColumnId>,
+    pub parent: Oid,
+    /// Pairs with `columns` by position, which may differ from the order in `parent_index`.
+    pub parent_columns: Vec<ColumnId>,
+    /// The parent's primary key or a unique index, on exactly `parent_columns`.
+    pub parent_index: Oid,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+    pub match_full: bool,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub function: Oid,
+    pub arguments: Vec<String>,
+    pub before: bool,
+    pub for_each_row: bool,
+    pub on_insert: bool,
+    pub on_update: bool,
+    pub on_delete: bool,
+    /// `UPDATE OF` these; empty for any column.
+    pub update_columns: Vec<ColumnId>,
+    /// Over `old` and `new`.
+    pub when: Option<StoredSql>,
+    pub enabled: bool,
+    pub comment: Option<String>,
+}
+
+impl IndexKey {
+    pub fn column(&self) -> Option<ColumnId> {
+        match self.source {
+            KeySource::Column(id) => Some(id),
+            KeySource::Expression(_) => None,
+        }
+    }
+}
+
+impl Index {
+    /// The key's columns, unless some part of it is an expression.
+    pub fn key_columns(&self) -> Option<Vec<ColumnId>> {
+        self.keys.iter().map(IndexKey::column).collect()
+    }
+
+    pub fn expressions(&self) -> impl Iterator<Item = &StoredSql> {
+        let keys = self.keys.iter().filter_map(|key| match &key.source {
+            KeySource::Expression(expression) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+        keys.chain(&self.predicate)
+    }
+
+    /// Whether a change to this column can change the index.
+    pub fn reads(&self, column: ColumnId) -> bool {
+        self.keys.iter().any(|key| key.column() == Some(column))
+            || self.include.contains(&column)
+            || self.expressions().any(|expression| expression.columns.contains(&column))
+    }
+}

@@ -1,0 +1,105 @@
+//! User-defined functions and procedures.
+
+use ledgerline_value::{Field, Signature, Type, Volatility};
+use serde::{Deserialize, Serialize};
+
+use super::{Acl, Oid, StoredSql};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+    pub is_procedure: bool,
+    pub parameters: Vec<Parameter>,
+    /// `record` if there are several output parameters; see [`Function::result_type`].
+    #[serde(with = "super::types")]
+    pub returns: Type,
+    pub returns_set: bool,
+    pub language: Language,
+    /// As written. As in PostgreSQL, its names are looked up when it runs.
+    pub body: String,
+    #[serde(with = "StoredVolatility")]
+    pub volatility: Volatility,
+    pub strict: bool,
+    pub security_definer: bool,
+    /// `SET name = value` clauses, in force during a call.
+    pub settings: Vec<(String, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    #[serde(with = "super::types")]
+    pub ty: Type,
+    pub mode: ParameterMode,
+    pub default: Option<StoredSql>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+    /// A column of `RETURNS TABLE`.
+    Table,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Volatility")]
+enum StoredVolatility {
+    Immutable,
+    Stable,
+    Volatile,
+}
+
+impl Function {
+    /// The parameters that tell it from others of its name.
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters
+            .iter()
+            .filter(|p| matches!(p.mode, ParameterMode::In | ParameterMode::InOut))
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|p| p.mode != ParameterMode::In)
+    }
+
+    /// `returns`, with the fields that the output parameters give a record.
+    pub fn result_type(&self) -> Type {
+        if self.returns != Type::Record || self.outputs().next().is_none() {
+            return self.returns.clone();
+        }
+        let fields = self.outputs().enumerate().map(|(position, parameter)| Field {
+            name: match parameter.name.as_str() {
+                "" => format!("column{}", position + 1),
+                name => name.to_owned(),
+            },
+            ty: parameter.ty.clone(),
+        });
+        Type::record_of(fields.collect::<Vec<_>>())
+    }
+
+    pub fn input_types(&self) -> Vec<Type> {
+        self.inputs().map(|parameter| parameter.ty.clone()).collect()
+    }
+
+    pub fn signature(&self) -> Signature {
+        let defaults = self.inputs().filter(|parameter| parameter.default.is_some()).count();
+        Signature { defaults, ..Signature::new(self.input_types(), self.result_type()) }
+    }
+
+    pub fn noun(&self) -> &'static str {
+        if self.is_procedure { "procedure" } else { "function" }
+    }
+}

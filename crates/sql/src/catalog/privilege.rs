@@ -1,0 +1,289 @@
+//! Roles, and what each may do to an object.
+
+use ledgerline_value::{Result, SqlError, error};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Function, Oid, Relation, Schema};
+
+/// The grantee that stands for every role.
+pub const PUBLIC: Oid = 0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub superuser: bool,
+    pub inherit: bool,
+    pub create_role: bool,
+    pub create_db: bool,
+    pub login: bool,
+    /// Without one, the role cannot log in.
+    pub verifier: Option<super::ScramVerifier>,
+    pub member_of: Vec<Membership>,
+    /// `ALTER ROLE … SET`: applied at login.
+    pub settings: Vec<(String, String)>,
+    pub comment: Option<String>,
+}
+
+impl Role {
+    /// With the defaults of `CREATE ROLE`.
+    pub fn new(oid: Oid, name: &str) -> Role {
+        Role {
+            oid,
+            name: name.into(),
+            superuser: false,
+            inherit: true,
+            create_role: false,
+            create_db: false,
+            login: false,
+            verifier: None,
+            member_of: Vec::new(),
+            settings: Vec::new(),
+            comment: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    pub role: Oid,
+    pub grantor: Oid,
+    pub admin: bool,
+}
+
+/// A set of privileges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges(u16);
+
+impl Privileges {
+    pub const NONE: Self = Self(0);
+    pub const INSERT: Self = Self(1);
+    pub const SELECT: Self = Self(1 << 1);
+    pub const UPDATE: Self = Self(1 << 2);
+    pub const DELETE: Self = Self(1 << 3);
+    pub const TRUNCATE: Self = Self(1 << 4);
+    pub const REFERENCES: Self = Self(1 << 5);
+    pub const TRIGGER: Self = Self(1 << 6);
+    pub const EXECUTE: Self = Self(1 << 7);
+    pub const USAGE: Self = Self(1 << 8);
+    pub const CREATE: Self = Self(1 << 9);
+    pub const TEMPORARY: Self = Self(1 << 10);
+    pub const CONNECT: Self = Self(1 << 11);
+
+    pub const ALL_ON_TABLE: Self = Self(0x7f);
+    pub const ALL_ON_SEQUENCE: Self = Self::SELECT.with(Self::UPDATE).with(Self::USAGE);
+    pub const ALL_ON_SCHEMA: Self = Self::USAGE.with(Self::CREATE);
+    pub const ALL_ON_DATABASE: Self = Self::CREATE.with(Self::TEMPORARY).with(Self::CONNECT);
+
+    /// Each privilege with its keyword and its letter in an `aclitem`, in PostgreSQL's order.
+    pub const NAMED: [(Self, &'static str, char); 12] = [
+        (Self::INSERT, "INSERT", 'a'),
+        (Self::SELECT, "SELECT", 'r'),
+        (Self::UPDATE, "UPDATE", 'w'),
+        (Self::DELETE, "DELETE", 'd'),
+        (Self::TRUNCATE, "TRUNCATE", 'D'),
+        (Self::REFERENCES, "REFERENCES", 'x'),
+        (Self::TRIGGER, "TRIGGER", 't'),
+        (Self::EXECUTE, "EXECUTE", 'X'),
+        (Self::USAGE, "USAGE", 'U'),
+        (Self::CREATE, "CREATE", 'C'),
+        (Self::TEMPORARY, "TEMPORARY", 'T'),
+        (Self::CONNECT, "CONNECT", 'c'),
+    ];
+
+    pub fn from_keyword(keyword: &str) -> Option<Self> {
+        let keyword = if keyword.eq_ignore_ascii_case("temp") { "temporary" } else { keyword };
+        Self::NAMED.iter().find(|named| named.1.eq_ignore_ascii_case(keyword)).map(|named| named.0)
+    }
+
+    pub const fn with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub const fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    pub const fn common(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub const fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub const fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
+/// Who may do what to one object. `None` until the first GRANT or REVOKE, and means the default
+/// for that kind of object.
+pub type Acl = Option<Vec<Grant>>;
+
+/// Always made in the name of the object's owner: there are no grant options.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub grantee: Oid,
+    pub privileges: Privileges,
+}
+
+/// An object with an owner and an access list.
+pub trait Secured {
+    fn owner(&self) -> Oid;
+    fn acl(&self) -> &Acl;
+    /// Every privilege that makes sense for it.
+    fn all_privileges(&self) -> Privileges;
+    fn public_by_default(&self) -> Privileges {
+        Privileges::NONE
+    }
+    /// As in "permission denied for table accounts".
+    fn noun_and_name(&self) -> (&'static str, &str);
+
+    fn grants(&self) -> Vec<Grant> {
+        self.acl().clone().unwrap_or_else(|| {
+            let public = Grant { grantee: PUBLIC, privileges: self.public_by_default() };
+            let owner = Grant { grantee: self.owner(), privileges: self.all_privileges() };
+            [public, owner].into_iter().filter(|g| g.privileges != Privileges::NONE).collect()
+        })
+    }
+}
+
+impl Secured for Relation {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        if self.sequence().is_some() {
+            Privileges::ALL_ON_SEQUENCE
+        } else {
+            Privileges::ALL_ON_TABLE
+        }
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        (self.noun(), &self.name)
+    }
+}
+
+impl Secured for Function {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        Privileges::EXECUTE
+    }
+    fn public_by_default(&self) -> Privileges {
+        Privileges::EXECUTE
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        (self.noun(), &self.name)
+    }
+}
+
+impl Secured for Schema {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        Privileges::ALL_ON_SCHEMA
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        ("schema", &self.name)
+    }
+}
+
+impl Secured for super::Database {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        Privileges::ALL_ON_DATABASE
+    }
+    fn public_by_default(&self) -> Privileges {
+        Privileges::CONNECT.with(Privileges::TEMPORARY)
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        ("database", &self.name)
+    }
+}
+
+impl Catalog {
+    pub fn is_superuser(&self, role: Oid) -> bool {
+        self.role(role).is_some_and(|role| role.superuser)
+    }
+
+    /// Whether `role` may `SET ROLE` to `other`.
+    pub fn is_member_of(&self, role: Oid, other: Oid) -> bool {
+        self.is_superuser(role) || self.reaches(role, other, false)
+    }
+
+    /// Whether `role` has the privileges of `other` without `SET ROLE`.
+    pub fn acts_as(&self, role: Oid, other: Oid) -> bool {
+        self.is_superuser(role) || self.reaches(role, other, true)
+    }
+
+    /// Follows memberships, which DDL keeps free of cycles.
+    pub(crate) fn reaches(&self, role: Oid, other: Oid, inheriting: bool) -> bool {
+        let mut seen = vec![role];
+        let mut next = 0;
+        while let Some(&oid) = seen.get(next) {
+            if oid == other {
+                return true;
+            }
+            next += 1;
+            let Some(role) = self.role(oid).filter(|role| role.inherit || !inheriting) else {
+                continue;
+            };
+            for membership in &role.member_of {
+                if !seen.contains(&membership.role) {
+                    seen.push(membership.role);
+                }
+            }
+        }
+        false
+    }
+
+    /// All that `role` may do to `object`.
+    pub fn privileges(&self, role: Oid, object: &dyn Secured) -> Privileges {
+        if self.is_superuser(role) {
+            return object.all_privileges();
+        }
+        let applies = |grant: &&Grant| grant.grantee == PUBLIC || self.acts_as(role, grant.grantee);
+        object
+            .grants()
+            .iter()
+            .filter(applies)
+            .fold(Privileges::NONE, |all, g| all.with(g.privileges))
+    }
+
+    /// Fails with 42501 unless `role` has all of `needed`. Any GRANT or REVOKE makes a new
+    /// [`Catalog::generation`], so a plan cached by generation and role need check only once.
+    pub fn require(&self, role: Oid, object: &dyn Secured, needed: Privileges) -> Result<()> {
+        if self.privileges(role, object).contains(needed) { Ok(()) } else { Err(denied(object)) }
+    }
+
+    pub fn require_owner(&self, role: Oid, object: &dyn Secured) -> Result<()> {
+        if self.acts_as(role, object.owner()) {
+            return Ok(());
+        }
+        let (noun, name) = object.noun_and_name();
+        Err(error!(INSUFFICIENT_PRIVILEGE, "must be owner of {noun} {name}"))
+    }
+}
+
+pub fn denied(object: &dyn Secured) -> SqlError {
+    let (noun, name) = object.noun_and_name();
+    error!(INSUFFICIENT_PRIVILEGE, "permission denied for {noun} {name}")
+}

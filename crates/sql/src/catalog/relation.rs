@@ -1,0 +1,220 @@
+//! Tables, views and sequences: whatever a query can name in `FROM`.
+
+use ledgerline_value::Type;
+use serde::{Deserialize, Serialize};
+
+use super::{Acl, Check, ForeignKey, Index, Oid, TreeId, Trigger};
+
+/// A column's position in [`Relation::columns`]. It never changes and is never reused, because a
+/// dropped column keeps its place. PostgreSQL's `attnum` is one more.
+pub type ColumnId = usize;
+
+/// SQL text that the catalog keeps valid: the names of user objects in it are schema-qualified,
+/// and DDL rewrites it when something that it names is renamed. So whoever binds it needs no
+/// search path and no name history.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoredSql {
+    pub sql: String,
+    /// The relations, functions and types that the text names.
+    pub uses: Vec<Oid>,
+    /// For an expression on a table, the columns of that table that it reads.
+    pub columns: Vec<ColumnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relation {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+    /// Includes dropped columns. A stored row may be shorter than this: the rest are NULL.
+    pub columns: Vec<Column>,
+    pub kind: RelationKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RelationKind {
+    Table(Table),
+    View(View),
+    Sequence(Sequence),
+    /// Computed from the catalog or the node's state; see [`crate::system`].
+    System,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    #[serde(with = "super::types")]
+    pub ty: Type,
+    /// PostgreSQL's `atttypmod`; -1 for none.
+    pub typmod: i32,
+    pub not_null: bool,
+    /// Serial and identity columns have a call of `nextval` here.
+    pub default: Option<StoredSql>,
+    pub identity: Option<Identity>,
+    /// `default` is a `GENERATED ALWAYS AS (…) STORED` expression over the row's other columns.
+    pub generated: bool,
+    pub dropped: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    Always,
+    ByDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// The rows, keyed by the primary key, or by a hidden row id if there is none.
+    #[serde(with = "super::StoredTreeId")]
+    pub tree: TreeId,
+    /// The order of the rows in `tree`; its own `tree` is the same one. Its keys are plain
+    /// ascending columns, all NOT NULL.
+    pub primary_key: Option<Index>,
+    /// Every other index, each in a tree of its own.
+    pub indexes: Vec<Index>,
+    /// In name order, which is the order in which PostgreSQL checks them.
+    pub checks: Vec<Check>,
+    /// Those of which this table is the child; [`super::Catalog::references_to`] has the others.
+    pub foreign_keys: Vec<ForeignKey>,
+    /// In name order, which is the order in which they fire.
+    pub triggers: Vec<Trigger>,
+    /// `WITH (fillfactor = …)` and the like: they tune PostgreSQL's heap and change no answer, so
+    /// they are only kept for dumps.
+    pub options: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// One SELECT. Its outputs are the relation's columns, by position. It reads with the rights
+    /// of the view's owner.
+    pub query: StoredSql,
+    /// The query as it was created, from which `query` is derived again when a source changes.
+    pub original: String,
+    pub sources: Vec<ViewSource>,
+}
+
+/// A relation as a view saw it at creation. The view keeps seeing these names and columns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    pub relation: Oid,
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<(ColumnId, String)>,
+    /// The columns that the view may read, which therefore cannot be dropped or retyped.
+    pub read: Vec<ColumnId>,
+}
+
+/// A sequence's definition. Its position is kept apart, so that `nextval` leaves the catalog alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    #[serde(with = "super::types")]
+    pub ty: Type,
+    pub start: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cache: i64,
+    pub cycle: bool,
+    /// The table and column with which it is dropped.
+    pub owned_by: Option<(Oid, ColumnId)>,
+    /// Names the stored position. A restart takes a new one, which is how it can be rolled back.
+    pub counter: Oid,
+    /// The first value that `counter` hands out.
+    pub first: i64,
+}
+
+impl Column {
+    pub fn new(name: impl Into<String>, ty: Type, typmod: i32) -> Column {
+        Column {
+            name: name.into(),
+            ty,
+            typmod,
+            not_null: false,
+            default: None,
+            identity: None,
+            generated: false,
+            dropped: false,
+            comment: None,
+        }
+    }
+}
+
+impl Relation {
+    /// The columns that have not been dropped, in order.
+    pub fn live_columns(&self) -> impl Iterator<Item = (ColumnId, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
+    }
+
+    pub fn column_id(&self, name: &str) -> Option<ColumnId> {
+        self.live_columns().find(|(_, column)| column.name == name).map(|(id, _)| id)
+    }
+
+    pub fn table(&self) -> Option<&Table> {
+        match &self.kind {
+            RelationKind::Table(table) => Some(table),
+            _ => None,
+        }
+    }
+
+    pub fn table_mut(&mut self) -> Option<&mut Table> {
+        match &mut self.kind {
+            RelationKind::Table(table) => Some(table),
+            _ => None,
+        }
+    }
+
+    pub fn view(&self) -> Option<&View> {
+        match &self.kind {
+            RelationKind::View(view) => Some(view),
+            _ => None,
+        }
+    }
+
+    pub fn sequence(&self) -> Option<&Sequence> {
+        match &self.kind {
+            RelationKind::Sequence(sequence) => Some(sequence),
+            _ => None,
+        }
+    }
+
+    /// The primary key, then the other indexes; nothing unless this is a table.
+    pub fn indexes(&self) -> impl Iterator<Item = &Index> {
+        self.table().into_iter().flat_map(Table::all_indexes)
+    }
+
+    /// The word that PostgreSQL's messages use for this kind of relation.
+    pub fn noun(&self) -> &'static str {
+        match self.kind {
+            RelationKind::Table(_) | RelationKind::System => "table",
+            RelationKind::View(_) => "view",
+            RelationKind::Sequence(_) => "sequence",
+        }
+    }
+}
+
+impl Table {
+    pub fn new(tree: TreeId) -> Table {
+        Table {
+            tree,
+            primary_key: None,
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            triggers: Vec::new(),
+            options: Vec::new(),
+        }
+    }
+
+    /// The primary key, then the other indexes.
+    pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.primary_key.iter().chain(&self.indexes)
+    }
+
+    pub fn all_indexes_mut(&mut self) -> impl Iterator<Item = &mut Index> {
+        self.primary_key.iter_mut().chain(&mut self.indexes)
+    }
+}

@@ -1,0 +1,354 @@
+//! One immutable version of the whole catalog, and the look-ups on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, bail, error};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::store::{Header, Origin};
+use super::{Acl, ForeignKey, Function, Index, Oid, PG_CATALOG, Privileges, Relation, Role};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+/// The volume's one database.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub comment: Option<String>,
+    /// In sort order.
+    pub labels: Vec<EnumLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumLabel {
+    pub oid: Oid,
+    pub name: String,
+    /// Never changes. Ranks start far apart, so that a label can be added between two others.
+    pub rank: i64,
+}
+
+/// What is stored under one key of the catalog's tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Database(Arc<Database>),
+    Schema(Arc<Schema>),
+    Relation(Arc<Relation>),
+    Function(Arc<Function>),
+    Enum(Arc<EnumType>),
+    Role(Arc<Role>),
+}
+
+/// The schemas in which a role's unqualified names are looked up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SearchPath {
+    pub role: Oid,
+    /// Those that the setting names, that exist, and that the role may use. `pg_catalog` is
+    /// searched before them unless it is among them.
+    pub schemas: Vec<Oid>,
+}
+
+impl SearchPath {
+    pub fn searched(&self) -> impl Iterator<Item = Oid> {
+        let implicit = (!self.schemas.contains(&PG_CATALOG)).then_some(PG_CATALOG);
+        implicit.into_iter().chain(self.schemas.iter().copied())
+    }
+}
+
+/// The names in one schema.
+#[derive(Clone, Debug, Default)]
+struct Names {
+    /// Indexes share this name space with relations.
+    relations: FxHashMap<String, Oid>,
+    functions: FxHashMap<String, Vec<Oid>>,
+    enums: FxHashMap<String, Oid>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub(super) header: Header,
+    pub(super) origin: Origin,
+    /// Everything below this field is derived from it by `insert` and `remove`.
+    pub(super) objects: BTreeMap<Oid, Object>,
+    schemas: FxHashMap<String, Oid>,
+    roles: FxHashMap<String, Oid>,
+    names: FxHashMap<Oid, Arc<Names>>,
+    index_tables: FxHashMap<Oid, Oid>,
+    /// For each parent table, the child of each foreign key that refers to it.
+    children: FxHashMap<Oid, Vec<Oid>>,
+}
+
+macro_rules! by_oid {
+    ($one:ident, $all:ident, $variant:ident, $type:ty) => {
+        pub fn $one(&self, oid: Oid) -> Option<&Arc<$type>> {
+            match self.objects.get(&oid)? {
+                Object::$variant(object) => Some(object),
+                _ => None,
+            }
+        }
+
+        /// In order of creation.
+        pub fn $all(&self) -> impl Iterator<Item = &Arc<$type>> {
+            self.objects.values().filter_map(|object| match object {
+                Object::$variant(object) => Some(object),
+                _ => None,
+            })
+        }
+    };
+}
+
+impl Catalog {
+    /// Two catalogs with the same generation are the same: a plan made against
+    /// one is good for the other.
+    pub fn generation(&self) -> u64 {
+        self.header.generation
+    }
+
+    by_oid!(schema, schemas, Schema, Schema);
+    by_oid!(relation, relations, Relation, Relation);
+    by_oid!(function, functions, Function, Function);
+    by_oid!(enum_type, enum_types, Enum, EnumType);
+    by_oid!(role, roles, Role, Role);
+
+    pub fn object(&self, oid: Oid) -> Option<&Object> {
+        self.objects.get(&oid)
+    }
+
+    pub fn database(&self) -> &Arc<Database> {
+        match self.objects.get(&super::DATABASE) {
+            Some(Object::Database(database)) => database,
+            _ => unreachable!("a catalog is only handed out after bootstrap"),
+        }
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
+        self.schema(*self.schemas.get(name)?)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Arc<Role>> {
+        self.role(*self.roles.get(name)?)
+    }
+
+    pub fn schema_name(&self, oid: Oid) -> &str {
+        self.schema(oid).map_or("", |schema| &schema.name)
+    }
+
+    /// An index, with its table.
+    pub fn index(&self, oid: Oid) -> Option<(&Arc<Relation>, &Index)> {
+        let table = self.relation(*self.index_tables.get(&oid)?)?;
+        Some((table, table.indexes().find(|index| index.oid == oid)?))
+    }
+
+    /// The foreign keys whose parent is this table.
+    pub fn references_to(&self, parent: Oid) -> Vec<&ForeignKey> {
+        let mut children = self.children.get(&parent).cloned().unwrap_or_default();
+        children.sort_unstable();
+        children.dedup();
+        let tables = children.into_iter().filter_map(|child| self.relation(child)?.table());
+        tables.flat_map(|table| &table.foreign_keys).filter(|key| key.parent == parent).collect()
+    }
+
+    /// Resolves the names in a `search_path` setting.
+    pub fn search_path(&self, role: Oid, names: &[impl AsRef<str>]) -> SearchPath {
+        let mut schemas = Vec::new();
+        for name in names {
+            let schema = match name.as_ref() {
+                "$user" => self.role(role).and_then(|role| self.schema_named(&role.name)),
+                name => self.schema_named(name),
+            };
+            if let Some(schema) = schema
+                && !schemas.contains(&schema.oid)
+                && self.privileges(role, &**schema).contains(Privileges::USAGE)
+            {
+                schemas.push(schema.oid);
+            }
+        }
+        SearchPath { role, schemas }
+    }
+
+    /// The schemas in which to look for a name; `qualifier` is empty if the name has none.
+    fn candidates(&self, path: &SearchPath, qualifier: &str) -> Result<Vec<&Names>> {
+        let schemas = match self.schema_named(qualifier) {
+            Some(schema) => {
+                self.require(path.role, &**schema, Privileges::USAGE)?;
+                vec![schema.oid]
+            }
+            None if qualifier.is_empty() => path.searched().collect(),
+            None => Vec::new(),
+        };
+        Ok(schemas
+            .iter()
+            .filter_map(|schema| self.names.get(schema))
+            .map(|names| &**names)
+            .collect())
+    }
+
+    /// The relation or index of this name in one schema.
+    pub fn class_in(&self, schema: Oid, name: &str) -> Option<Oid> {
+        self.names.get(&schema)?.relations.get(name).copied()
+    }
+
+    /// The relation or index that a name means. `schema` is empty if the name is unqualified.
+    pub fn find_class(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Oid>> {
+        Ok(self
+            .candidates(path, schema)?
+            .iter()
+            .find_map(|names| names.relations.get(name).copied()))
+    }
+
+    /// The table, view or sequence that a name means, or PostgreSQL's error.
+    pub fn resolve_relation(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<&Arc<Relation>> {
+        let Some(oid) = self.find_class(path, schema, name)? else {
+            let dot = if schema.is_empty() { "" } else { "." };
+            bail!(UNDEFINED_TABLE, "relation \"{schema}{dot}{name}\" does not exist");
+        };
+        self.relation(oid).ok_or_else(|| error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"))
+    }
+
+    pub fn functions_in(&self, schema: Oid, name: &str) -> impl Iterator<Item = &Arc<Function>> {
+        let oids = self.names.get(&schema).and_then(|names| names.functions.get(name));
+        oids.into_iter().flatten().filter_map(|oid| self.function(*oid))
+    }
+
+    /// The user functions that a call of this name could mean, less those hidden by one with the
+    /// same input types earlier in the path.
+    pub fn find_functions(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Vec<&Arc<Function>>> {
+        let mut found: Vec<&Arc<Function>> = Vec::new();
+        for names in self.candidates(path, schema)? {
+            let oids = names.functions.get(name).into_iter().flatten();
+            for function in oids.filter_map(|oid| self.function(*oid)) {
+                let types = || function.inputs().map(|p| &p.ty);
+                if !found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types())) {
+                    found.push(function);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn enum_in(&self, schema: Oid, name: &str) -> Option<&Arc<EnumType>> {
+        self.enum_type(*self.names.get(&schema)?.enums.get(name)?)
+    }
+
+    pub fn find_enum(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Option<&Arc<EnumType>>> {
+        let candidates = self.candidates(path, schema)?;
+        Ok(candidates.iter().find_map(|names| self.enum_type(*names.enums.get(name)?)))
+    }
+
+    fn names_mut(&mut self, schema: Oid) -> &mut Names {
+        Arc::make_mut(self.names.entry(schema).or_default())
+    }
+
+    /// Adds an object, or replaces the one with its oid.
+    pub(crate) fn insert(&mut self, object: Object) {
+        let oid = object.oid();
+        self.remove(oid);
+        match &object {
+            Object::Database(_) => {}
+            Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
+            Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
+            Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
+            Object::Function(function) => {
+                let names = self.names_mut(function.schema);
+                names.functions.entry(function.name.clone()).or_default().push(oid);
+            }
+            Object::Relation(relation) => {
+                self.names_mut(relation.schema).relations.insert(relation.name.clone(), oid);
+                for index in relation.indexes() {
+                    self.names_mut(relation.schema).relations.insert(index.name.clone(), index.oid);
+                    self.index_tables.insert(index.oid, oid);
+                }
+                for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
+                    self.children.entry(key.parent).or_default().push(oid);
+                }
+            }
+        }
+        self.objects.insert(oid, object);
+    }
+
+    pub(crate) fn remove(&mut self, oid: Oid) {
+        match self.objects.remove(&oid) {
+            None | Some(Object::Database(_)) => {}
+            Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
+            Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
+            Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
+            Some(Object::Function(function)) => {
+                let names = self.names_mut(function.schema);
+                names.functions.entry(function.name.clone()).or_default().retain(|o| *o != oid);
+            }
+            Some(Object::Relation(relation)) => {
+                self.names_mut(relation.schema).relations.remove(&relation.name);
+                for index in relation.indexes() {
+                    self.names_mut(relation.schema).relations.remove(&index.name);
+                    self.index_tables.remove(&index.oid);
+                }
+                for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
+                    self.children.entry(key.parent).or_default().retain(|child| *child != oid);
+                }
+            }
+        }
+    }
+}
+
+impl Object {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Object::Database(_) => super::DATABASE,
+            Object::Schema(schema) => schema.oid,
+            Object::Relation(relation) => relation.oid,
+            Object::Function(function) => function.oid,
+            Object::Enum(ty) => ty.oid,
+            Object::Role(role) => role.oid,
+        }
+    }
+}
+
+macro_rules! into_object {
+    ($($type:ty => $variant:ident),*) => {$(
+        impl From<$type> for Object {
+            fn from(object: $type) -> Object {
+                Object::$variant(Arc::new(object))
+            }
+        }
+    )*};
+}
+
+into_object!(
+    Database => Database, Schema => Schema, Relation => Relation, Function => Function,
+    EnumType => Enum, Role => Role
+);

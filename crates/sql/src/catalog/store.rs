@@ -1,0 +1,268 @@
+//! The catalog in the volume: one key for each object, and a header that every change rewrites.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use ledgerline_engine::{
+    Direction, Engine, Isolation, LockMode, LockName, Snapshot, Transaction, TreeId, Wait,
+};
+use ledgerline_value::{Result, SqlError, bail, error};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Grant, Object, Oid,
+    PUBLIC, PUBLIC_SCHEMA, Privileges, Role, Schema, ScramVerifier,
+};
+use crate::EngineResult;
+
+/// Raise this when a stored struct changes: the encoding is positional.
+const FORMAT: u32 = 1;
+/// Sorts before every object, whose key is its oid.
+const HEADER_KEY: &[u8] = &[0];
+/// Held by a transaction from its first DDL to its end, so changes to the catalog never merge.
+const CATALOG_LOCK: LockName = LockName::Object(0);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Header {
+    format: u32,
+    /// Drawn at random for each change, so that a rolled-back version is never mistaken for the
+    /// one that took its place.
+    pub(super) generation: u64,
+    next_oid: Oid,
+}
+
+/// Which snapshots a catalog in memory is right for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Origin {
+    #[default]
+    Unread,
+    /// Those with this [`Snapshot::catalog_version`].
+    Committed(u64),
+    /// Those of the transaction that changed it, until that rolls back to a savepoint.
+    Changed,
+}
+
+/// The newest committed catalog that this node has read, shared by its sessions.
+#[derive(Default)]
+pub struct CatalogCache {
+    /// Held while loading, so that after DDL one session reads the tree and the rest wait for it.
+    newest: tokio::sync::Mutex<Arc<Catalog>>,
+}
+
+impl CatalogCache {
+    /// Makes `catalog` the one that the transaction's next statement sees. A session keeps its
+    /// `Arc` for good, starting from the default; unless there was DDL, this compares two integers.
+    ///
+    /// Above READ COMMITTED this takes the transaction's snapshot, and the catalog is the one in it.
+    pub async fn refresh(&self, txn: &mut Transaction, catalog: &mut Arc<Catalog>) -> Result<()> {
+        let snapshot = txn.statement().sql()?;
+        if catalog.origin == Origin::Committed(snapshot.catalog_version()) {
+            return Ok(());
+        }
+        Box::pin(self.reload(txn, &snapshot, catalog)).await
+    }
+
+    async fn reload(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        catalog: &mut Arc<Catalog>,
+    ) -> Result<()> {
+        if catalog.origin == Origin::Changed && txn.has_writes() {
+            if read_header(txn, snapshot).await?.generation != catalog.generation() {
+                *catalog = Arc::new(load(txn, snapshot, Origin::Changed).await?);
+            }
+            return Ok(());
+        }
+        let version = snapshot.catalog_version();
+        let mut newest = self.newest.lock().await;
+        if newest.origin == Origin::Committed(version) {
+            *catalog = newest.clone();
+            return Ok(());
+        }
+        let origin = Origin::Committed(version);
+        let generation = read_header(txn, snapshot).await?.generation;
+        *catalog =
+            Arc::new(match [&*newest, catalog].iter().find(|c| c.generation() == generation) {
+                Some(same) => same.with_origin(origin),
+                None => load(txn, snapshot, origin).await?,
+            });
+        let superseded = matches!(newest.origin, Origin::Committed(known) if known > version);
+        if !superseded && !txn.has_writes() {
+            *newest = catalog.clone();
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    /// Whether this is the catalog in `snapshot`. A statement asks once it has its table locks and
+    /// its snapshot, and is planned again if not. On a replica nothing else keeps DDL out.
+    pub fn is_current(&self, snapshot: &Snapshot) -> bool {
+        self.origin == Origin::Committed(snapshot.catalog_version())
+            || self.origin == Origin::Changed
+    }
+
+    /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
+    /// would then miss an index or a constraint. For writers above READ COMMITTED, once they hold
+    /// the table's lock.
+    pub async fn confirm_unaltered(&self, txn: &mut Transaction, table: Oid) -> Result<()> {
+        let snapshot = txn.latest().sql()?;
+        if self.is_current(&snapshot) {
+            return Ok(());
+        }
+        let newest = Box::pin(load(txn, &snapshot, Origin::Unread)).await?;
+        if newest.relation(table) == self.relation(table)
+            && newest.references_to(table) == self.references_to(table)
+        {
+            return Ok(());
+        }
+        Err(altered_concurrently())
+    }
+
+    fn with_origin(&self, origin: Origin) -> Catalog {
+        let mut copy = self.clone();
+        copy.origin = origin;
+        copy
+    }
+
+    /// Waits for other transactions' DDL to end, and brings `catalog` up to date with it.
+    pub(crate) async fn lock(
+        cache: &CatalogCache,
+        txn: &mut Transaction,
+        catalog: &mut Arc<Catalog>,
+    ) -> Result<()> {
+        txn.check_writable().sql()?;
+        txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::Block).await.sql()?;
+        cache.refresh(txn, catalog).await?;
+        let latest = txn.latest().sql()?;
+        if read_header(txn, &latest).await?.generation != catalog.generation() {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
+    /// Takes `count` consecutive oids. They are kept by the next [`Catalog::put`].
+    pub(crate) fn allocate(self: &mut Arc<Self>, count: u32) -> Result<Oid> {
+        let first = self.header.next_oid;
+        let Some(next) = first.checked_add(count) else {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "the database has run out of object identifiers");
+        };
+        self.change().header.next_oid = next;
+        Ok(first)
+    }
+
+    /// Adds or replaces an object, here and in the volume. The caller holds [`Catalog::lock`].
+    pub(crate) async fn put(
+        self: &mut Arc<Self>,
+        txn: &mut Transaction,
+        object: Object,
+    ) -> Result<()> {
+        let (key, value) = (object.oid().to_be_bytes(), encode(&object));
+        let defines_type = matches!(object, Object::Enum(_) | Object::Relation(_));
+        let catalog = self.change();
+        catalog.insert(object);
+        if defines_type {
+            catalog.link_types();
+        }
+        txn.put(TreeId::CATALOG, HEADER_KEY, &encode(&catalog.header)).await.sql()?;
+        txn.put(TreeId::CATALOG, &key, &value).await.sql()
+    }
+
+    pub(crate) async fn delete(
+        self: &mut Arc<Self>,
+        txn: &mut Transaction,
+        oid: Oid,
+    ) -> Result<()> {
+        let catalog = self.change();
+        catalog.remove(oid);
+        txn.put(TreeId::CATALOG, HEADER_KEY, &encode(&catalog.header)).await.sql()?;
+        txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
+    }
+
+    fn change(self: &mut Arc<Self>) -> &mut Catalog {
+        let catalog = Arc::make_mut(self);
+        catalog.origin = Origin::Changed;
+        catalog.header.generation = rand::random();
+        catalog
+    }
+}
+
+fn altered_concurrently() -> SqlError {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change")
+        .with_hint("The transaction might succeed if retried.")
+}
+
+/// Gives an empty volume its database, its `public` schema and its first superuser. Does nothing
+/// to a volume that has them, so every new writer calls it.
+pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
+    let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
+    let snapshot = txn.latest().sql()?;
+    if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let header = Header { format: FORMAT, generation: rand::random(), next_oid: FIRST_USER_OID };
+    if txn.insert(TreeId::CATALOG, HEADER_KEY, &encode(&header)).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let owner = BOOTSTRAP_SUPERUSER;
+    let superuser = Role {
+        superuser: true,
+        create_role: true,
+        create_db: true,
+        login: true,
+        verifier: Some(ScramVerifier::from_password(password, rand::random())),
+        ..Role::new(owner, user)
+    };
+    let public = Schema {
+        oid: PUBLIC_SCHEMA,
+        name: "public".into(),
+        owner,
+        acl: Some(vec![
+            Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
+            Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+        ]),
+        comment: Some("standard public schema".into()),
+    };
+    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None };
+    for object in [Object::from(superuser), public.into(), database.into()] {
+        txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
+    }
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
+    let Some(bytes) = txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()? else {
+        bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
+    };
+    let format: u32 = decode(&bytes)?;
+    if format != FORMAT {
+        bail!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the volume's catalog has format {format}, and this program reads format {FORMAT}"
+        );
+    }
+    decode(&bytes)
+}
+
+async fn load(txn: &mut Transaction, snapshot: &Snapshot, origin: Origin) -> Result<Catalog> {
+    let mut catalog = crate::system::catalog().with_origin(origin);
+    catalog.header = read_header(txn, snapshot).await?;
+    let (low, high) = (Bound::Excluded(HEADER_KEY), Bound::Unbounded);
+    let mut objects = txn.scan(snapshot, TreeId::CATALOG, low, high, Direction::Forward);
+    while let Some((_, bytes)) = objects.next(txn).await.sql()? {
+        catalog.insert(decode(bytes)?);
+    }
+    catalog.link_types();
+    Ok(catalog)
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("catalog structs always encode")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|cause| error!(DATA_CORRUPTED, "the catalog cannot be read: {cause}"))
+}
