@@ -1,0 +1,94 @@
+//! What a storage node is told at start.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub zone: String,
+    pub listen: String,
+    /// Where other nodes reach `listen`.
+    pub advertise: String,
+    /// Only recorded in the registration.
+    pub http_address: Option<String>,
+    pub limits: Limits,
+}
+
+/// Bounds on memory and disk. The default suits a node with 1 GB of memory.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Size of the journal's ring, fixed when the disk is formatted. It also bounds the slices in
+    /// memory, and must be well above what a writer may have in flight (R3).
+    pub journal_bytes: u64,
+    /// Frames start at multiples of this, so that no write touches a block of an earlier fsync.
+    pub journal_block: u64,
+    /// A flush starts when about this much of the journal is in use...
+    pub flush_bytes: u64,
+    /// ...or the last one is this old.
+    pub flush_age: Duration,
+    /// Requests waiting for the journal. More are dropped, and filled in later.
+    pub queue_bytes: usize,
+    /// Slices held behind holes.
+    pub held_bytes: usize,
+    /// Records in a block. A page read checks and scans one block of each layer.
+    pub block_bytes: usize,
+    /// A page's records are folded into its image once they take this much.
+    pub fold_bytes: usize,
+    /// A segment with more layers than about this has some merged.
+    pub layers: usize,
+    /// The least that is worth a merge, and a file and an fsync of its own.
+    pub merge_bytes: u64,
+    /// The unit of background reads and writes, and of what is sent to a peer.
+    pub step_bytes: usize,
+    pub scrub_bytes_per_second: u64,
+    /// The rest between two passes of the scrubber.
+    pub scrub_pause: Duration,
+    /// Threads that serve page reads.
+    pub readers: usize,
+}
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            journal_bytes: 256 * MIB,
+            journal_block: 4 * KIB,
+            flush_bytes: 80 * MIB,
+            flush_age: Duration::from_secs(30),
+            queue_bytes: 96 << 20,
+            held_bytes: 32 << 20,
+            block_bytes: 4 << 10,
+            fold_bytes: 4 << 10,
+            layers: 8,
+            merge_bytes: 8 * MIB,
+            step_bytes: 256 << 10,
+            scrub_bytes_per_second: 4 * MIB,
+            scrub_pause: Duration::from_secs(10),
+            readers: 4,
+        }
+    }
+}
+
+impl Limits {
+    /// So small that a few hundred batches flush, merge, fold and force copies: for tests.
+    pub fn tiny() -> Self {
+        Self {
+            journal_bytes: MIB,
+            journal_block: 512,
+            flush_bytes: 16 * KIB,
+            flush_age: Duration::from_millis(700),
+            queue_bytes: 1 << 20,
+            held_bytes: 64 << 10,
+            block_bytes: 256,
+            fold_bytes: 128,
+            layers: 3,
+            merge_bytes: 8 * KIB,
+            step_bytes: 4 << 10,
+            scrub_bytes_per_second: MIB,
+            scrub_pause: Duration::from_secs(2),
+            readers: 1,
+        }
+    }
+}
