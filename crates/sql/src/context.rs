@@ -17,6 +17,7 @@ pub struct Context {
     /// The time zone and the clocks.
     pub env: value::Context,
     pub exec: ExecState,
+    pub session: crate::session::State,
 }
 
 /// What the executor keeps between the statements of a connection.
@@ -42,7 +43,8 @@ impl Context {
 
     /// Call when the catalog, the current role or the `search_path` setting has changed.
     pub fn resolve_path(&mut self) {
-        self.path = self.catalog.search_path(self.path.role, &["$user", "public"]);
+        self.path =
+            self.catalog.search_path(self.session.role(), &self.session.settings.search_path);
     }
 
     /// Checks the foreign keys that were put off. Call before committing.

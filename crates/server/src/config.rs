@@ -1,0 +1,52 @@
+//! What an operator decides about the client door.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How one database node meets its clients.
+#[derive(Clone)]
+pub struct Config {
+    pub listen: SocketAddr,
+    pub tls: Option<Tls>,
+    pub superuser: Superuser,
+    /// The one database that the volume holds.
+    pub database: String,
+    /// Logged-in connections. Beyond it, new ones get 53300.
+    pub max_connections: usize,
+    /// From accept to the end of authentication.
+    pub login_timeout: Duration,
+    /// Event loops. Each has a thread, which costs nothing while its connections are idle.
+    pub threads: usize,
+}
+
+#[derive(Clone)]
+pub struct Tls {
+    pub server: Arc<rustls::ServerConfig>,
+    /// The certificate that `server` presents, in PEM, for SCRAM's channel binding.
+    pub certificate_pem: Vec<u8>,
+    /// Refuse clients that do not ask for TLS.
+    pub required: bool,
+}
+
+/// The role that exists before any `CREATE ROLE`. A password stored in the volume replaces this one.
+#[derive(Clone)]
+pub struct Superuser {
+    pub name: String,
+    pub password: String,
+}
+
+impl Config {
+    pub fn new(listen: SocketAddr, superuser: Superuser) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            listen,
+            tls: None,
+            superuser,
+            database: "ledgerline".to_owned(),
+            max_connections: 10_000,
+            login_timeout: Duration::from_secs(10),
+            threads: cores.min(4).max(cores / 2),
+        }
+    }
+}

@@ -1,0 +1,544 @@
+//! Blocks, declarations and control flow, compiled in one pass over the tokens.
+
+use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error};
+
+use super::program::{Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target};
+use super::tokens::Tokens;
+use crate::Context;
+use crate::routine::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
+use crate::routine::types;
+
+/// The compiler recurses once for each level of nested blocks, loops and branches.
+const MAX_NESTING: usize = 64;
+
+/// What a routine's `RETURN` may say.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Returning {
+    Value,
+    /// A procedure, a void function, or one with output parameters.
+    Nothing,
+    Set { of_outputs: bool },
+}
+
+pub struct Compiler<'a> {
+    pub cx: &'a Context,
+    pub tokens: Tokens<'a>,
+    pub program: Program,
+    pub returning: Returning,
+    pub enclosing: Vec<Enclosing>,
+    pub cursors: Vec<Cursor>,
+    /// The line and name of the statement being compiled.
+    pub statement: (u32, &'static str),
+    nesting: usize,
+}
+
+/// A construct that a jump may leave.
+pub enum Enclosing {
+    Block { label: String, exits: Vec<StepIndex> },
+    Loop { label: String, exits: Vec<StepIndex>, again: StepIndex, iteration: Option<Iteration> },
+    Protected,
+    Handler,
+}
+
+/// A cursor variable. It lives in the frame, so it cannot be handed to a caller.
+#[derive(Clone)]
+pub struct Cursor {
+    pub name: String,
+    pub iteration: Iteration,
+    pub parameters: Vec<Slot>,
+    /// The query of a bound cursor, and the names that it sees.
+    pub query: Option<(String, Option<usize>)>,
+}
+
+/// `namespace` holds the parameters, under the routine's name as their label.
+pub fn compile(
+    cx: &Context,
+    body: &str,
+    mut namespace: Namespace,
+    returning: Returning,
+) -> Result<Program> {
+    let found = namespace.declare("", "found", Variable::new("found", Type::Bool));
+    let mut compiler = Compiler {
+        cx,
+        tokens: Tokens::new(body)?,
+        program: Program { namespace, found, ..Program::default() },
+        returning,
+        enclosing: Vec::new(),
+        cursors: Vec::new(),
+        statement: (1, "statement block"),
+        nesting: 0,
+    };
+    compiler.body()?;
+    Ok(compiler.program)
+}
+
+impl Compiler<'_> {
+    fn body(&mut self) -> Result<()> {
+        while self.tokens.take("#") {
+            self.tokens.expect("variable_conflict")?;
+            self.program.namespace.conflict = match self.tokens.name()?.as_str() {
+                "error" => Conflict::Error,
+                "use_variable" => Conflict::UseVariable,
+                "use_column" => Conflict::UseColumn,
+                _ => return Err(self.tokens.unexpected()),
+            };
+        }
+        let label = self.label()?;
+        self.block(label)?;
+        self.tokens.take(";");
+        self.tokens.expect("")?;
+        self.emit(Op::End);
+        Ok(())
+    }
+
+    pub fn emit(&mut self, op: Op) -> StepIndex {
+        let (line, what) = self.statement;
+        self.program.steps.push(Step { op, line, what });
+        self.program.steps.len() - 1
+    }
+
+    /// Points the jumps at the next step to be emitted.
+    fn land(&mut self, jumps: impl IntoIterator<Item = StepIndex>) {
+        let here = self.program.steps.len();
+        for jump in jumps {
+            if let Op::Jump(to) | Op::JumpUnless(_, to) | Op::Next { done: to, .. } =
+                &mut self.program.steps[jump].op
+            {
+                *to = here;
+            }
+        }
+    }
+
+    pub fn expression(&mut self, stops: &[&str]) -> Result<Fragment> {
+        match self.tokens.text_until(stops)? {
+            "" => bail!(SYNTAX_ERROR, "missing expression at or near \"{}\"", self.tokens.peek(0)),
+            text => Fragment::expression(text, self.program.namespace.visible),
+        }
+    }
+
+    pub fn hidden(&mut self, ty: Type) -> Slot {
+        self.program.namespace.add(Variable::new("", ty))
+    }
+
+    pub fn new_iteration(&mut self) -> Iteration {
+        self.program.iterations += 1;
+        self.program.iterations - 1
+    }
+
+    /// Empty if there is none.
+    fn label(&mut self) -> Result<String> {
+        if !self.tokens.take("<<") {
+            return Ok(String::new());
+        }
+        let label = self.tokens.name()?;
+        self.tokens.expect(">>")?;
+        Ok(label)
+    }
+
+    fn end_label(&mut self, label: &str) -> Result<()> {
+        match self.tokens.take_name() {
+            Some(end) if end != label => {
+                bail!(SYNTAX_ERROR, "end label \"{end}\" differs from block's label \"{label}\"")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn block(&mut self, label: String) -> Result<()> {
+        let outer = (self.program.namespace.visible, self.cursors.len());
+        if self.tokens.is("declare") {
+            while !self.tokens.is("begin") {
+                if !self.tokens.take("declare") {
+                    self.declaration(&label, outer.0)?;
+                }
+            }
+        }
+        self.tokens.expect("begin")?;
+        self.enclosing.push(Enclosing::Block { label: label.clone(), exits: Vec::new() });
+        if self.has_exception_section() {
+            self.protected_statements()?;
+        } else {
+            self.statements()?;
+        }
+        self.tokens.expect("end")?;
+        self.end_label(&label)?;
+        if let Some(Enclosing::Block { exits, .. }) = self.enclosing.pop() {
+            self.land(exits);
+        }
+        self.program.namespace.visible = outer.0;
+        self.cursors.truncate(outer.1);
+        Ok(())
+    }
+
+    /// Looks ahead from a `BEGIN`, because every jump out of a protected block must know of it.
+    fn has_exception_section(&mut self) -> bool {
+        let (start, mut depth) = (self.tokens.at, 0);
+        let found = loop {
+            let tokens = &mut self.tokens;
+            let starts_statement = tokens.after(&[";", "begin", "then", "else", "loop", ">>"]);
+            if tokens.is("") || depth < 0 {
+                break false;
+            } else if starts_statement && depth == 0 && tokens.take("exception when") {
+                break true;
+            } else if tokens.is("begin") && (starts_statement || tokens.after(&["declare"])) {
+                depth += 1;
+            } else if starts_statement && tokens.is("end") {
+                let next = tokens.peek(1).to_ascii_lowercase();
+                depth -= i32::from(!matches!(next.as_str(), "if" | "loop" | "case"));
+            }
+            tokens.at += 1;
+        };
+        self.tokens.at = start;
+        found
+    }
+
+    fn protected_statements(&mut self) -> Result<()> {
+        let enter = self.emit(Op::LeaveProtected);
+        self.enclosing.push(Enclosing::Protected);
+        self.statements()?;
+        self.enclosing.pop();
+        self.emit(Op::LeaveProtected);
+        let mut exits = vec![self.emit(Op::Jump(0))];
+
+        self.tokens.expect("exception")?;
+        let [state, message] = ["sqlstate", "sqlerrm"].map(|name| {
+            let variable = Variable { constant: true, ..Variable::new(name, Type::Text) };
+            self.program.namespace.declare("", name, variable)
+        });
+        let mut handlers = Vec::new();
+        while self.tokens.take("when") {
+            let mut conditions = Vec::new();
+            while conditions.is_empty() || self.tokens.take("or") {
+                let others = self.tokens.take("others");
+                conditions.push(if others { None } else { Some(self.condition()?.0) });
+            }
+            self.tokens.expect("then")?;
+            handlers.push(Handler { conditions, start: self.program.steps.len() });
+            self.enclosing.push(Enclosing::Handler);
+            self.statements()?;
+            self.enclosing.pop();
+            self.emit(Op::LeaveHandler);
+            exits.push(self.emit(Op::Jump(0)));
+        }
+        self.program.steps[enter].op = Op::EnterProtected { handlers, state, message };
+        self.land(exits);
+        Ok(())
+    }
+
+    /// A condition's name or `SQLSTATE '…'`, with the words that gave it.
+    pub fn condition(&mut self) -> Result<(SqlState, String)> {
+        if self.tokens.take("sqlstate") {
+            let code = self.tokens.take_string()?.ok_or_else(|| self.tokens.unexpected())?;
+            let state = SqlState::parse(&code);
+            return Ok((state.ok_or_else(|| error!(SYNTAX_ERROR, "invalid SQLSTATE code"))?, code));
+        }
+        let name = self.tokens.name()?;
+        match SqlState::from_condition_name(&name) {
+            Some(state) => Ok((state, name)),
+            None => bail!(UNDEFINED_OBJECT, "unrecognized exception condition \"{name}\""),
+        }
+    }
+
+    fn declaration(&mut self, label: &str, outer: Option<usize>) -> Result<()> {
+        self.statement = (self.tokens.line(), "statement block local variable initialization");
+        let name = self.tokens.name()?;
+        if self.program.namespace.declared_since(outer, &name) {
+            bail!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\"");
+        }
+        if self.tokens.take("alias for") {
+            let slot = self.target()?.slot;
+            self.program.namespace.name(label, &name, slot);
+        } else if self.tokens.take("refcursor") {
+            let iteration = self.new_iteration();
+            self.cursors.push(Cursor { name, iteration, parameters: Vec::new(), query: None });
+        } else if self.tokens.take("cursor") || self.tokens.take("no scroll cursor") {
+            self.bound_cursor(name)?;
+        } else if self.tokens.is("scroll") {
+            return Err(SqlError::unsupported("a SCROLL cursor in PL/pgSQL"));
+        } else {
+            let constant = self.tokens.take("constant");
+            let (ty, typmod) = self.data_type(&[";", ":=", "=", "default", "not", "collate"])?;
+            if self.tokens.is("collate") {
+                return Err(SqlError::unsupported("COLLATE on a variable"));
+            }
+            let not_null = self.tokens.take("not null");
+            let has_value = [":=", "=", "default"].iter().any(|word| self.tokens.take(word));
+            let value = has_value.then(|| self.expression(&[";"])).transpose()?;
+            if not_null && value.is_none() {
+                bail!(
+                    NULL_VALUE_NOT_ALLOWED,
+                    "variable \"{name}\" must have a default value, since it's declared NOT NULL"
+                );
+            }
+            let variable = Variable { name: name.clone(), ty, typmod, constant, not_null };
+            let slot = self.program.namespace.declare(label, &name, variable);
+            self.emit(Op::Assign(Target::whole(slot), value));
+        }
+        self.tokens.expect(";")
+    }
+
+    fn bound_cursor(&mut self, name: String) -> Result<()> {
+        let outer = self.program.namespace.visible;
+        let mut parameters = Vec::new();
+        if self.tokens.take("(") {
+            while parameters.is_empty() || self.tokens.take(",") {
+                let parameter = self.tokens.name()?;
+                let (ty, typmod) = self.data_type(&[",", ")"])?;
+                let variable = Variable { typmod, ..Variable::new(&parameter, ty) };
+                parameters.push(self.program.namespace.declare(&name, &parameter, variable));
+            }
+            self.tokens.expect(")")?;
+        }
+        if !self.tokens.take("is") {
+            self.tokens.expect("for")?;
+        }
+        let query = (self.tokens.text_until(&[";"])?.to_owned(), self.program.namespace.visible);
+        self.program.namespace.visible = outer;
+        let iteration = self.new_iteration();
+        self.cursors.push(Cursor { name, iteration, parameters, query: Some(query) });
+        Ok(())
+    }
+
+    fn data_type(&mut self, stops: &[&str]) -> Result<(Type, i32)> {
+        let start = self.tokens.at;
+        let names = self.tokens.dotted_name()?;
+        if self.tokens.take("% rowtype") {
+            return Ok((types::of_row(self.cx, &names)?, NO_TYPMOD));
+        }
+        if self.tokens.take("% type") {
+            let namespace = &self.program.namespace;
+            return match namespace.find(namespace.visible, &names) {
+                Some((slot, used)) if used == names.len() => {
+                    let variable = &namespace.variables[slot];
+                    Ok((variable.ty.clone(), variable.typmod))
+                }
+                _ => types::of_column(self.cx, &names),
+            };
+        }
+        self.tokens.at = start;
+        types::named(self.cx, self.tokens.text_until(stops)?)
+    }
+
+    fn statements(&mut self) -> Result<()> {
+        self.nesting += 1;
+        if self.nesting > MAX_NESTING {
+            return Err(crate::parse::too_deep());
+        }
+        while !self.tokens.is_any(&["end", "else", "elsif", "elseif", "when", "exception"]) {
+            self.statement()?;
+            self.tokens.expect(";")?;
+        }
+        self.nesting -= 1;
+        Ok(())
+    }
+
+    fn statement(&mut self) -> Result<()> {
+        let label = self.label()?;
+        let line = self.tokens.line();
+        let word = self.tokens.peek(0).to_ascii_lowercase();
+        let assigns = matches!(self.tokens.peek(1), ":=" | "=");
+        let (what, compile): (_, fn(&mut Self, String) -> Result<()>) = match word.as_str() {
+            "declare" | "begin" => ("statement block", Self::block),
+            "loop" => ("LOOP", Self::while_loop),
+            "while" => ("WHILE", Self::while_loop),
+            "for" => ("FOR", Self::for_loop),
+            "foreach" => ("FOREACH over array", Self::foreach_loop),
+            _ if !label.is_empty() => return Err(self.tokens.unexpected()),
+            "if" => ("IF", |this, _| this.branch()),
+            "case" => ("CASE", |this, _| this.case()),
+            "exit" if !assigns => ("EXIT", |this, _| this.leave(true)),
+            "continue" if !assigns => ("CONTINUE", |this, _| this.leave(false)),
+            _ => return self.simple_statement(),
+        };
+        self.statement = (line, what);
+        compile(self, label)
+    }
+
+    fn branch(&mut self) -> Result<()> {
+        let (statement, mut exits) = (self.statement, Vec::new());
+        self.tokens.expect("if")?;
+        while exits.is_empty() || self.tokens.take("elsif") || self.tokens.take("elseif") {
+            let condition = self.expression(&["then"])?;
+            self.statement = statement;
+            exits.push(self.arm(condition)?);
+        }
+        if self.tokens.take("else") {
+            self.statements()?;
+        }
+        self.land(exits);
+        self.tokens.expect("end if")
+    }
+
+    /// `THEN …`. Gives the jump that leaves the whole statement.
+    fn arm(&mut self, condition: Fragment) -> Result<StepIndex> {
+        self.tokens.expect("then")?;
+        let skip = self.emit(Op::JumpUnless(condition, 0));
+        self.statements()?;
+        let exit = self.emit(Op::Jump(0));
+        self.land([skip]);
+        Ok(exit)
+    }
+
+    fn case(&mut self) -> Result<()> {
+        const SUBJECT: &str = "case subject";
+        let (statement, outer) = (self.statement, self.program.namespace.visible);
+        self.tokens.expect("case")?;
+        let subject = self.tokens.text_until(&["when"])?;
+        if !subject.is_empty() {
+            // A record, because the subject's type is known only when it runs.
+            let query = Fragment::statement(&format!("SELECT ({subject}) AS value"), outer)?;
+            let record = Variable::new(SUBJECT, Type::Record);
+            let slot = self.program.namespace.declare("", SUBJECT, record);
+            let (iteration, targets) = (self.new_iteration(), vec![Target::whole(slot)]);
+            self.emit(Op::Start(iteration, Source::Query(Query::Static(query))));
+            let next = self.emit(Op::Next { iteration, targets, done: 0 });
+            self.land([next]);
+        }
+        let mut exits = Vec::new();
+        while self.tokens.take("when") {
+            let mut test = self.tokens.text_until(&["then"])?.to_owned();
+            if !subject.is_empty() {
+                test = format!("\"{SUBJECT}\".value IN ({test})");
+            }
+            self.statement = statement;
+            exits.push(self.arm(Fragment::expression(&test, self.program.namespace.visible)?)?);
+        }
+        if self.tokens.take("else") {
+            self.statements()?;
+        } else {
+            self.statement = statement;
+            self.raise_fixed(ledgerline_value::state::CASE_NOT_FOUND, "case not found");
+        }
+        self.land(exits);
+        self.program.namespace.visible = outer;
+        self.tokens.expect("end case")
+    }
+
+    fn while_loop(&mut self, label: String) -> Result<()> {
+        let again = self.program.steps.len();
+        let mut exits = Vec::new();
+        if self.tokens.take("while") {
+            let condition = self.expression(&["loop"])?;
+            exits.push(self.emit(Op::JumpUnless(condition, 0)));
+        }
+        self.loop_body(label, exits, again, None)
+    }
+
+    fn loop_body(
+        &mut self,
+        label: String,
+        exits: Vec<StepIndex>,
+        again: StepIndex,
+        iteration: Option<Iteration>,
+    ) -> Result<()> {
+        self.tokens.expect("loop")?;
+        self.enclosing.push(Enclosing::Loop { label: label.clone(), exits, again, iteration });
+        self.statements()?;
+        self.tokens.expect("end loop")?;
+        self.end_label(&label)?;
+        self.emit(Op::Jump(again));
+        if let Some(Enclosing::Loop { exits, .. }) = self.enclosing.pop() {
+            self.land(exits);
+        }
+        if let Some(iteration) = iteration {
+            self.emit(Op::Finish(iteration));
+        }
+        Ok(())
+    }
+
+    fn iterate(&mut self, label: String, iteration: Iteration, targets: Vec<Target>) -> Result<()> {
+        let next = self.emit(Op::Next { iteration, targets, done: 0 });
+        self.loop_body(label, vec![next], next, Some(iteration))
+    }
+
+    fn for_loop(&mut self, label: String) -> Result<()> {
+        let outer = self.program.namespace.visible;
+        self.tokens.expect("for")?;
+        let variables = self.tokens.at;
+        self.tokens.text_until(&["in"])?;
+        self.tokens.expect("in")?;
+        let source_at = self.tokens.at;
+        self.tokens.text_until(&["..", "loop"])?;
+        let is_range = self.tokens.is("..");
+        self.tokens.at = source_at;
+
+        // Ranges and cursors declare their own variable.
+        let (iteration, declared) = if let Some(cursor) = self.take_cursor() {
+            self.open_bound(&cursor)?;
+            (cursor.iteration, Some(Type::Record))
+        } else {
+            let source = if is_range { self.range()? } else { Source::Query(self.query(&["loop"])?) };
+            let iteration = self.new_iteration();
+            self.emit(Op::Start(iteration, source));
+            (iteration, is_range.then_some(Type::Int4))
+        };
+        let body_at = std::mem::replace(&mut self.tokens.at, variables);
+        let targets = match declared {
+            Some(ty) => {
+                let name = self.tokens.name()?;
+                let slot = self.program.namespace.declare(&label, &name, Variable::new(&name, ty));
+                vec![Target::whole(slot)]
+            }
+            None => self.targets()?,
+        };
+        self.tokens.expect("in")?;
+        self.tokens.at = body_at;
+        self.iterate(label, iteration, targets)?;
+        self.program.namespace.visible = outer;
+        Ok(())
+    }
+
+    fn range(&mut self) -> Result<Source> {
+        let reverse = self.tokens.take("reverse");
+        let from = self.expression(&[".."])?;
+        self.tokens.expect("..")?;
+        let to = self.expression(&["by", "loop"])?;
+        let by = self.tokens.take("by").then(|| self.expression(&["loop"])).transpose()?;
+        Ok(Source::Range { from, to, by, reverse })
+    }
+
+    fn foreach_loop(&mut self, label: String) -> Result<()> {
+        self.tokens.expect("foreach")?;
+        let targets = self.targets()?;
+        if self.tokens.is("slice") {
+            return Err(SqlError::unsupported("FOREACH … SLICE"));
+        }
+        self.tokens.expect("in array")?;
+        let (array, iteration) = (self.expression(&["loop"])?, self.new_iteration());
+        self.emit(Op::Start(iteration, Source::Array(array)));
+        self.iterate(label, iteration, targets)
+    }
+
+    /// `EXIT` or `CONTINUE`.
+    fn leave(&mut self, exit: bool) -> Result<()> {
+        self.tokens.at += 1;
+        let wanted = if self.tokens.is("when") { None } else { self.tokens.take_name() };
+        let condition = self.tokens.take("when").then(|| self.expression(&[";"])).transpose()?;
+        let skip = condition.map(|condition| self.emit(Op::JumpUnless(condition, 0)));
+        let depth = self.enclosing.iter().rposition(|enclosing| match (enclosing, &wanted) {
+            (Enclosing::Loop { .. }, None) => true,
+            (Enclosing::Loop { label, .. }, Some(wanted)) => label == wanted,
+            (Enclosing::Block { label, .. }, Some(wanted)) => exit && label == wanted,
+            _ => false,
+        });
+        let Some(depth) = depth else {
+            bail!(SYNTAX_ERROR, "{} names no loop that encloses it", self.statement.1);
+        };
+        for inner in (depth + 1..self.enclosing.len()).rev() {
+            match self.enclosing[inner] {
+                Enclosing::Protected => self.emit(Op::LeaveProtected),
+                Enclosing::Handler => self.emit(Op::LeaveHandler),
+                Enclosing::Loop { iteration: Some(iteration), .. } => self.emit(Op::Finish(iteration)),
+                _ => continue,
+            };
+        }
+        let jump = self.emit(Op::Jump(0));
+        match &mut self.enclosing[depth] {
+            Enclosing::Loop { again, .. } if !exit => self.program.steps[jump].op = Op::Jump(*again),
+            Enclosing::Loop { exits, .. } | Enclosing::Block { exits, .. } => exits.push(jump),
+            Enclosing::Protected | Enclosing::Handler => {}
+        }
+        self.land(skip);
+        Ok(())
+    }
+}

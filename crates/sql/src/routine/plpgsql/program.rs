@@ -1,0 +1,123 @@
+//! A compiled PL/pgSQL body: numbered variables and a flat list of steps with jumps, so that
+//! running it takes no recursion and no look-up by name.
+
+use ledgerline_value::{SqlState, Type};
+
+use crate::routine::fragment::{Fragment, Namespace, Slot};
+use crate::session::Severity;
+
+pub type StepIndex = usize;
+/// Numbers the loops and cursors of one program, each of which has a place in the frame.
+pub type Iteration = usize;
+
+#[derive(Default)]
+pub struct Program {
+    pub namespace: Namespace,
+    pub steps: Vec<Step>,
+    pub iterations: usize,
+    pub found: Slot,
+}
+
+pub struct Step {
+    pub op: Op,
+    pub line: u32,
+    /// As an error's context names it.
+    pub what: &'static str,
+}
+
+pub enum Op {
+    /// Without a value, assigns null.
+    Assign(Target, Option<Fragment>),
+    Jump(StepIndex),
+    JumpUnless(Fragment, StepIndex),
+    Run { query: Query, into: Option<Into>, discard: bool },
+    /// `outputs` holds, for each argument, the variable that it is, if it is one.
+    Call { statement: Fragment, outputs: Vec<Option<Target>> },
+    Start(Iteration, Source),
+    /// Assigns the next item, or jumps if there is none.
+    Next { iteration: Iteration, targets: Vec<Target>, done: StepIndex },
+    /// Ends a `FOR` or `FOREACH` loop, and sets `FOUND`.
+    Finish(Iteration),
+    Fetch(Iteration, Vec<Target>),
+    Close(Iteration),
+    Return(Option<Fragment>),
+    ReturnNext(Option<Fragment>),
+    ReturnQuery(Query),
+    /// Control reached the end of the body.
+    End,
+    Raise(Box<Raise>),
+    Reraise,
+    Assert { condition: Fragment, message: Option<Fragment> },
+    Diagnostics(Target, Diagnostic),
+    EnterProtected { handlers: Vec<Handler>, state: Slot, message: Slot },
+    LeaveProtected,
+    LeaveHandler,
+    EndTransaction { commit: bool },
+}
+
+#[derive(Clone)]
+pub struct Target {
+    pub slot: Slot,
+    pub field: Option<String>,
+    /// Variables that hold the subscripts.
+    pub subscripts: Vec<Slot>,
+}
+
+pub struct Into {
+    pub targets: Vec<Target>,
+    pub strict: bool,
+}
+
+pub enum Query {
+    Static(Fragment),
+    Dynamic { text: Fragment, using: Vec<Fragment> },
+}
+
+pub enum Source {
+    Range { from: Fragment, to: Fragment, by: Option<Fragment>, reverse: bool },
+    Array(Fragment),
+    Query(Query),
+    /// As `Query`, but it is an error if the cursor is open already.
+    Cursor(String, Query),
+}
+
+pub struct Handler {
+    /// `None` is `OTHERS`.
+    pub conditions: Vec<Option<SqlState>>,
+    pub start: StepIndex,
+}
+
+pub struct Raise {
+    /// `None` is `EXCEPTION`.
+    pub severity: Option<Severity>,
+    pub condition: Option<(SqlState, String)>,
+    pub format: Option<String>,
+    pub arguments: Vec<Fragment>,
+    pub options: Vec<(Diagnostic, Fragment)>,
+}
+
+/// What `GET DIAGNOSTICS` reads and `RAISE … USING` writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Diagnostic {
+    RowCount,
+    State,
+    Message,
+    Detail,
+    Hint,
+    Context,
+    Schema,
+    Table,
+    Column,
+    Constraint,
+}
+
+impl Target {
+    pub fn whole(slot: Slot) -> Target {
+        Target { slot, field: None, subscripts: Vec::new() }
+    }
+}
+
+/// Whether a variable of this type takes a whole row.
+pub fn is_row(ty: &Type) -> bool {
+    matches!(ty, Type::Record | Type::Composite(_))
+}

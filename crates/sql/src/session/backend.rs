@@ -1,0 +1,159 @@
+//! What a node's sessions know of each other: who is there, doing what, and how to stop them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, AtomicU8, Ordering};
+
+use futures::task::AtomicWaker;
+use ledgerline_engine::{Client, Engine};
+use ledgerline_value::{Result, SqlError, bail, datetime, error};
+use parking_lot::Mutex;
+
+use crate::catalog::{CatalogCache, Oid};
+
+/// What all the sessions of one database node share.
+pub struct Node {
+    pub engine: Arc<Engine>,
+    pub catalogs: Arc<CatalogCache>,
+    pub max_connections: usize,
+    pub started: i64,
+    backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
+    next_pid: AtomicI32,
+}
+
+/// The side of a session that others can reach.
+pub struct Backend {
+    /// No process has it, but clients and views call it that.
+    pub pid: i32,
+    /// Proves that a cancel request comes from this session's client.
+    pub secret: u32,
+    pub address: Option<SocketAddr>,
+    pub started: i64,
+    pub client: Client,
+    pub(super) activity: Mutex<Activity>,
+    interrupt: AtomicU8,
+    /// Woken on an interrupt, for waits that the engine does not know of.
+    pub(super) waker: AtomicWaker,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Activity {
+    pub role: Oid,
+    pub application: String,
+    pub state: &'static str,
+    pub query: Option<Arc<str>>,
+    pub transaction_started: Option<i64>,
+    pub query_started: Option<i64>,
+}
+
+/// A later one overrides an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interrupt {
+    Cancel = 1,
+    Timeout = 2,
+    Terminate = 3,
+}
+
+impl Node {
+    pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<Node> {
+        Arc::new(Node {
+            engine,
+            catalogs: Arc::default(),
+            max_connections,
+            started: datetime::now(),
+            backends: Mutex::default(),
+            next_pid: AtomicI32::new(1),
+        })
+    }
+
+    pub fn backends(&self) -> Vec<Arc<Backend>> {
+        self.backends.lock().values().cloned().collect()
+    }
+
+    pub fn backend(&self, pid: i32) -> Option<Arc<Backend>> {
+        self.backends.lock().get(&pid).cloned()
+    }
+
+    pub fn connections(&self) -> usize {
+        self.backends.lock().len()
+    }
+
+    pub(super) fn admit(&self, address: Option<SocketAddr>) -> Result<Arc<Backend>> {
+        let mut backends = self.backends.lock();
+        if backends.len() >= self.max_connections {
+            bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        let pid = loop {
+            let pid = self.next_pid.fetch_add(1, Ordering::Relaxed) & i32::MAX;
+            if pid != 0 && !backends.contains_key(&pid) {
+                break pid;
+            }
+        };
+        let backend = Arc::new(Backend {
+            pid,
+            secret: rand::random(),
+            address,
+            started: datetime::now(),
+            client: self.engine.connect(pid),
+            activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
+            interrupt: AtomicU8::new(0),
+            waker: AtomicWaker::new(),
+        });
+        backends.insert(pid, backend.clone());
+        Ok(backend)
+    }
+
+    pub(super) fn forget(&self, pid: i32) {
+        self.backends.lock().remove(&pid);
+    }
+}
+
+impl Backend {
+    pub fn interrupt(&self, why: Interrupt) {
+        // In this order, so that whoever clears the reason also clears the engine's flag.
+        self.client.cancel();
+        self.interrupt.fetch_max(why as u8, Ordering::SeqCst);
+        self.waker.wake();
+    }
+
+    #[inline]
+    pub fn check_interrupt(&self) -> Result<()> {
+        match self.interrupt.load(Ordering::SeqCst) {
+            0 => Ok(()),
+            why => Err(interrupted(why)),
+        }
+    }
+
+    /// A cancel that comes between statements means nothing. An order to end stands.
+    #[inline]
+    pub(super) fn forget_cancel(&self) {
+        let why = self.interrupt.load(Ordering::SeqCst);
+        if why != 0
+            && why != Interrupt::Terminate as u8
+            && self.interrupt.compare_exchange(why, 0, Ordering::SeqCst, Ordering::SeqCst).is_ok()
+        {
+            self.client.clear_cancel();
+        }
+    }
+
+    pub fn is_terminated(&self) -> bool {
+        self.interrupt.load(Ordering::SeqCst) == Interrupt::Terminate as u8
+    }
+
+    /// The task is woken by the next interrupt.
+    pub fn watch(&self, waker: &std::task::Waker) {
+        self.waker.register(waker);
+    }
+}
+
+#[cold]
+fn interrupted(why: u8) -> SqlError {
+    if why == Interrupt::Terminate as u8 {
+        error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+    } else if why == Interrupt::Timeout as u8 {
+        error!(QUERY_CANCELED, "canceling statement due to statement timeout")
+    } else {
+        error!(QUERY_CANCELED, "canceling statement due to user request")
+    }
+}

@@ -1,0 +1,229 @@
+//! A session's settings. They change with its transactions, and roll back with them.
+
+pub mod table;
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_value::{Result, TimeZone, bail};
+
+use super::Severity;
+use crate::catalog::Oid;
+
+/// Bounds the memory that a client can take with settings of its own invention.
+const MAX_CUSTOM_SETTINGS: usize = 1000;
+
+/// One version of every setting. The fields are those read for each statement, ready parsed.
+#[derive(Clone)]
+pub struct Values {
+    /// Those that differ from the table's default, by the table's spelling; custom ones in lower case.
+    text: BTreeMap<String, String>,
+    pub search_path: Vec<String>,
+    pub time_zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
+    pub idle_session_timeout: Option<Duration>,
+    pub work_mem_bytes: usize,
+    pub least_severity: Severity,
+    pub default_modes: Modes,
+    /// `session_user`.
+    pub session_role: Oid,
+    /// What `SET ROLE` chose.
+    pub role: Option<Oid>,
+}
+
+/// A transaction's characteristics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Modes {
+    /// One of [`table::ISOLATION_LEVELS`].
+    pub isolation: &'static str,
+    pub read_only: bool,
+    pub deferrable: bool,
+}
+
+/// The settings at one moment, to go back to.
+#[derive(Clone)]
+pub struct Mark {
+    current: Arc<Values>,
+    /// `current` without the effects of `SET LOCAL`.
+    lasting: Arc<Values>,
+}
+
+pub struct Settings {
+    now: Mark,
+    /// How the transaction found them; `None` until it changes one.
+    before: Option<Mark>,
+    /// What `RESET` returns to.
+    at_login: Arc<Values>,
+    /// Counts changes, so that whatever is derived from settings knows when to look again.
+    version: u64,
+}
+
+impl Values {
+    /// `None` if there is no such setting.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        match table::find(name) {
+            Some(known) => Some(self.text.get(known.name).map_or(known.default, String::as_str)),
+            None => self.text.get(&name.to_ascii_lowercase()).map(String::as_str),
+        }
+    }
+
+    pub fn is_on(&self, name: &str) -> bool {
+        self.get(name) == Some("on")
+    }
+
+    /// `value` has been normalized.
+    fn store(&mut self, name: &str, value: &str) -> Result<()> {
+        let timeout = || table::milliseconds(value).filter(|&ms| ms > 0).map(Duration::from_millis);
+        match name {
+            "search_path" => self.search_path = table::split_names(value).unwrap_or_default(),
+            "TimeZone" => self.time_zone = TimeZone::parse(value)?,
+            "statement_timeout" => self.statement_timeout = timeout(),
+            "lock_timeout" => self.lock_timeout = timeout(),
+            "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout(),
+            "idle_session_timeout" => self.idle_session_timeout = timeout(),
+            "work_mem" => {
+                self.work_mem_bytes = table::kilobytes(value).unwrap_or(0) as usize * 1024
+            }
+            "client_min_messages" => self.least_severity = Severity::from_level(value),
+            "default_transaction_isolation" => {
+                self.default_modes.set("transaction_isolation", value)
+            }
+            "default_transaction_read_only" => self.default_modes.read_only = value == "on",
+            "default_transaction_deferrable" => self.default_modes.deferrable = value == "on",
+            _ => {}
+        }
+        self.text.insert(name.to_owned(), value.to_owned());
+        Ok(())
+    }
+}
+
+impl Modes {
+    /// `name` is one of the three `transaction_…` settings, and `value` has been normalized.
+    pub fn set(&mut self, name: &str, value: &str) {
+        match name {
+            "transaction_read_only" => self.read_only = value == "on",
+            "transaction_deferrable" => self.deferrable = value == "on",
+            _ => {
+                let level = table::ISOLATION_LEVELS.iter().find(|level| **level == value);
+                self.isolation = level.copied().unwrap_or(self.isolation);
+            }
+        }
+    }
+}
+
+impl Settings {
+    pub fn new(session_role: Oid) -> Settings {
+        let values = Arc::new(Values {
+            text: BTreeMap::new(),
+            search_path: vec!["$user".to_owned(), "public".to_owned()],
+            time_zone: TimeZone::UTC,
+            statement_timeout: None,
+            lock_timeout: None,
+            idle_in_transaction_timeout: None,
+            idle_session_timeout: None,
+            work_mem_bytes: 64 << 20,
+            least_severity: Severity::Notice,
+            default_modes: Modes {
+                isolation: "read committed",
+                read_only: false,
+                deferrable: false,
+            },
+            session_role,
+            role: None,
+        });
+        let now = Mark { current: values.clone(), lasting: values.clone() };
+        Settings { now, before: None, at_login: values, version: 0 }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// `None` resets it.
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let reset = || self.at_login.get(name).unwrap_or_default().to_owned();
+        let (name, value) = match table::find(name) {
+            Some(known) => (known.name.to_owned(), known.normalize(value.unwrap_or(&reset()))?),
+            None if name.contains('.') && !name.starts_with("ledgerline.") => {
+                if self.text.len() >= MAX_CUSTOM_SETTINGS && self.get(name).is_none() {
+                    bail!(PROGRAM_LIMIT_EXCEEDED, "too many custom settings");
+                }
+                (name.to_ascii_lowercase(), value.map_or_else(reset, str::to_owned))
+            }
+            None => return Err(table::unrecognized(name)),
+        };
+        self.change(local, |values| values.store(&name, &value))
+    }
+
+    pub(super) fn set_roles(&mut self, session: Oid, role: Option<Oid>, local: bool) -> Result<()> {
+        self.change(local, |values| {
+            (values.session_role, values.role) = (session, role);
+            Ok(())
+        })
+    }
+
+    /// As in PostgreSQL, this leaves the roles alone.
+    pub(super) fn reset_all(&mut self) -> Result<()> {
+        let at_login = self.at_login.clone();
+        self.change(false, |values| {
+            let Values { session_role, role, .. } = *values;
+            let old =
+                std::mem::replace(values, Values { session_role, role, ..(*at_login).clone() });
+            // A custom setting, once made, goes on existing.
+            for name in old.text.into_keys().filter(|name| table::find(name).is_none()) {
+                values.text.entry(name).or_default();
+            }
+            Ok(())
+        })
+    }
+
+    fn change(&mut self, local: bool, change: impl Fn(&mut Values) -> Result<()>) -> Result<()> {
+        self.before.get_or_insert_with(|| self.now.clone());
+        self.version += 1;
+        change(Arc::make_mut(&mut self.now.current))?;
+        if local { Ok(()) } else { change(Arc::make_mut(&mut self.now.lasting)) }
+    }
+
+    pub(super) fn finish_login(&mut self) {
+        self.commit();
+        self.at_login = self.now.current.clone();
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.now.clone()
+    }
+
+    pub fn return_to(&mut self, mark: Mark) {
+        if !Arc::ptr_eq(&mark.current, &self.now.current) {
+            self.now = mark;
+            self.version += 1;
+        }
+    }
+
+    #[inline]
+    pub(super) fn commit(&mut self) {
+        if self.before.take().is_some() {
+            self.now.current = self.now.lasting.clone();
+            self.version += 1;
+        }
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        if let Some(before) = self.before.take() {
+            self.return_to(before);
+        }
+    }
+}
+
+impl Deref for Settings {
+    type Target = Values;
+
+    #[inline]
+    fn deref(&self) -> &Values {
+        &self.now.current
+    }
+}

@@ -1,0 +1,298 @@
+//! The settings that exist, and the values that each accepts.
+
+use ledgerline_value::{Result, SqlError, TimeZone, bail, error};
+
+pub struct Definition {
+    /// As `SHOW` spells it; looked up without regard to case.
+    pub name: &'static str,
+    pub default: &'static str,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Bool,
+    Integer(i64, i64),
+    Milliseconds,
+    Kilobytes,
+    Choice(&'static [&'static str]),
+    Text,
+    /// Comma-separated identifiers.
+    Names,
+    TimeZone,
+    /// PostgreSQL has other values, which would change answers; we have only the default, under
+    /// these other spellings too.
+    Only(&'static [&'static str]),
+    /// A fact about the server.
+    Fixed,
+}
+
+pub const ISOLATION_LEVELS: &[&str] =
+    &["read uncommitted", "read committed", "repeatable read", "serializable"];
+const MESSAGE_LEVELS: &[&str] = &[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
+    "error",
+];
+const TRUE: &[&str] = &["true", "yes", "1"];
+const FALSE: &[&str] = &["false", "no", "0"];
+
+macro_rules! definitions {
+    ($($name:literal = $default:literal: $kind:expr,)*) => {
+        pub const DEFINITIONS: &[Definition] = {
+            use Kind::*;
+            &[$(Definition { name: $name, default: $default, kind: $kind }),*]
+        };
+    };
+}
+
+// Planner and memory settings are accepted because tools send them; none can change an answer.
+definitions! {
+    "application_name" = "": Text,
+    "array_nulls" = "on": Only(TRUE),
+    "bytea_output" = "hex": Only(&[]),
+    "check_function_bodies" = "on": Bool,
+    "client_encoding" = "UTF8": Choice(&["UTF8", "SQL_ASCII"]),
+    "client_min_messages" = "notice": Choice(MESSAGE_LEVELS),
+    "data_checksums" = "on": Fixed,
+    "DateStyle" = "ISO, MDY": Only(&["iso", "mdy", "mdy,iso", "iso,us"]),
+    "deadlock_timeout" = "1s": Milliseconds,
+    "default_table_access_method" = "heap": Only(&[]),
+    "default_tablespace" = "": Only(&["pg_default"]),
+    "default_text_search_config" = "pg_catalog.simple": Text,
+    "default_toast_compression" = "pglz": Choice(&["pglz", "lz4"]),
+    "default_transaction_deferrable" = "off": Bool,
+    "default_transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
+    "default_transaction_read_only" = "off": Bool,
+    "default_with_oids" = "off": Only(FALSE),
+    "effective_cache_size" = "4GB": Kilobytes,
+    "enable_bitmapscan" = "on": Bool,
+    "enable_hashagg" = "on": Bool,
+    "enable_hashjoin" = "on": Bool,
+    "enable_indexonlyscan" = "on": Bool,
+    "enable_indexscan" = "on": Bool,
+    "enable_mergejoin" = "on": Bool,
+    "enable_nestloop" = "on": Bool,
+    "enable_seqscan" = "on": Bool,
+    "enable_sort" = "on": Bool,
+    "escape_string_warning" = "on": Bool,
+    "extra_float_digits" = "1": Only(&["2", "3"]),
+    "fsync" = "on": Fixed,
+    "idle_in_transaction_session_timeout" = "0": Milliseconds,
+    "idle_session_timeout" = "0": Milliseconds,
+    "in_hot_standby" = "off": Fixed,
+    "integer_datetimes" = "on": Fixed,
+    "IntervalStyle" = "postgres": Only(&[]),
+    "is_superuser" = "off": Fixed,
+    "jit" = "off": Bool,
+    "lc_collate" = "C": Fixed,
+    "lc_ctype" = "C.UTF-8": Fixed,
+    "lc_messages" = "C": Text,
+    "lc_monetary" = "C": Only(&["posix", "c.utf-8"]),
+    "lc_numeric" = "C": Only(&["posix", "c.utf-8"]),
+    "lc_time" = "C": Only(&["posix", "c.utf-8"]),
+    "ledgerline.lsn" = "0/0": Fixed,
+    "ledgerline.min_lsn" = "0/0": Text,
+    "lock_timeout" = "0": Milliseconds,
+    "maintenance_work_mem" = "64MB": Kilobytes,
+    "max_connections" = "0": Fixed,
+    "max_function_args" = "100": Fixed,
+    "max_identifier_length" = "63": Fixed,
+    "max_index_keys" = "32": Fixed,
+    "max_parallel_workers_per_gather" = "0": Integer(0, 1024),
+    "max_prepared_transactions" = "0": Fixed,
+    "password_encryption" = "scram-sha-256": Only(&[]),
+    "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
+    "plpgsql.check_asserts" = "on": Bool,
+    "quote_all_identifiers" = "off": Only(FALSE),
+    "restrict_nonsystem_relation_kind" = "": Text,
+    "role" = "none": Text,
+    "row_security" = "on": Bool,
+    "search_path" = "\"$user\", public": Names,
+    "server_encoding" = "UTF8": Fixed,
+    "server_version" = "15.0 (Ledgerline)": Fixed,
+    "server_version_num" = "150000": Fixed,
+    "session_authorization" = "": Text,
+    "session_replication_role" = "origin": Only(&["local"]),
+    "standard_conforming_strings" = "on": Only(TRUE),
+    "statement_timeout" = "0": Milliseconds,
+    "synchronize_seqscans" = "on": Bool,
+    "synchronous_commit" = "on": Only(TRUE),
+    "TimeZone" = "UTC": TimeZone,
+    "transaction_deferrable" = "off": Bool,
+    "transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
+    "transaction_read_only" = "off": Bool,
+    "transaction_timeout" = "0": Only(&[]),
+    "transform_null_equals" = "off": Only(FALSE),
+    "work_mem" = "64MB": Kilobytes,
+    "xmloption" = "content": Choice(&["content", "document"]),
+}
+
+/// Sent to the client at login, and again whenever they change.
+pub const REPORTED: [&str; 13] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+const TIME_UNITS: &[(&str, f64)] =
+    &[("d", 86_400e3), ("h", 3_600e3), ("min", 60e3), ("s", 1e3), ("ms", 1.0), ("us", 1e-3)];
+const MEMORY_UNITS: &[(&str, f64)] =
+    &[("TB", 1_073_741_824.0), ("GB", 1_048_576.0), ("MB", 1024.0), ("kB", 1.0)];
+
+pub fn find(name: &str) -> Option<&'static Definition> {
+    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}
+
+pub fn unrecognized(name: &str) -> SqlError {
+    error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+impl Definition {
+    /// Checks `value`, and gives it as `SHOW` would.
+    pub fn normalize(&self, value: &str) -> Result<String> {
+        let name = self.name;
+        let invalid = || {
+            error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+        };
+        Ok(match self.kind {
+            Kind::Bool => match parse_bool(value) {
+                Some(flag) => on_off(flag).to_owned(),
+                None => {
+                    bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" requires a Boolean value")
+                }
+            },
+            Kind::Integer(least, most) => {
+                let number = value.trim().parse().ok().filter(|n| (least..=most).contains(n));
+                number.ok_or_else(invalid)?.to_string()
+            }
+            Kind::Milliseconds => show_amount(milliseconds(value).ok_or_else(invalid)?, TIME_UNITS),
+            Kind::Kilobytes => show_amount(
+                kilobytes(value).filter(|&n| n >= 64).ok_or_else(invalid)?,
+                MEMORY_UNITS,
+            ),
+            Kind::Choice(_) if name == "client_encoding" => {
+                match value.replace(['-', '_', '\''], "").to_ascii_lowercase().as_str() {
+                    "utf8" | "unicode" => "UTF8".to_owned(),
+                    "sqlascii" => "SQL_ASCII".to_owned(),
+                    _ => return Err(SqlError::unsupported(format!("client_encoding \"{value}\""))),
+                }
+            }
+            Kind::Choice(choices) => {
+                let choice = choices.iter().find(|choice| choice.eq_ignore_ascii_case(value));
+                (*choice.ok_or_else(invalid)?).to_owned()
+            }
+            Kind::Text => value.to_owned(),
+            Kind::Names => split_names(value).map(|_| value.to_owned()).ok_or_else(invalid)?,
+            Kind::TimeZone => TimeZone::parse(value)?.to_string(),
+            Kind::Only(spellings) => {
+                let plain = |text: &str| text.replace(' ', "").to_ascii_lowercase();
+                if plain(value) != plain(self.default) && !spellings.contains(&&*plain(value)) {
+                    return Err(SqlError::unsupported(format!("{name} = \"{value}\"")));
+                }
+                (if name == "extra_float_digits" { value } else { self.default }).to_owned()
+            }
+            Kind::Fixed => {
+                bail!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{name}\" cannot be changed")
+            }
+        })
+    }
+}
+
+pub fn on_off(flag: bool) -> &'static str {
+    if flag { "on" } else { "off" }
+}
+
+pub fn parse_bool(value: &str) -> Option<bool> {
+    match value.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+pub fn milliseconds(value: &str) -> Option<u64> {
+    amount(value, TIME_UNITS)
+}
+
+pub fn kilobytes(value: &str) -> Option<u64> {
+    amount(value, MEMORY_UNITS)
+}
+
+fn amount(value: &str, units: &[(&str, f64)]) -> Option<u64> {
+    let value = value.trim();
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let scale = if unit.is_empty() { 1.0 } else { units.iter().find(|u| u.0 == unit)?.1 };
+    let amount = (number.trim().parse::<f64>().ok()? * scale).round();
+    (0.0..=f64::from(i32::MAX)).contains(&amount).then_some(amount as u64)
+}
+
+/// In the largest unit that divides it.
+fn show_amount(amount: u64, units: &[(&str, f64)]) -> String {
+    let whole = units.iter().find(|unit| amount > 0 && amount.is_multiple_of(unit.1 as u64));
+    whole
+        .map_or_else(|| "0".to_owned(), |(unit, scale)| format!("{}{unit}", amount / *scale as u64))
+}
+
+/// Splits a list of identifiers, folding those that are not quoted.
+pub fn split_names(list: &str) -> Option<Vec<String>> {
+    let mut names = Vec::new();
+    let mut rest = list.trim();
+    while !rest.is_empty() {
+        let mut name = String::new();
+        if rest.starts_with('"') {
+            // Each turn takes one quoted run; two runs side by side enclose a doubled quote.
+            while let Some(quoted) = rest.strip_prefix('"') {
+                let (run, after) = quoted.split_once('"')?;
+                name.push_str(run);
+                name.extend(after.starts_with('"').then_some('"'));
+                rest = after;
+            }
+        } else {
+            let end = rest.find([',', ' ']).unwrap_or(rest.len());
+            name = Some(rest[..end].to_ascii_lowercase()).filter(|name| !name.is_empty())?;
+            rest = &rest[end..];
+        }
+        names.push(name);
+        rest = rest.trim_start();
+        if !rest.is_empty() {
+            rest = Some(rest.strip_prefix(',')?.trim_start()).filter(|rest| !rest.is_empty())?;
+        }
+    }
+    Some(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_are_shown_in_the_largest_whole_unit() {
+        let timeout = find("STATEMENT_TIMEOUT").unwrap();
+        for (given, shown) in [("1500", "1500ms"), ("1.5 min", "90s"), ("0", "0"), ("24h", "1d")] {
+            assert_eq!(timeout.normalize(given).unwrap(), shown);
+        }
+        assert!(timeout.normalize("-1").is_err() && timeout.normalize("1 week").is_err());
+    }
+
+    #[test]
+    fn no_setting_turns_durability_off() {
+        assert!(find("synchronous_commit").unwrap().normalize("off").is_err());
+        assert!(find("fsync").unwrap().normalize("off").is_err());
+    }
+
+    #[test]
+    fn name_lists_follow_identifier_rules() {
+        assert_eq!(split_names(r#""$user", Public,"a""b""#).unwrap(), ["$user", "public", "a\"b"]);
+        assert_eq!(split_names("a,,b"), None);
+    }
+}
