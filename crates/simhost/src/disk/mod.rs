@@ -1,0 +1,203 @@
+//! A machine's disk, and the faults that it can have.
+
+mod content;
+mod mount;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::Disk;
+use parking_lot::Mutex;
+
+use self::content::{Content, Inode};
+use crate::Rng;
+use crate::executor::{Executor, TaskSet};
+
+#[derive(Clone, Debug)]
+pub struct DiskConditions {
+    /// Of everything but a sync.
+    pub latency: Range<Duration>,
+    pub sync_latency: Range<Duration>,
+    /// Files can neither be made nor grow.
+    pub full: bool,
+    /// While this is set, every sync of a file fails.
+    pub failed_sync: Option<FailedSync>,
+}
+
+/// What reads see after a failed sync. Either way only part of the writes reached the disk, and a
+/// later sync does not try the rest again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailedSync {
+    /// What is on the disk, as on Btrfs.
+    DropsCache,
+    /// All that was written, until the power goes, as on ext4 and XFS.
+    KeepsCache,
+}
+
+impl Default for DiskConditions {
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_micros(5)..Duration::from_micros(60),
+            sync_latency: Duration::from_micros(200)..Duration::from_millis(2),
+            full: false,
+            failed_sync: None,
+        }
+    }
+}
+
+/// What had been synced to a disk at one moment.
+#[derive(Clone, Default)]
+pub struct DiskImage(BTreeMap<String, Content>);
+
+impl DiskImage {
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    pub fn read(&self, name: &str) -> Option<Vec<u8>> {
+        self.0.get(name).map(Content::to_vec)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(|content| content.size).sum()
+    }
+}
+
+#[derive(Clone)]
+pub struct Drive {
+    executor: Arc<Executor>,
+    state: Arc<Mutex<State>>,
+}
+
+type Names = BTreeMap<String, Arc<Mutex<Inode>>>;
+
+struct State {
+    rng: Rng,
+    conditions: DiskConditions,
+    names: Names,
+    durable_names: Names,
+    unsynced_names: VecDeque<NameChange>,
+    /// Changes of names ever made, so that a sync covers only those made before it began.
+    name_changes: u64,
+}
+
+/// A creation, a removal or a rename. Each is atomic.
+struct NameChange {
+    unlink: Option<String>,
+    link: Option<(String, Arc<Mutex<Inode>>)>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut Names) {
+        if let Some(name) = &self.unlink {
+            names.remove(name);
+        }
+        if let Some((name, inode)) = &self.link {
+            names.insert(name.clone(), inode.clone());
+        }
+    }
+}
+
+impl Drive {
+    pub(crate) fn new(executor: Arc<Executor>, rng: Rng) -> Self {
+        let state = State {
+            rng,
+            conditions: DiskConditions::default(),
+            names: Names::new(),
+            durable_names: Names::new(),
+            unsynced_names: VecDeque::new(),
+            name_changes: 0,
+        };
+        Self { executor, state: Arc::new(Mutex::new(state)) }
+    }
+
+    pub(crate) fn mount(&self, process: Arc<TaskSet>) -> Arc<dyn Disk> {
+        Arc::new(mount::Mount { drive: self.clone(), process })
+    }
+
+    pub fn change_conditions(&self, change: impl FnOnce(&mut DiskConditions)) {
+        change(&mut self.state.lock().conditions);
+    }
+
+    /// The least that a power cut would leave.
+    pub fn image(&self) -> DiskImage {
+        let state = self.state.lock();
+        let files = state.durable_names.iter();
+        DiskImage(files.map(|(name, inode)| (name.clone(), inode.lock().durable.clone())).collect())
+    }
+
+    /// Puts `image` in place of everything. No process may be running.
+    pub fn restore(&self, image: &DiskImage) {
+        let file = |content: &Content| Arc::new(Mutex::new(Inode::holding(content.clone())));
+        let mut state = self.state.lock();
+        state.names = image.0.iter().map(|(name, content)| (name.clone(), file(content))).collect();
+        state.durable_names = state.names.clone();
+        state.unsynced_names.clear();
+    }
+
+    pub fn wipe(&self) {
+        self.restore(&DiskImage::default());
+    }
+
+    /// The files' names and sizes, as a process would see them.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let state = self.state.lock();
+        state.names.iter().map(|(name, inode)| (name.clone(), inode.lock().cached.size)).collect()
+    }
+
+    pub fn flip_bit(&self, name: &str, offset: u64, bit: u8) {
+        let state = self.state.lock();
+        let mut inode = state.names[name].lock();
+        inode.cached.flip_bit(offset, bit);
+        inode.durable.flip_bit(offset, bit);
+    }
+
+    /// Flips one synced bit in some file whose name is `eligible`, and says where.
+    pub fn flip_some_bit(&self, eligible: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        let mut guard = self.state.lock();
+        let State { rng, names, .. } = &mut *guard;
+        let files: Vec<_> = names.iter().filter(|(name, _)| eligible(name)).collect();
+        let &(name, inode) = files.get(rng.below(files.len()))?;
+        let offset = inode.lock().durable.pick_offset(rng)?;
+        let (name, bit) = (name.clone(), rng.below(8) as u8);
+        drop(guard);
+        self.flip_bit(&name, offset, bit);
+        Some((name, offset))
+    }
+
+    pub(crate) fn lose_power(&self) {
+        let State { rng, names, durable_names, unsynced_names, .. } = &mut *self.state.lock();
+        // A journalling file system keeps a prefix of the changes; POSIX allows any subset.
+        let prefix = rng.below(unsynced_names.len() + 1);
+        let keep_chance = *rng.pick(&[0.5, 1.0]);
+        for change in unsynced_names.drain(..).take(prefix) {
+            if rng.chance(keep_chance) {
+                change.apply(durable_names);
+            }
+        }
+        *names = durable_names.clone();
+        for inode in names.values() {
+            let mut inode = inode.lock();
+            inode.write_back_partly(rng);
+            inode.drop_cache();
+        }
+    }
+}
+
+impl State {
+    fn change_names(&mut self, change: NameChange) {
+        change.apply(&mut self.names);
+        self.unsynced_names.push_back(change);
+        self.name_changes += 1;
+    }
+
+    fn sync_names(&mut self, changes: u64) {
+        let later = (self.name_changes - changes) as usize;
+        let covered = self.unsynced_names.len().saturating_sub(later);
+        for change in self.unsynced_names.drain(..covered) {
+            change.apply(&mut self.durable_names);
+        }
+    }
+}

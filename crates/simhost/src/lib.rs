@@ -1,0 +1,31 @@
+//! Simulated machines: a [`Host`](ledgerline_host::Host) and a [`Disk`](ledgerline_host::Disk)
+//! whose every choice comes from one seed, on one thread, in simulated time.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! let sim = ledgerline_simhost::Sim::new(7);
+//! let machine = sim.machine("store-a1");
+//! sim.run(async {
+//!     let disk = machine.start().disk();
+//!     disk.create("journal").await.unwrap();
+//!     disk.sync_names().await.unwrap();
+//!     machine.power_off();
+//!     sim.sleep(Duration::from_secs(3600)).await;
+//!     assert_eq!(machine.start().disk().list().await.unwrap(), ["journal"]);
+//! });
+//! ```
+
+mod clock;
+mod disk;
+mod executor;
+mod machine;
+mod net;
+mod rng;
+mod sim;
+
+pub use disk::{DiskConditions, DiskImage, Drive, FailedSync};
+pub use machine::{Machine, MachineId, Process};
+pub use net::{Envelope, Fate, Net, NetConditions};
+pub use rng::Rng;
+pub use sim::{Scheduling, Sim};
