@@ -1,5 +1,8 @@
 //! The metadata store: a few keys with compare-and-swap, off the commit path.
 
+pub mod embedded;
+#[cfg(feature = "etcd")]
+pub mod etcd;
 mod store;
 mod typed;
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_host::{Disk, Host, Instant, Priority, Runtime};
+use ledgerline_host::{Disk, Host, Instant, Metrics, Priority, Runtime};
 use parking_lot::Mutex;
 
 use crate::clock::Clock;
@@ -42,6 +42,7 @@ pub struct Process {
     runtime: Arc<ProcessRuntime>,
     port: Arc<Port>,
     disk: Arc<dyn Disk>,
+    metrics: Metrics,
 }
 
 struct ProcessRuntime {
@@ -95,6 +96,7 @@ impl Machine {
         let process = Process {
             port: Port::open(net, *id, &tasks),
             disk: drive.mount(tasks.clone()),
+            metrics: Metrics::default(),
             runtime: Arc::new(ProcessRuntime {
                 machine: Arc::downgrade(&self.0),
                 executor: executor.clone(),
@@ -175,7 +177,8 @@ impl Machine {
 
 impl Process {
     pub fn host(&self) -> Host {
-        Host { runtime: self.runtime.clone(), network: self.port.network() }
+        let metrics = self.metrics.clone();
+        Host { runtime: self.runtime.clone(), network: self.port.network(), metrics }
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {

@@ -71,7 +71,10 @@ impl Disk for Mount {
                 return Err(ErrorKind::StorageFull.into());
             }
             let inode = Arc::<Mutex<Inode>>::default();
-            state.change_names(NameChange { unlink: None, link: Some((name.into(), inode.clone())) });
+            state.change_names(NameChange {
+                unlink: None,
+                link: Some((name.into(), inode.clone())),
+            });
             Ok(self.handle(inode))
         })
     }

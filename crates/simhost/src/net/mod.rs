@@ -204,7 +204,10 @@ impl Net {
             Fate::Pass if state.rng.chance(loss_chance) => {}
             Fate::Pass => {
                 if state.rng.chance(repeat_chance) {
-                    self.deliver_at(self.after(state.rng.any_scale(longest_delay)), packet.repeat());
+                    self.deliver_at(
+                        self.after(state.rng.any_scale(longest_delay)),
+                        packet.repeat(),
+                    );
                 }
                 if state.rng.chance(late_chance) {
                     self.deliver_at(self.after(state.rng.any_scale(longest_delay)), packet);

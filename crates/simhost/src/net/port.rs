@@ -205,7 +205,13 @@ impl Route for Dialled {
         match port.net.resolve(&connection.address) {
             Some((to, listener)) if listener.is_some() || !port.net.hears(port.machine, to) => {
                 let path = (port.machine, to);
-                port.net.transmit(Packet::new(path, true, connection, &connection.outward, message));
+                port.net.transmit(Packet::new(
+                    path,
+                    true,
+                    connection,
+                    &connection.outward,
+                    message,
+                ));
                 true
             }
             _ => false,

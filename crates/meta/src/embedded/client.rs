@@ -1,0 +1,152 @@
+//! The client: repeats each request until it is answered or the call's time is up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{BoxFuture, Host, Link};
+use ledgerline_protocol::codec;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::message::{Answer, Ask, CallId, Reply, Request};
+use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
+
+/// Doubles with each repeat, so that a slow server is not buried.
+const FIRST_REPEAT: Duration = Duration::from_millis(50);
+
+type Waiting = Mutex<FxHashMap<CallId, oneshot::Sender<Answer>>>;
+
+pub struct Client {
+    host: Host,
+    address: String,
+    link: Link,
+    waiting: Arc<Waiting>,
+}
+
+/// Forgets a call when it ends, however it ends.
+struct Call<'a>(&'a Waiting, CallId);
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
+impl Client {
+    /// Connects in the background, so the server need not be up yet.
+    pub fn new(host: &Host, address: &str) -> Self {
+        let waiting = Arc::<Waiting>::default();
+        let callers = waiting.clone();
+        let inbox = move |_: &Link, message: Bytes| {
+            if let Ok(Reply { id, answer }) = codec::decode(&message)
+                && let Some(caller) = callers.lock().remove(&id)
+            {
+                _ = caller.send(answer);
+            }
+        };
+        let link = host.network.dial(address, Arc::new(inbox));
+        Self { host: host.clone(), address: address.to_owned(), link, waiting }
+    }
+
+    async fn ask(&self, ask: Ask) -> Answer {
+        let id = CallId(self.host.random());
+        let (sender, mut receiver) = oneshot::channel();
+        self.waiting.lock().insert(id, sender);
+        let _call = Call(&self.waiting, id);
+        let request = codec::encode(&Request { id, ask });
+        let mut patience = FIRST_REPEAT;
+        loop {
+            self.link.send(request.clone());
+            if let Some(answer) = self.host.timeout(patience, &mut receiver).await {
+                return answer.unwrap_or(Answer::Forgotten);
+            }
+            patience *= 2;
+        }
+    }
+
+    /// The version written, or `None` after a conflict.
+    ///
+    /// Looking first turns "absent" into a version, and settles old conflicts without a write, of
+    /// which the server could say only that it has forgotten.
+    async fn write_if(
+        &self,
+        key: &str,
+        expected: Option<Version>,
+        value: Option<Bytes>,
+    ) -> Result<Option<Version>, Unavailable> {
+        let Answer::Inspected { last_write, present } =
+            self.ask(Ask::Inspect { key: key.to_owned() }).await
+        else {
+            return Err(self.confused());
+        };
+        if present.then_some(last_write) != expected {
+            return Ok(None);
+        }
+        match self.ask(Ask::Write { key: key.to_owned(), replaces: last_write, value }).await {
+            Answer::Written(version) => Ok(Some(version)),
+            Answer::Beaten => Ok(None),
+            _ => Err(self.confused()),
+        }
+    }
+
+    fn limited<'a, T>(
+        &'a self,
+        call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
+    ) -> BoxFuture<'a, Result<T, Unavailable>> {
+        Box::pin(async move {
+            let silent = || Err(Unavailable(format!("{} does not answer", self.address)));
+            self.host.timeout(CALL_TIMEOUT, call).await.unwrap_or_else(silent)
+        })
+    }
+
+    fn confused(&self) -> Unavailable {
+        Unavailable(format!("{} could not say what became of the request", self.address))
+    }
+}
+
+impl Store for Client {
+    fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
+        self.limited(async move {
+            match self.ask(Ask::Get { key: key.to_owned() }).await {
+                Answer::Value(value) => Ok(value),
+                _ => Err(self.confused()),
+            }
+        })
+    }
+
+    fn list<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<(String, Versioned)>, Unavailable>> {
+        self.limited(async move {
+            match self.ask(Ask::List { prefix: prefix.to_owned() }).await {
+                Answer::Values(values) => Ok(values),
+                _ => Err(self.confused()),
+            }
+        })
+    }
+
+    fn put_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Option<Version>,
+        value: Bytes,
+    ) -> BoxFuture<'a, Result<Put, Unavailable>> {
+        self.limited(async move {
+            Ok(self.write_if(key, expected, Some(value)).await?.map_or(Put::Conflict, Put::Written))
+        })
+    }
+
+    fn delete_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Version,
+    ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
+        self.limited(async move {
+            let written = self.write_if(key, Some(expected), None).await?;
+            Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
+        })
+    }
+}

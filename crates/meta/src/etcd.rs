@@ -1,0 +1,259 @@
+//! The store for real clusters. A version is etcd's revision of the key's last change.
+//!
+//! A read goes to the member that last answered, and to the others too if that one is slow. A write
+//! is sent once only, since a repeat could report a conflict with its own first copy; so a read goes
+//! ahead of it, to find a member that works.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use etcd_client::{
+    Certificate, Compare, CompareOp, ConnectOptions, GetOptions, GetResponse, Identity, KeyValue,
+    KvClient, TlsOptions, Txn, TxnOp,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_host::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
+
+/// How long a member has to answer a read before the next is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// Finds connections that died in silence. etcd hangs up on clients that ping more often than 5 s.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// etcd keeps every old value until told otherwise, and the marks alone would fill its default
+/// 2 GB in half a day. Each time a client has written this much, it drops the revisions from
+/// before the previous time.
+const COMPACT_EVERY_BYTES: usize = 16 << 20;
+/// About what etcd stores for a write besides its value.
+const WRITE_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// A URL for each member.
+    pub endpoints: Vec<String>,
+    /// Put before every key, so that clusters can share an etcd.
+    pub prefix: String,
+    pub tls: Option<Tls>,
+}
+
+/// In PEM.
+#[derive(Clone)]
+pub struct Tls {
+    pub authority: Vec<u8>,
+    /// A certificate and its key, if etcd asks clients for one.
+    pub identity: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+impl std::fmt::Debug for Tls {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Tls").finish_non_exhaustive()
+    }
+}
+
+pub struct Client {
+    members: Vec<Member>,
+    options: ConnectOptions,
+    prefix: String,
+    /// The member that last answered first.
+    preferred: AtomicUsize,
+    garbage: Mutex<Garbage>,
+}
+
+struct Member {
+    endpoint: String,
+    connection: OnceCell<KvClient>,
+}
+
+#[derive(Default)]
+struct Garbage {
+    /// Written since `compact_to` was chosen.
+    bytes: usize,
+    compact_to: Option<i64>,
+}
+
+impl Client {
+    /// Connects on first use, so etcd need not be up yet. Calls need a tokio runtime.
+    pub fn new(config: Config) -> Self {
+        let mut options = ConnectOptions::new()
+            .with_connect_timeout(CONNECTION_TIMEOUT)
+            .with_keep_alive(PING_INTERVAL, CONNECTION_TIMEOUT)
+            .with_keep_alive_while_idle(false);
+        if let Some(Tls { authority, identity }) = config.tls {
+            let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
+            if let Some((certificate, key)) = identity {
+                tls = tls.identity(Identity::from_pem(certificate, key));
+            }
+            options = options.with_tls(tls);
+        }
+        let member = |endpoint| Member { endpoint, connection: OnceCell::new() };
+        Self {
+            members: config.endpoints.into_iter().map(member).collect(),
+            options,
+            prefix: config.prefix,
+            preferred: AtomicUsize::new(0),
+            garbage: Mutex::default(),
+        }
+    }
+
+    fn full_key(&self, key: &str) -> String {
+        format!("{}{key}", self.prefix)
+    }
+
+    async fn read_from(
+        &self,
+        member: &Member,
+        key: &str,
+        options: GetOptions,
+    ) -> Result<(KvClient, GetResponse), etcd_client::Error> {
+        let connect = || async {
+            let options = Some(self.options.clone());
+            let client = etcd_client::Client::connect([&member.endpoint], options).await;
+            client.map(|client| client.kv_client().max_decoding_message_size(usize::MAX))
+        };
+        let mut connection = member.connection.get_or_try_init(connect).await?.clone();
+        let response = connection.get(key, Some(options)).await?;
+        Ok((connection, response))
+    }
+
+    /// The first answer to a linearizable read, and the member that gave it.
+    async fn read(
+        &self,
+        key: &str,
+        options: GetOptions,
+    ) -> Result<(KvClient, GetResponse), Unavailable> {
+        let (first, count) = (self.preferred.load(Relaxed), self.members.len());
+        let mut untried = (0..count).map(|step| (first + step) % count);
+        let mut attempts = FuturesUnordered::new();
+        let mut complaint = String::from("no etcd endpoint is configured");
+        loop {
+            if let Some(index) = untried.next() {
+                let attempt = self.read_from(&self.members[index], key, options.clone());
+                attempts.push(async move { (index, attempt.await) });
+            }
+            match timeout(HEDGE_AFTER, attempts.next()).await {
+                Ok(Some((index, Ok(answer)))) => {
+                    self.preferred.store(index, Relaxed);
+                    return Ok(answer);
+                }
+                Ok(Some((index, Err(error)))) => {
+                    complaint = format!("{}: {error}", self.members[index].endpoint);
+                }
+                Ok(None) => return Err(Unavailable(complaint)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// The revision written, or `None` after a conflict.
+    async fn write_if(
+        &self,
+        key: &str,
+        expected: Option<Version>,
+        value: Option<Bytes>,
+    ) -> Result<Option<Version>, Unavailable> {
+        let key = self.full_key(key);
+        let (mut member, found) = self.read(&key, GetOptions::new().with_keys_only()).await?;
+        if found.kvs().first().map(version_of) != expected {
+            return Ok(None);
+        }
+        // etcd gives an absent key the revision 0.
+        let revision = expected.map_or(0, |version| version.0 as i64);
+        let unchanged = Compare::mod_revision(&*key, CompareOp::Equal, revision);
+        let bytes = value.as_ref().map_or(0, Bytes::len) + WRITE_OVERHEAD_BYTES;
+        let change = match value {
+            Some(value) => TxnOp::put(key, value, None),
+            None => TxnOp::delete(key, None),
+        };
+        let response = member.txn(Txn::new().when([unchanged]).and_then([change])).await;
+        let response = response.map_err(|error| Unavailable(error.to_string()))?;
+        if !response.succeeded() {
+            return Ok(None);
+        }
+        let header =
+            response.header().ok_or_else(|| Unavailable("etcd gave no revision".into()))?;
+        self.collect_garbage(member, bytes, header.revision());
+        Ok(Some(Version(header.revision() as u64)))
+    }
+
+    fn collect_garbage(&self, mut member: KvClient, bytes: usize, revision: i64) {
+        let mut garbage = self.garbage.lock();
+        garbage.bytes += bytes;
+        let compact_to = *garbage.compact_to.get_or_insert(revision);
+        if garbage.bytes >= COMPACT_EVERY_BYTES {
+            *garbage = Garbage { bytes: 0, compact_to: Some(revision) };
+            // It fails if someone has compacted further; and the next one covers any other failure.
+            tokio::spawn(async move {
+                _ = timeout(CONNECTION_TIMEOUT, member.compact(compact_to, None)).await;
+            });
+        }
+    }
+}
+
+fn version_of(entry: &KeyValue) -> Version {
+    Version(entry.mod_revision() as u64)
+}
+
+fn versioned(entry: &KeyValue) -> Versioned {
+    Versioned { value: Bytes::copy_from_slice(entry.value()), version: version_of(entry) }
+}
+
+fn limited<'a, T>(
+    call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
+) -> BoxFuture<'a, Result<T, Unavailable>> {
+    Box::pin(async move {
+        let silent = |_| Err(Unavailable("etcd does not answer".into()));
+        timeout(CALL_TIMEOUT, call).await.unwrap_or_else(silent)
+    })
+}
+
+impl Store for Client {
+    fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
+        limited(async move {
+            let (_, found) = self.read(&self.full_key(key), GetOptions::new()).await?;
+            Ok(found.kvs().first().map(versioned))
+        })
+    }
+
+    fn list<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<(String, Versioned)>, Unavailable>> {
+        limited(async move {
+            let options = GetOptions::new().with_prefix();
+            let (_, found) = self.read(&self.full_key(prefix), options).await?;
+            let named = |entry: &KeyValue| {
+                let key = entry.key_str().ok()?.strip_prefix(&self.prefix)?;
+                Some((key.to_owned(), versioned(entry)))
+            };
+            Ok(found.kvs().iter().filter_map(named).collect())
+        })
+    }
+
+    fn put_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Option<Version>,
+        value: Bytes,
+    ) -> BoxFuture<'a, Result<Put, Unavailable>> {
+        limited(async move {
+            Ok(self.write_if(key, expected, Some(value)).await?.map_or(Put::Conflict, Put::Written))
+        })
+    }
+
+    fn delete_if<'a>(
+        &'a self,
+        key: &'a str,
+        expected: Version,
+    ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
+        limited(async move {
+            let written = self.write_if(key, Some(expected), None).await?;
+            Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
+        })
+    }
+}
