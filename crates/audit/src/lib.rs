@@ -1,1 +1,5 @@
-//! The `audit` layer; see docs/design.md.
+//! Tools that judge a database from outside, through the PostgreSQL protocol alone. They share no
+//! code with the engine, so that one mistake cannot sit on both sides of a check.
+
+pub mod bench;
+pub mod client;

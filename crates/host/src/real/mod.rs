@@ -15,7 +15,7 @@ pub use disk::Folder;
 pub use greeting::WIRE_VERSION;
 pub use network::{TcpNetwork, bind};
 pub use runtime::TokioRuntime;
-pub use tls::{NODE_NAME, Tls};
+pub use tls::{NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics};
 

@@ -19,10 +19,10 @@ pub struct TokioRuntime {
 }
 
 impl TokioRuntime {
-    /// Must be called inside a tokio runtime, whose number of workers becomes [`Runtime::cores`].
+    /// Must be called inside a tokio runtime.
     pub fn current() -> Self {
-        let handle = Handle::current();
-        Self { cores: handle.metrics().num_workers(), handle }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { handle: Handle::current(), cores }
     }
 }
 

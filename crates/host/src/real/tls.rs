@@ -15,6 +15,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 /// The name that every node's certificate carries.
 pub const NODE_NAME: &str = "node.ledgerline";
 
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs no cmake")]
+pub fn crypto_provider() -> rustls::crypto::CryptoProvider {
+    ring::default_provider()
+}
+
 #[derive(Clone)]
 pub struct Tls {
     client: Arc<ClientConfig>,
@@ -39,8 +44,7 @@ impl Tls {
         let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(key)?;
 
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs no cmake")]
-        let mut provider = ring::default_provider();
+        let mut provider = crypto_provider();
         provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
         let members =

@@ -1,0 +1,102 @@
+//! The command line of `ledgerline bench`.
+
+use std::path::PathBuf;
+
+use clap::{ValueEnum, value_parser};
+use serde::Serialize;
+
+/// Keys keep the client's number in their last four digits, as `pay.pgbench` does.
+pub(super) const MAX_CLIENTS: i64 = 10_000;
+/// The largest run whose keys fit a bigint.
+pub(super) const MAX_RUN: i64 = 9_000_000;
+
+#[derive(Clone, Debug, clap::Parser, Serialize)]
+pub struct Args {
+    /// A libpq connection string. With several hosts the writer is found, and followed through
+    /// failovers. Keep the password out of it by setting PGPASSWORD
+    #[arg(long, env = "LEDGERLINE_DSN", hide_env_values = true)]
+    #[serde(skip)]
+    pub dsn: Option<String>,
+    /// Require TLS, and check the server's certificate against this authority
+    #[arg(long, value_name = "PEM")]
+    pub authority: Option<PathBuf>,
+    /// Load Farepath up to this many riders first [default: those already there, or 1000000]
+    #[arg(long, value_parser = value_parser!(i64).range(20..=900_000_000))]
+    pub riders: Option<i64>,
+    /// How long to measure. With 0, only load
+    #[arg(long, short = 'T', default_value_t = 30)]
+    pub seconds: u64,
+    /// Seconds of load before that, left out of the overall figures
+    #[arg(long, default_value_t = 0)]
+    pub warmup: u64,
+    /// Distinct payments a second, open loop: a wait counts from when the payment was due
+    /// [default: flat out]
+    #[arg(long, short = 'R', value_parser = value_parser!(u32).range(1..))]
+    pub rate: Option<u32>,
+    /// Connections that pay
+    #[arg(long, short, default_value_t = 256, value_parser = value_parser!(u32).range(..=MAX_CLIENTS))]
+    pub clients: u32,
+    /// Calls that one connection may have in flight
+    #[arg(long, short, default_value_t = 1, value_parser = value_parser!(u32).range(1..=1024))]
+    pub pipeline: u32,
+    /// How payments are spread over fee accounts
+    #[arg(long, value_enum, default_value_t = Hot::Cities)]
+    pub hot: Hot,
+    /// Send each payment as separate statements in BEGIN … COMMIT, rather than call pay_ride
+    #[arg(long, conflicts_with = "pipeline")]
+    pub statements: bool,
+    /// Look-ups a second on the replicas, open loop
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub lookup_rate: Option<u32>,
+    /// Connections that look up, over all replicas
+    #[arg(long, default_value_t = 120, value_parser = value_parser!(u32).range(1..))]
+    pub lookup_clients: u32,
+    /// Look-ups that one connection may have in flight
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=1024))]
+    pub lookup_pipeline: u32,
+    /// Measure the time from a payment's acknowledgment until each replica shows it
+    #[arg(long)]
+    pub lag: bool,
+    /// The replicas [default: every host of the connection string but the writer]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub replicas: Vec<String>,
+    /// Threads for payments, and as many again for look-ups [default: a quarter of the cores]
+    #[arg(long, short = 'j', value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+    /// Picks the keys. Give each machine its own when several run at once [default: one more than
+    /// the last]
+    #[arg(long, value_parser = value_parser!(i64).range(..=MAX_RUN))]
+    pub run: Option<i64>,
+    /// Start at this Unix time, so that several machines' timelines line up
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// What to check afterwards
+    #[arg(long, value_enum, default_value_t = Check::Ledger)]
+    pub check: Check,
+    /// Write the results, with a timeline by the second, to this file, or `-` for standard output
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Print no progress
+    #[arg(long, short)]
+    pub quiet: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hot {
+    /// Farepath's 50 cities, the busiest of which is in 22% of payments
+    Cities,
+    /// Every payment on one account
+    One,
+    /// No hot account: fees go to any of half the drivers
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// This run's payments against those acknowledged, and then all of check.sql
+    Ledger,
+    /// Only this run's payments against those acknowledged
+    Payments,
+}

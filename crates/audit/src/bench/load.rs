@@ -1,0 +1,81 @@
+//! Loading the same rows as `load.sql`, in steps that an interrupted load can resume from.
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::locator::Locator;
+use super::workload::{DRIVER_BASE, RIDER_BASE};
+use crate::client::Error;
+
+const SCHEMA: &str = include_str!("../../../../workloads/farepath/schema.sql");
+const DEFAULT_RIDERS: i64 = 1_000_000;
+const ROWS_PER_TRANSACTION: i64 = 250_000;
+const UNDEFINED_TABLE: &str = "42P01";
+const UNIQUE_VIOLATION: &str = "23505";
+
+/// Makes sure of `wanted` riders, or of some, and returns how many to draw from.
+pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Result<i64, Error> {
+    let present = match last_id(database, "accounts", RIDER_BASE, i64::MAX).await {
+        Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
+            database.query(SCHEMA).await?;
+            0
+        }
+        other => other?,
+    };
+    let riders = wanted.unwrap_or(if present > 0 { present } else { DEFAULT_RIDERS });
+    if present >= riders {
+        return Ok(riders);
+    }
+    let cities = "INSERT INTO accounts SELECT g, 'city', 0 FROM generate_series(1, 50) g; \
+                  INSERT INTO fares SELECT c, p, 200 + 10 * p, 90 + c \
+                  FROM generate_series(1, 50) c, generate_series(1, 8) p";
+    insert_once(database, cities).await?;
+
+    let drivers = last_id(database, "accounts", DRIVER_BASE, RIDER_BASE).await?;
+    let rows = (riders - present + (riders / 10 - drivers).max(0)) as u64;
+    let bar = if quiet { ProgressBar::hidden() } else { ProgressBar::new(rows) };
+    let template = "loading accounts {wide_bar} {human_pos}/{human_len}, {eta} left";
+    bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
+    bar.tick();
+    for (kind, base, balance, done, total) in [
+        ("driver", DRIVER_BASE, 0, drivers, riders / 10),
+        ("rider", RIDER_BASE, 100_000_000, present, riders),
+    ] {
+        for first in (done + 1..=total).step_by(ROWS_PER_TRANSACTION as usize) {
+            let last = total.min(first + ROWS_PER_TRANSACTION - 1);
+            let insert = format!(
+                "INSERT INTO accounts SELECT {base} + g, '{kind}', {balance} \
+                 FROM generate_series({first}, {last}) g"
+            );
+            insert_once(database, &insert).await?;
+            bar.inc((last - first + 1) as u64);
+        }
+    }
+    bar.finish_and_clear();
+    if !quiet {
+        eprintln!("loaded {rows} accounts in {:.1} s", bar.elapsed().as_secs_f64());
+    }
+    Ok(riders)
+}
+
+/// A duplicate means that an earlier attempt at the same transaction did commit.
+async fn insert_once(database: &Locator, sql: &str) -> Result<(), Error> {
+    match database.query(sql).await {
+        Err(Error::Server(error)) if error.code == UNIQUE_VIOLATION => Ok(()),
+        outcome => outcome.map(drop),
+    }
+}
+
+/// How far above `base` the table's last id under `limit` is, or 0.
+pub(super) async fn last_id(
+    database: &Locator,
+    table: &str,
+    base: i64,
+    limit: i64,
+) -> Result<i64, Error> {
+    let sql = format!(
+        "SELECT id FROM {table} WHERE id > {base} AND id < {limit} ORDER BY id DESC LIMIT 1"
+    );
+    let rows = database.query(&sql).await?;
+    let id = rows.iter().flatten().next().map_or(Ok(base), |id| id.parse());
+    Ok(id.map_err(|_| Error::Protocol)? - base)
+}

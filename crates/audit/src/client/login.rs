@@ -1,0 +1,78 @@
+//! From a socket to a session: TLS, the start-up message and authentication.
+
+use bytes::Buf;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::message::frontend;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::scram::Scram;
+use super::{Connection, Error, ServerError, Stream, Target};
+
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+
+impl Connection {
+    pub async fn open(target: &Target, address: &str) -> Result<Self, Error> {
+        let mut connection = Self::new(dial(target, address).await?);
+        let parameters = [("user", &*target.user), ("database", &*target.database)];
+        frontend::startup_message(parameters, &mut connection.output)?;
+        let mut scram = None;
+        loop {
+            match connection.next_message().await? {
+                (b'R', body) => connection.authenticate(target, &body, &mut scram)?,
+                (b'E', body) => return Err(ServerError::parse(&body).into()),
+                (b'Z', _) => return Ok(connection),
+                _ => {}
+            }
+        }
+    }
+
+    fn authenticate(
+        &mut self,
+        target: &Target,
+        mut request: &[u8],
+        scram: &mut Option<Scram>,
+    ) -> Result<(), Error> {
+        let output = &mut self.output;
+        match (request.try_get_u32().map_err(|_| Error::Protocol)?, scram.as_mut()) {
+            (0, _) => {}
+            (3, _) => frontend::password_message(target.password.as_bytes(), output)?,
+            (5, _) => {
+                let salt = request.try_into().map_err(|_| Error::Protocol)?;
+                let hash = md5_hash(target.user.as_bytes(), target.password.as_bytes(), salt);
+                frontend::password_message(hash.as_bytes(), output)?;
+            }
+            (10, _) => {
+                let first = scram.insert(Scram::new()).first_message();
+                frontend::sasl_initial_response("SCRAM-SHA-256", first.as_bytes(), output)?;
+            }
+            (11, Some(scram)) => {
+                let proof = scram.prove(&target.password, request).ok_or(Error::Protocol)?;
+                frontend::sasl_response(proof.as_bytes(), output)?;
+            }
+            (12, Some(scram)) => scram.check_server(request).ok_or(Error::Protocol)?,
+            (method, _) => {
+                return Err(Error::Setup(format!("authentication method {method} is unsupported")));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn dial(target: &Target, address: &str) -> Result<Box<dyn Stream>, Error> {
+    let mut socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let Some(tls) = &target.tls else { return Ok(Box::new(socket)) };
+    socket.write_all(&SSL_REQUEST).await?;
+    if socket.read_u8().await? != b'S' {
+        if target.tls_required {
+            return Err(Error::Setup(format!("{address} does not offer TLS")));
+        }
+        return Ok(Box::new(socket));
+    }
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let name = ServerName::try_from(host.to_owned())
+        .map_err(|_| Error::Setup(format!("{host} is not a host name")))?;
+    Ok(Box::new(tokio_rustls::TlsConnector::from(tls.clone()).connect(name, socket).await?))
+}
