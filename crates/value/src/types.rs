@@ -3,6 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Result, Text, Value, error};
 
 pub type Oid = u32;
@@ -29,14 +31,15 @@ macro_rules! types {
     ($($variant:ident $oid:literal $array:literal $name:literal $shown:literal
         $length:literal $category:ident,)*) => {
         /// A type without its modifier; a modifier is an `i32` in PostgreSQL's encoding.
-        #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+        /// Catalogs store the variants by position, so new ones go last.
+        #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub enum Type {
-            $($variant,)*
             /// Of any number of dimensions; the element is never itself an array.
             Array(Arc<Type>),
             Enum(Arc<EnumType>),
             /// A table's row type, or a record whose fields are known.
             Composite(Arc<CompositeType>),
+            $($variant,)*
         }
 
         impl Type {
@@ -247,13 +250,13 @@ impl Type {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Field {
     pub name: String,
     pub ty: Type,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CompositeType {
     pub oid: Oid,
     pub array_oid: Oid,
@@ -262,7 +265,7 @@ pub struct CompositeType {
 }
 
 /// Two versions of one enum type, before and after `ALTER TYPE`, are equal.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct EnumType {
     pub oid: Oid,
     pub array_oid: Oid,
@@ -271,7 +274,7 @@ pub struct EnumType {
     pub labels: Vec<Arc<EnumLabel>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct EnumLabel {
     /// What rows and keys store, and what comparisons use, so it never changes. Leave gaps between
     /// ranks, for labels that are added in the middle later.
