@@ -1,0 +1,190 @@
+//! The etcd backend, against three real members. Needs `etcd` on the path.
+
+use std::cell::Cell;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use ledgerline_meta::etcd::{Client, Config, Tls};
+use ledgerline_meta::{Store, update};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::contract::{AppendCheck, contract_tests, put};
+
+const MEMBERS: usize = 3;
+/// Only so that a hung test ends.
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+struct Etcd {
+    members: Vec<Member>,
+    config: Config,
+    _folder: TempDir,
+}
+
+struct Member {
+    command: Command,
+    process: Child,
+}
+
+impl Member {
+    fn signal(&self, signal: &str) {
+        let mut kill = Command::new("kill");
+        assert!(kill.args([signal, &self.process.id().to_string()]).status().unwrap().success());
+    }
+
+    fn kill(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+impl Etcd {
+    async fn start(with_tls: bool) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let tls = with_tls.then(|| make_certificate(folder.path()));
+        let sockets = [(); 2 * MEMBERS].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = sockets.map(|socket| socket.local_addr().unwrap());
+        let scheme = if with_tls { "https" } else { "http" };
+        let client_url = |index: usize| format!("{scheme}://{}", addresses[index]);
+        let peer_url = |index: usize| format!("http://{}", addresses[MEMBERS + index]);
+        let peers: Vec<_> = (0..MEMBERS).map(|peer| format!("{peer}={}", peer_url(peer))).collect();
+        let member = |index: usize| {
+            let mut command = Command::new("etcd");
+            command.current_dir(&folder).stdout(Stdio::null()).stderr(Stdio::null()).args([
+                format!("--name={index}"),
+                format!("--listen-client-urls={}", client_url(index)),
+                format!("--advertise-client-urls={}", client_url(index)),
+                format!("--listen-peer-urls={}", peer_url(index)),
+                format!("--initial-advertise-peer-urls={}", peer_url(index)),
+                format!("--initial-cluster={}", peers.join(",")),
+            ]);
+            if with_tls {
+                command.args(["--cert-file=cert.pem", "--key-file=key.pem"]);
+                command.args(["--client-cert-auth", "--trusted-ca-file=cert.pem"]);
+            }
+            let process = command.spawn().expect("etcd is installed");
+            Member { command, process }
+        };
+        let endpoints = (0..MEMBERS).map(client_url).collect();
+        let config = Config { endpoints, prefix: "/ledgerline/".into(), tls };
+        let etcd = Self { members: (0..MEMBERS).map(member).collect(), config, _folder: folder };
+        for endpoint in &etcd.config.endpoints {
+            let member =
+                Client::new(Config { endpoints: vec![endpoint.clone()], ..etcd.config.clone() });
+            until(async || member.get("ready").await.is_ok()).await;
+        }
+        etcd
+    }
+
+    fn client(&self) -> Client {
+        Client::new(self.config.clone())
+    }
+}
+
+/// One self-signed certificate serves as authority, server and client.
+fn make_certificate(folder: &Path) -> Tls {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (certificate, key) = (made.cert.pem(), made.key_pair.serialize_pem());
+    std::fs::write(folder.join("cert.pem"), &certificate).unwrap();
+    std::fs::write(folder.join("key.pem"), &key).unwrap();
+    Tls { authority: certificate.clone().into(), identity: Some((certificate.into(), key.into())) }
+}
+
+async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !condition().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(GIVE_UP, wait).await.expect("the condition never held");
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn with_store(test: impl AsyncFnOnce(&dyn Store)) {
+    let etcd = Etcd::start(false).await;
+    test(&etcd.client()).await;
+}
+
+contract_tests!(with_store);
+
+#[tokio::test]
+async fn calls_stay_linearizable_and_go_on_while_any_one_member_is_dead_or_paused() {
+    let mut etcd = Etcd::start(false).await;
+    let clients = [etcd.client(), etcd.client(), etcd.client()];
+    let (check, done) = (AppendCheck::default(), Cell::new(false));
+    let load = clients.iter().map(async |client| {
+        while !done.get() {
+            if !check.step(client).await {
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+    });
+    let progress = async || {
+        let length = check.known_length();
+        until(async || check.known_length() > length + 20).await;
+    };
+    let faults = async {
+        for member in &mut etcd.members {
+            member.signal("-STOP");
+            progress().await;
+            member.signal("-CONT");
+            member.kill();
+            progress().await;
+            member.process = member.command.spawn().unwrap();
+        }
+        done.set(true);
+    };
+    join(join_all(load), faults).await;
+}
+
+#[tokio::test]
+async fn a_member_without_its_quorum_answers_no_read() {
+    let mut etcd = Etcd::start(false).await;
+    let client = etcd.client();
+    put(&client, "key", None, "value").await;
+    etcd.members[1..].iter_mut().for_each(Member::kill);
+    assert!(client.get("key").await.is_err());
+}
+
+#[tokio::test]
+async fn clusters_with_different_prefixes_share_nothing() {
+    let etcd = Etcd::start(false).await;
+    put(&etcd.client(), "volume", None, "ours").await;
+    let other = Client::new(Config { prefix: "/other/".into(), ..etcd.config.clone() });
+    assert_eq!(other.list("").await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn tls_admits_only_a_client_with_a_certificate() {
+    let etcd = Etcd::start(true).await;
+    put(&etcd.client(), "key", None, "value").await;
+    let tls = etcd.config.tls.clone().map(|tls| Tls { identity: None, ..tls });
+    assert!(Client::new(Config { tls, ..etcd.config.clone() }).get("key").await.is_err());
+}
+
+#[tokio::test]
+async fn old_revisions_are_compacted_away() {
+    let etcd = Etcd::start(false).await;
+    let client = etcd.client();
+    let first = put(&client, "marker", None, "").await;
+    let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
+    let at_first = etcd_client::GetOptions::new().with_revision(first.0 as i64);
+    let value = Bytes::from(vec![7; 1 << 20]);
+    until(async || {
+        _ = update(&client, "volume", |_| Some(value.clone())).await;
+        let old = direct.get("/ledgerline/marker", Some(at_first.clone())).await;
+        old.is_err_and(|error| error.to_string().contains("compacted"))
+    })
+    .await;
+    assert_eq!(client.get("marker").await.unwrap().unwrap().version, first);
+}
