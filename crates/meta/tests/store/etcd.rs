@@ -1,9 +1,10 @@
 //! The etcd backend, against three real members. Needs `etcd` on the path.
 
 use std::cell::Cell;
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use tokio::time::{sleep, timeout};
 use crate::contract::{AppendCheck, contract_tests, put};
 
 const MEMBERS: usize = 3;
+/// Below the ephemeral ports, any of which a connection could take while its member is down.
+const FIRST_PORT: usize = 28379;
 /// Only so that a hung test ends.
 const GIVE_UP: Duration = Duration::from_secs(120);
 
@@ -51,12 +54,11 @@ impl Drop for Member {
 impl Etcd {
     async fn start(with_tls: bool) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let tls = with_tls.then(|| make_certificate(folder.path()));
-        let sockets = [(); 2 * MEMBERS].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = sockets.map(|socket| socket.local_addr().unwrap());
+        let ip = own_loopback_address();
+        let tls = with_tls.then(|| make_certificate(folder.path(), ip));
         let scheme = if with_tls { "https" } else { "http" };
-        let client_url = |index: usize| format!("{scheme}://{}", addresses[index]);
-        let peer_url = |index: usize| format!("http://{}", addresses[MEMBERS + index]);
+        let client_url = |index: usize| format!("{scheme}://{ip}:{}", FIRST_PORT + index);
+        let peer_url = |index: usize| format!("http://{ip}:{}", FIRST_PORT + MEMBERS + index);
         let peers: Vec<_> = (0..MEMBERS).map(|peer| format!("{peer}={}", peer_url(peer))).collect();
         let member = |index: usize| {
             let mut command = Command::new("etcd");
@@ -91,9 +93,15 @@ impl Etcd {
     }
 }
 
+fn own_loopback_address() -> Ipv4Addr {
+    static CLUSTERS: AtomicU8 = AtomicU8::new(2);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, high, low, CLUSTERS.fetch_add(1, Ordering::Relaxed))
+}
+
 /// One self-signed certificate serves as authority, server and client.
-fn make_certificate(folder: &Path) -> Tls {
-    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+fn make_certificate(folder: &Path, ip: Ipv4Addr) -> Tls {
+    let made = rcgen::generate_simple_self_signed([ip.to_string()]).unwrap();
     let (certificate, key) = (made.cert.pem(), made.key_pair.serialize_pem());
     std::fs::write(folder.join("cert.pem"), &certificate).unwrap();
     std::fs::write(folder.join("key.pem"), &key).unwrap();
