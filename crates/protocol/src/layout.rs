@@ -14,6 +14,8 @@ pub const READ_QUORUM: usize = 3;
 pub const ZONES: usize = 3;
 /// With three in a zone, a zone and a node could hold all four copies of a commit (R8).
 pub const COPIES_PER_ZONE: usize = COPIES / ZONES;
+/// Bounds what a group number from a peer can make us allocate.
+pub const MAX_GROUPS: u32 = 1 << 20;
 
 /// Names a storage node's *disk*: drawn at random when an empty or condemned one is formatted. So
 /// a wiped node is a stranger at a known address, and cannot vote for what it once held (R9).

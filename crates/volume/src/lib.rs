@@ -1,1 +1,106 @@
-//! The `volume` layer; see docs/design.md.
+//! A database node's side of the storage fleet. These are the drivers that give the `protocol`
+//! crate's state machines their sockets, timers and metadata store.
+//!
+//! Every node starts by following ([`following`]). One that finds no working writer claims the
+//! epoch ([`claim`]), recovers and writes ([`holding`]), and follows again when that ends.
+
+pub mod admin;
+mod claim;
+mod following;
+mod holding;
+mod links;
+mod node;
+mod points;
+mod publisher;
+mod reader;
+mod recorder;
+mod replica;
+
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_host::{Host, Priority};
+use ledgerline_log::port::{Compute, Pages};
+use ledgerline_meta::Store;
+pub use ledgerline_protocol::relay::FanOut;
+pub use ledgerline_protocol::repair::RepairPolicy;
+pub use ledgerline_protocol::status;
+
+use crate::node::Node;
+use crate::replica::Replica;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub zone: String,
+    /// For other database nodes.
+    pub listen: String,
+    pub advertise: String,
+    /// Only registered, for tools to find.
+    pub sql_address: String,
+    pub http_address: Option<String>,
+    pub creation: Creation,
+    pub fan_out: FanOut,
+    pub repair: RepairPolicy,
+}
+
+/// How to make the volume if the metadata store has none.
+#[derive(Clone, Copy, Debug)]
+pub struct Creation {
+    pub groups: u32,
+    /// When its groups are this full, the volume gains as many again as it began with.
+    pub group_bytes: u64,
+    /// Waits until this many storage nodes have registered, so that the first layout uses them all.
+    pub storage_nodes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandOverError {
+    #[error("this node is not the writer")]
+    NotWriter,
+    #[error("no replica is following the writer")]
+    NoReplica,
+    #[error("replica {0} is not following the writer")]
+    NotFollowing(String),
+    #[error("the writer is already handing over")]
+    UnderWay,
+}
+
+#[derive(Clone)]
+pub struct Volume(Arc<Node>);
+
+impl Volume {
+    pub fn new(host: Host, meta: Arc<dyn Store>, config: Config) -> Self {
+        Self(Arc::new(Node::new(host, meta, config)))
+    }
+
+    pub fn pages(&self) -> Arc<dyn Pages> {
+        Arc::new(self.0.reader.clone())
+    }
+
+    /// Runs from now on, for the life of the process.
+    pub fn start(&self, compute: Arc<dyn Compute>) -> io::Result<()> {
+        let node = self.0.clone();
+        node.listen()?;
+        node.host.spawn(node.clone().register());
+        let roles = async move {
+            let mut replica = Replica::new(node.clone(), compute);
+            loop {
+                let claim = following::follow(&node, &mut replica).await;
+                holding::hold(&node, &mut replica, claim).await;
+            }
+        };
+        self.0.host.runtime.spawn_dedicated("volume", Priority::Foreground, Box::pin(roles));
+        Ok(())
+    }
+
+    pub fn status(&self) -> status::NodeStatus {
+        self.0.status()
+    }
+
+    /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one
+    /// furthest along, to take over. Returns its name, without waiting for it to open.
+    pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
+        self.0.hand_over(to).await
+    }
+}

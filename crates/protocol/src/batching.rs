@@ -1,0 +1,65 @@
+//! Cutting the engine's records into slices, each linked to its group's last.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{BatchHeader, GroupId, Lsn, PageId, Record, Slice};
+
+use crate::Geometry;
+use crate::message::Shipment;
+
+/// A batch, encoded once for all who get any of it.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub header: BatchHeader,
+    encoded: Bytes,
+    slices: Vec<(GroupId, Range<u32>)>,
+    pub highest_page: PageId,
+}
+
+impl Batch {
+    /// Makes the batch that follows `tails`, and moves `tails` past it.
+    pub fn new(geometry: Geometry, tails: &mut Tails, lsn: Lsn, records: &[Record<'_>]) -> Self {
+        assert!(lsn > tails.lsn && !records.is_empty());
+        let mut order: Vec<(GroupId, u32)> = (0..)
+            .zip(records)
+            .map(|(index, record)| (geometry.group_of(record.page), index))
+            .collect();
+        order.sort_unstable();
+
+        let estimate = records.iter().map(|record| record.change.len() + 12).sum();
+        let (mut encoded, mut slices, mut body) =
+            (Vec::with_capacity(estimate), Vec::new(), Vec::new());
+        for members in order.chunk_by(|a, b| a.0 == b.0) {
+            let group = members[0].0;
+            body.clear();
+            for &(_, index) in members {
+                records[index as usize].encode(&mut body);
+            }
+            let start = encoded.len() as u32;
+            Slice { group, previous: tails.of(group), records: &body }.encode(lsn, &mut encoded);
+            slices.push((group, start..encoded.len() as u32));
+            tails.set(group, lsn);
+        }
+        let header = BatchHeader { lsn, previous: tails.lsn, groups: slices.len() as u32 };
+        tails.lsn = lsn;
+        let highest_page = records.iter().map(|record| record.page).max().unwrap_or_default();
+        Self { header, encoded: encoded.into(), slices, highest_page }
+    }
+
+    pub fn slices(&self) -> impl Iterator<Item = (GroupId, &[u8])> {
+        self.slices
+            .iter()
+            .map(|(group, range)| (*group, &self.encoded[range.start as usize..range.end as usize]))
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        self.encoded.len()
+    }
+
+    /// All of it, for replicas.
+    pub fn whole(&self) -> Shipment {
+        Shipment { header: self.header, slices: self.encoded.clone() }
+    }
+}

@@ -1,0 +1,98 @@
+//! Telling segments that are behind what to fetch and from whom, in order of danger, and at what
+//! speed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+
+use crate::NodeId;
+use crate::layout::{Seat, Segment, WRITE_QUORUM};
+use crate::message::Want;
+use crate::placement::scramble;
+use crate::recovery::Facts;
+use crate::roster::Condition;
+
+/// Bytes a second for each node. The least keeps repair moving whatever commits suffer from.
+const LEAST_BUDGET: u64 = 8 << 20;
+const MOST_BUDGET: u64 = 400 << 20;
+const BUDGET_STEP: u64 = 2 << 20;
+/// A commit this quick is never worth slowing repair for.
+const TOLERABLE_WAIT: Duration = Duration::from_millis(4);
+
+/// Each node's wants. `durable` is the durable point, or recovery's cut. A segment in no hurry is
+/// held only to `older`, so that slices that are merely on their way are not fetched twice.
+pub fn wants(
+    now: Instant,
+    facts: Facts<'_>,
+    durable: &Tails,
+    older: &Tails,
+) -> BTreeMap<NodeId, Vec<Want>> {
+    let Facts { layout, roster, quorum, .. } = facts;
+    let mut wants: BTreeMap<NodeId, Vec<(usize, Want)>> = BTreeMap::new();
+    for (group, seats) in layout.iter() {
+        let segments = || seats.iter().flat_map(Seat::segments);
+        if segments().all(|segment| quorum.complete(segment.id) >= durable.of(group)) {
+            continue;
+        }
+        let up = |segment: &Segment| roster.condition(now, segment.node) == Condition::Up;
+        let current =
+            |segment: &Segment| up(segment) && quorum.complete(segment.id) >= durable.of(group);
+        let copies = seats.iter().map(|seat| seat.voter).filter(current).count();
+        let urgent = copies < WRITE_QUORUM;
+        let upto = if urgent { durable } else { older }.of(group);
+
+        for behind in segments().filter(|segment| up(segment) && quorum.complete(segment.id) < upto)
+        {
+            let mut sources: Vec<NodeId> = segments()
+                .filter(|source| {
+                    quorum.complete(source.id) >= upto && roster.answers(now, source.node)
+                })
+                .map(|source| source.node)
+                .collect();
+            let slow = |node| roster.get(node).is_some_and(|contact| contact.slow_since.is_some());
+            sources.sort_by_key(|&node| (slow(node), scramble(node, behind.id.0.into())));
+            if !sources.is_empty() {
+                wants
+                    .entry(behind.node)
+                    .or_default()
+                    .push((copies, Want { group, upto, urgent, sources }));
+            }
+        }
+    }
+    let by_danger = |mut wants: Vec<(usize, Want)>| {
+        wants.sort_by_key(|(copies, _)| *copies);
+        wants.into_iter().map(|(_, want)| want).collect()
+    };
+    wants.into_iter().map(|(node, wants)| (node, by_danger(wants))).collect()
+}
+
+/// Speeds copying up steadily, and cuts it sharply whenever commits wait much longer than they did
+/// before it began.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    bytes_per_second: u64,
+    /// The usual longest wait of a period without copying.
+    usual: Duration,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { bytes_per_second: 2 * LEAST_BUDGET, usual: Duration::ZERO }
+    }
+}
+
+impl Budget {
+    /// Takes the longest that a batch waited to be durable in the last period.
+    pub fn adjust(&mut self, longest_wait: Duration, copying: bool) -> u64 {
+        if !copying {
+            *self = Self { usual: (self.usual * 15 + longest_wait) / 16, ..Self::default() };
+        } else if longest_wait > TOLERABLE_WAIT.max(self.usual * 3 / 2) {
+            self.bytes_per_second = LEAST_BUDGET.max(self.bytes_per_second * 3 / 4);
+        } else {
+            self.bytes_per_second = MOST_BUDGET.min(self.bytes_per_second + BUDGET_STEP);
+        }
+        self.bytes_per_second
+    }
+}

@@ -1,0 +1,234 @@
+//! The writer's side of the replica feed, and what database nodes say to each other.
+//!
+//! The writer keeps the last few seconds of durable batches and a cursor for each replica. It never
+//! waits for one: a replica whose cursor falls off the end is told to start again at the head.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{Epoch, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Shipment;
+use crate::status::ReplicaStatus;
+use crate::{History, Layout};
+
+/// About five seconds of the log at full load.
+const KEPT_BYTES: usize = 64 << 20;
+/// Bounds the same on a volume of tiny batches.
+const KEPT_BATCHES: usize = 20_000;
+const MESSAGE_BYTES: usize = 1 << 20;
+/// A replica's floor binds for this long after its last probe (R6). A new writer lets that long
+/// pass before it raises the floor at all, since it has not heard from them yet.
+pub const FLOOR_LEASE: Duration = Duration::from_secs(10);
+/// Probes waiting for a round, from one replica. An older one is of no use once a newer is answered.
+const MAX_PROBES: usize = 32;
+
+/// Subscribes, renews the lease on the floor, and asks for proof of freshness (R10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Drawn afresh whenever a node begins to follow, so that it believes no answer to another.
+    pub reader: u64,
+    pub name: String,
+    /// By the replica's clock. Only echoed.
+    pub sent: Instant,
+    pub applied: Option<Lsn>,
+    pub floor: Option<Lsn>,
+    pub map: MapVersion,
+    /// Something was lost: send again from `applied`.
+    pub rewind: bool,
+}
+
+/// Sent back on the link that a probe came on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    /// Consecutive durable batches.
+    Batches(Vec<Shipment>),
+    /// The batches up to this durable point are no longer kept; those after it follow.
+    Skip(Tails),
+    /// The durable point, read after the epoch was confirmed by a round begun after the probe came.
+    Fresh {
+        reader: u64,
+        sent: Instant,
+        durable: Lsn,
+        stalled_for: Duration,
+    },
+    Map(Box<Map>),
+    /// The holder of `epoch` has stopped and given its lease up, and asks this replica to follow it.
+    TakeOver {
+        epoch: Epoch,
+    },
+    /// This node has claimed an epoch, or is about to, and has not opened.
+    Recovering,
+    NotHolder,
+}
+
+/// What a reader needs to find pages. It comes with the feed, so that reads go on while the
+/// metadata store is down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub epoch: Epoch,
+    pub history: History,
+    pub layout: Layout,
+}
+
+/// Neither part ever falls, so any two recorded maps compare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapVersion {
+    pub history_len: u32,
+    pub layout: u64,
+}
+
+impl Map {
+    pub fn version(&self) -> MapVersion {
+        MapVersion { history_len: self.history.cuts().len() as u32, layout: self.layout.version }
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Subscriber {
+    name: String,
+    /// The last batch sent, or `None` if the replica must first be told to skip.
+    cursor: Option<Lsn>,
+    floor: Lsn,
+    lag: Duration,
+    heard: Instant,
+    /// Each probe's `sent`, with the last round begun before it came.
+    probes: VecDeque<(u64, Instant)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Feed {
+    opened: Instant,
+    /// Durable batches in order, with when each became so.
+    kept: VecDeque<(Instant, Shipment)>,
+    kept_bytes: usize,
+    head: Lsn,
+    subscribers: BTreeMap<u64, Subscriber>,
+}
+
+impl Feed {
+    pub fn new(now: Instant, cut: Lsn) -> Self {
+        Self {
+            opened: now,
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            head: cut,
+            subscribers: BTreeMap::new(),
+        }
+    }
+
+    pub fn push(&mut self, now: Instant, durable: Shipment) {
+        assert_eq!(durable.header.previous, self.head);
+        self.head = durable.header.lsn;
+        while self.kept_bytes > KEPT_BYTES || self.kept.len() > KEPT_BATCHES {
+            self.kept_bytes -= self.kept.pop_front().expect("something is kept").1.slices.len();
+        }
+        self.kept_bytes += durable.slices.len();
+        self.kept.push_back((now, durable));
+    }
+
+    pub fn handle_probe(&mut self, now: Instant, probe: Probe, latest_round: u64) {
+        let next = probe
+            .applied
+            .map(|applied| self.kept.partition_point(|(_, batch)| batch.header.lsn <= applied));
+        let lag = next
+            .and_then(|index| self.kept.get(index))
+            .map_or(Duration::ZERO, |(at, _)| now.since(*at));
+        let subscriber = self.subscribers.entry(probe.reader).or_insert_with(|| Subscriber {
+            name: probe.name,
+            cursor: probe.applied,
+            floor: self.head,
+            lag,
+            heard: now,
+            probes: VecDeque::new(),
+        });
+        if probe.rewind {
+            subscriber.cursor = probe.applied;
+        }
+        subscriber.floor = probe.floor.unwrap_or(subscriber.floor);
+        (subscriber.lag, subscriber.heard) = (lag, now);
+        if subscriber.probes.len() == MAX_PROBES {
+            subscriber.probes.pop_front();
+        }
+        subscriber.probes.push_back((latest_round, probe.sent));
+    }
+
+    /// Offers each replica what it lacks. `send` says whether the notice was taken; `durable` must
+    /// be the point of the last batch pushed.
+    pub fn publish(&mut self, durable: &Tails, mut send: impl FnMut(u64, &Notice) -> bool) {
+        assert_eq!(durable.lsn, self.head);
+        for (&reader, subscriber) in &mut self.subscribers {
+            while subscriber.cursor.is_none_or(|cursor| cursor < self.head) {
+                let after = |cursor| {
+                    self.kept.binary_search_by_key(&cursor, |(_, batch)| batch.header.previous).ok()
+                };
+                let (notice, upto) = match subscriber.cursor.and_then(after) {
+                    Some(first) => {
+                        let batches = parcel(self.kept.range(first..).map(|(_, batch)| batch));
+                        let upto = batches.last().expect("a parcel has a batch").header.lsn;
+                        (Notice::Batches(batches), upto)
+                    }
+                    None => (Notice::Skip(durable.clone()), self.head),
+                };
+                if !send(reader, &notice) {
+                    break;
+                }
+                subscriber.cursor = Some(upto);
+            }
+        }
+    }
+
+    /// The answers that a confirmation of `round` allows (R10).
+    pub fn handle_confirmed(&mut self, round: u64, stalled_for: Duration) -> Vec<(u64, Notice)> {
+        let mut answers = Vec::new();
+        for (&reader, subscriber) in &mut self.subscribers {
+            let confirmed = subscriber.probes.partition_point(|&(before, _)| before < round);
+            if let Some(sent) = subscriber.probes.drain(..confirmed).map(|(_, sent)| sent).max() {
+                answers.push((
+                    reader,
+                    Notice::Fresh { reader, sent, durable: self.head, stalled_for },
+                ));
+            }
+        }
+        answers
+    }
+
+    /// Ends lapsed leases, and gives the lowest floor that a replica holds.
+    pub fn floor(&mut self, now: Instant) -> Lsn {
+        self.subscribers.retain(|_, subscriber| now.since(subscriber.heard) < FLOOR_LEASE);
+        if now.since(self.opened) < FLOOR_LEASE {
+            return Lsn::ZERO;
+        }
+        self.subscribers.values().map(|subscriber| subscriber.floor).min().unwrap_or(self.head)
+    }
+
+    pub fn is_subscribed(&self, reader: u64) -> bool {
+        self.subscribers.contains_key(&reader)
+    }
+
+    /// The replicas heard from within `recently`, least behind first.
+    pub fn replicas(&self, now: Instant, recently: Duration) -> Vec<(u64, ReplicaStatus)> {
+        let live = self
+            .subscribers
+            .iter()
+            .filter(|(_, subscriber)| now.since(subscriber.heard) < recently);
+        let mut replicas: Vec<_> = live
+            .map(|(&reader, it)| (reader, ReplicaStatus { name: it.name.clone(), lag: it.lag }))
+            .collect();
+        replicas.sort_by_key(|(_, replica)| replica.lag);
+        replicas
+    }
+}
+
+fn parcel<'a>(batches: impl Iterator<Item = &'a Shipment>) -> Vec<Shipment> {
+    let mut bytes = 0;
+    let fits = |batch: &&Shipment| {
+        let first = bytes == 0;
+        bytes += batch.slices.len();
+        first || bytes <= MESSAGE_BYTES
+    };
+    batches.take_while(fits).cloned().collect()
+}

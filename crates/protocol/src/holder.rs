@@ -1,0 +1,334 @@
+//! The holder of an epoch, from its claim until it is deposed: first recovering, then the writer.
+//!
+//! This file routes events to the rules' own state machines. `sending` has what goes out to storage
+//! nodes, and `upkeep` what goes to the metadata store.
+
+mod sending;
+mod status;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use ledgerline_log::Lsn;
+use ledgerline_log::port::Tails;
+
+use crate::assignment::Assignments;
+use crate::batching::Batch;
+use crate::catch_up::Budget;
+use crate::lease::Rounds;
+use crate::membership::Changes;
+use crate::message::{Answer, Ask, Boot, Progress, Reply};
+use crate::metadata::{Registration, VolumeState};
+use crate::quorum::Quorum;
+use crate::recovery::{Facts, Recovery};
+use crate::relay::{FanOut, Relays};
+use crate::repair::{Repair, RepairPolicy};
+use crate::roster::{Roster, Verdict};
+use crate::shipping::Shipping;
+use crate::{NodeId, View, codec};
+
+/// How often [`Holder::tick`] is to be called.
+pub const TICK: Duration = Duration::from_millis(10);
+/// A longer gap between ticks means that we were paused, and that the nodes' silence proves nothing.
+const PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Send {
+        to: NodeId,
+        frame: Bytes,
+    },
+    /// Write this in place of [`Holder::state`], conditionally, until it is known to have landed;
+    /// then call [`Holder::handle_recorded`]. There is one at a time.
+    Record(Box<VolumeState>),
+    /// The recorded layout or history has changed.
+    Adopted,
+    /// Recovery is over: batches may follow the cut.
+    Open {
+        cut: Tails,
+    },
+    Durable(Batch),
+    /// The epoch is confirmed as of `round`, and reads may be answered until `until`.
+    Confirmed {
+        round: u64,
+        until: Instant,
+    },
+    /// A later epoch exists. Drop this holder.
+    Deposed,
+}
+
+#[derive(Clone, Debug)]
+enum Phase {
+    Recovering(Recovery),
+    Open(Shipping),
+}
+
+#[derive(Clone, Debug)]
+pub struct Holder {
+    /// Exactly what the metadata store has, unless `proposed` has landed.
+    state: VolumeState,
+    proposed: Option<VolumeState>,
+    registrations: BTreeMap<String, Registration>,
+    phase: Phase,
+    roster: Roster,
+    quorum: Quorum,
+    rounds: Rounds,
+    changes: Changes,
+    repair: Repair,
+    budget: Budget,
+    assignments: Assignments,
+    fan_out: FanOut,
+    relays: Option<Relays>,
+    /// The durable point at each of the last few reviews, oldest first.
+    recent: VecDeque<Tails>,
+    /// Nodes whose acknowledgments were struck out when their disks went.
+    forgotten: BTreeSet<NodeId>,
+    floor: Lsn,
+    due: Due,
+    actions: VecDeque<Action>,
+}
+
+/// When each periodic duty is next to be done.
+#[derive(Clone, Debug, Default)]
+struct Due {
+    last_tick: Instant,
+    heartbeat: Instant,
+    full_heartbeat: Instant,
+    fence: Instant,
+    review: Instant,
+    marks: Instant,
+}
+
+impl Holder {
+    /// `state` is what the claim wrote. See [`Recovery::new`] for `no_lease`.
+    pub fn new(
+        now: Instant,
+        state: VolumeState,
+        registrations: BTreeMap<String, Registration>,
+        fan_out: FanOut,
+        policy: RepairPolicy,
+        no_lease: bool,
+    ) -> Self {
+        let mut holder = Self {
+            phase: Phase::Recovering(Recovery::new(
+                now,
+                no_lease || state.history.cuts().is_empty(),
+            )),
+            roster: Roster::new(now, &state.marks),
+            relays: Relays::plan(now, fan_out, &state.layout),
+            state,
+            proposed: None,
+            registrations,
+            quorum: Quorum::default(),
+            rounds: Rounds::default(),
+            changes: Changes::default(),
+            repair: Repair::new(now, policy),
+            budget: Budget::default(),
+            assignments: Assignments::default(),
+            fan_out,
+            recent: VecDeque::new(),
+            forgotten: BTreeSet::new(),
+            floor: Lsn::ZERO,
+            due: Due { last_tick: now, ..Due::default() },
+            actions: VecDeque::new(),
+        };
+        holder.adopt_layout();
+        holder.tick(now);
+        holder
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn state(&self) -> &VolumeState {
+        &self.state
+    }
+
+    pub fn view(&self) -> View {
+        self.state.history.view(self.state.epoch)
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open(_))
+    }
+
+    /// A round above this one is begun after now.
+    pub fn latest_round(&self) -> u64 {
+        self.rounds.latest()
+    }
+
+    /// How long the oldest batch that is not yet durable has waited.
+    pub fn waited(&self, now: Instant) -> Duration {
+        match &self.phase {
+            Phase::Open(shipping) => shipping.waited(now),
+            Phase::Recovering(_) => Duration::ZERO,
+        }
+    }
+
+    /// `floor` is at or below every reader's oldest read point.
+    pub fn set_floor(&mut self, floor: Lsn) {
+        self.floor = floor;
+    }
+
+    /// Queues a batch. [`Self::flush`] sends it.
+    pub fn append(&mut self, now: Instant, batch: Batch) {
+        let Phase::Open(shipping) = &mut self.phase else {
+            unreachable!("no batch comes before the cut")
+        };
+        assert_eq!(batch.header.lsn.epoch(), self.state.epoch);
+        shipping.append(now, batch, &mut self.quorum);
+    }
+
+    pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
+        self.roster.handle_registrations(&self.state.layout, &registrations);
+        self.registrations = registrations;
+    }
+
+    /// Takes a reply. [`Self::flush`] draws the consequences.
+    pub fn handle_reply(&mut self, now: Instant, reply: Reply) {
+        let Answer::Relayed(frames) = reply.body else { return self.handle_answer(now, reply) };
+        for reply in frames.iter().filter_map(|frame| codec::decode::<Reply>(frame).ok()) {
+            if let Some(relays) = &mut self.relays {
+                relays.handle_relayed(now, reply.from);
+            }
+            self.handle_answer(now, reply);
+        }
+    }
+
+    fn handle_answer(&mut self, now: Instant, Reply { from, view, body }: Reply) {
+        // Whatever else listens at an old address may belong to another volume.
+        if self.roster.get(from).is_none() {
+            return;
+        }
+        if view.epoch > self.state.epoch {
+            return self.actions.push_back(Action::Deposed);
+        }
+        match body {
+            Answer::Behind => self.send_direct(from, Ask::Learn(self.state.history.clone())),
+            // R1: only what a node said while in our epoch, and knowing our history, counts.
+            _ if view != self.view() => {}
+            Answer::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
+                self.roster.note(now, from, &ack);
+                for progress in ack.segments {
+                    self.quorum.handle_progress(from, progress);
+                }
+            }
+            Answer::Report(report) if self.is_sound(now, from, report.boot, report.position) => {
+                for segment in &report.segments {
+                    let complete = segment.above.last().copied().unwrap_or(segment.settled);
+                    self.quorum
+                        .handle_progress(from, Progress { segment: segment.segment, complete });
+                }
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery.handle_report(from, report);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// R9: nothing that a boot says is believed until it has been held against the mark.
+    fn is_sound(&mut self, now: Instant, node: NodeId, boot: Boot, position: u64) -> bool {
+        let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
+        let verdict = self.roster.check(now, node, boot, position);
+        match verdict {
+            Verdict::Sound if known_boot != Some(boot.number) => self.due.marks = now,
+            Verdict::Sound | Verdict::Outdated => {}
+            Verdict::Condemned => {
+                if self.forgotten.insert(node) {
+                    let name = &self.state.layout.nodes[&node].name;
+                    tracing::warn!(
+                        node = name,
+                        "the disk lacks what it acknowledged; its segments will be replaced"
+                    );
+                }
+                self.quorum.forget(node);
+                self.send_direct(node, Ask::Condemn { boot: boot.number });
+            }
+        }
+        verdict == Verdict::Sound
+    }
+
+    /// Acts on all that was appended or heard since the last call.
+    pub fn flush(&mut self, now: Instant) {
+        self.ship_new(now);
+        if let Phase::Open(shipping) = &mut self.phase {
+            while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
+                self.actions.push_back(Action::Durable(batch));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
+            self.roster.resume_after_pause(now);
+        }
+        self.recover(now);
+        self.upkeep(now);
+        self.send_periodic(now);
+        self.confirm();
+        self.flush(now);
+    }
+
+    fn recover(&mut self, now: Instant) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let (layout, history) = (&self.state.layout, &self.state.history);
+        let had_cut = recovery.cut().is_some();
+        recovery
+            .advance(now, Facts { layout, history, roster: &self.roster, quorum: &self.quorum });
+        if recovery.cut().is_some() != had_cut {
+            self.changes.abandon(&mut self.quorum);
+            self.recent.clear();
+            self.due.review = now;
+        }
+        if let Some(cut) = recovery.poll_open(now).cloned() {
+            self.phase = Phase::Open(Shipping::new(cut.clone()));
+            self.actions.push_back(Action::Open { cut });
+            self.due.heartbeat = now;
+        }
+    }
+
+    fn confirm(&mut self) {
+        if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
+            return;
+        }
+        let round = self
+            .quorum
+            .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
+        if let Some(until) = self.rounds.confirm(round) {
+            self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
+        }
+    }
+
+    fn facts(&self) -> Facts<'_> {
+        Facts {
+            layout: &self.state.layout,
+            history: &self.state.history,
+            roster: &self.roster,
+            quorum: &self.quorum,
+        }
+    }
+}
+
+impl Phase {
+    /// What every segment should reach: the durable point, or recovery's cut once there is one.
+    fn target(&self) -> Option<&Tails> {
+        match self {
+            Self::Recovering(recovery) => recovery.cut(),
+            Self::Open(shipping) => Some(shipping.durable()),
+        }
+    }
+}
+
+/// Whether a duty is due, and if so when it is next.
+fn is_due(next: &mut Instant, now: Instant, period: Duration) -> bool {
+    let due = now >= *next;
+    if due {
+        *next = now + period;
+    }
+    due
+}

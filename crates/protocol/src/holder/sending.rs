@@ -1,0 +1,160 @@
+//! What the holder sends to storage nodes, and by which route.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use ledgerline_log::Lsn;
+
+use super::{Action, Holder, Phase, is_due};
+use crate::message::{Append, Ask, Fence, Request};
+use crate::relay::Frames;
+use crate::shipping::Parcels;
+use crate::{NodeId, codec};
+
+/// Renews the lease ten times over, and bounds how long a replica's probe waits for its round.
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A full heartbeat mends lost acknowledgments, and looks for nodes that relays do not reach.
+const FULL_HEARTBEAT: Duration = Duration::from_millis(250);
+const FENCE_AGAIN: Duration = Duration::from_millis(100);
+/// For relays during recovery, when there are no commits to tell what is usual.
+const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
+/// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
+const PACE_PER_NODE: Duration = Duration::from_micros(120);
+const SLOWEST_PACE: Duration = Duration::from_millis(5);
+
+impl Holder {
+    /// The shortest interval between batches that this fleet takes well under sustained load.
+    pub fn pace(&self) -> Duration {
+        SLOWEST_PACE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32)
+    }
+
+    pub(super) fn ship_new(&mut self, now: Instant) {
+        while let Phase::Open(shipping) = &mut self.phase
+            && let Some(parcels) =
+                shipping.poll_new(&self.state.layout, |node| self.roster.takes_slices(now, node))
+        {
+            let frames = self.appends(now, parcels, false);
+            self.send_by_relays(frames, Some(now));
+        }
+    }
+
+    pub(super) fn send_periodic(&mut self, now: Instant) {
+        if let Some(relays) = &mut self.relays {
+            let patience = match &self.phase {
+                Phase::Open(shipping) => shipping.patience(),
+                Phase::Recovering(_) => RECOVERY_PATIENCE,
+            };
+            relays.replace_slow(now, patience, &self.roster);
+        }
+        self.fence(now);
+        self.ship_late(now);
+        if is_due(&mut self.due.heartbeat, now, HEARTBEAT) {
+            self.heartbeat(now);
+        }
+        self.assign(now);
+    }
+
+    fn fence(&mut self, now: Instant) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        if is_due(&mut self.due.fence, now, FENCE_AGAIN) {
+            let fence = |&node: &NodeId| {
+                let attempt = recovery.wants_report(node)?;
+                Some((node, Ask::Fence(Fence { attempt, history: self.state.history.clone() })))
+            };
+            self.send_each(now, self.state.layout.nodes.keys().filter_map(fence).collect());
+        }
+    }
+
+    fn ship_late(&mut self, now: Instant) {
+        let Phase::Open(shipping) = &mut self.phase else { return };
+        let takes = |node| self.roster.takes_slices(now, node);
+        let (parcels, again) = shipping.poll_late(now, &self.state.layout, &self.quorum, takes);
+        if parcels.is_empty() {
+            return;
+        }
+        tracing::debug!(nodes = parcels.len(), again, "resending slices");
+        let frames = self.appends(now, parcels, false);
+        if again { self.send_frames(frames) } else { self.send_by_relays(frames, Some(now)) }
+    }
+
+    fn heartbeat(&mut self, now: Instant) {
+        let full = is_due(&mut self.due.full_heartbeat, now, FULL_HEARTBEAT);
+        let everyone = self.state.layout.nodes.keys().map(|&node| (node, Vec::new())).collect();
+        let mut frames = self.appends(now, everyone, full);
+        if let Some(relays) = &self.relays {
+            let unreached = frames.iter().filter(|(node, _)| full && !relays.reaches(now, **node));
+            self.actions
+                .extend(unreached.map(|(&to, frame)| Action::Send { to, frame: frame.clone() }));
+            frames.retain(|&node, _| self.roster.takes_slices(now, node));
+        }
+        self.send_by_relays(frames, Some(now));
+    }
+
+    fn assign(&mut self, now: Instant) {
+        let mut asks = Vec::new();
+        for &node in self.state.layout.nodes.keys().filter(|&&node| self.roster.answers(now, node))
+        {
+            let assign = self
+                .roster
+                .get(node)
+                .and_then(|contact| self.assignments.poll(now, &self.state, node, contact));
+            asks.extend(assign.map(|assign| (node, Ask::Assign(assign))));
+        }
+        self.send_each(now, asks);
+    }
+
+    /// One round of appends.
+    fn appends(&mut self, now: Instant, parcels: Parcels, ack_all: bool) -> Frames {
+        let round = self.rounds.begin(now);
+        let (durable, floor) = match &self.phase {
+            Phase::Open(shipping) => {
+                (shipping.durable().lsn, self.floor.min(shipping.durable().lsn))
+            }
+            // R7: until it is recorded, the cut is no durable point.
+            Phase::Recovering(_) => (Lsn::ZERO, Lsn::ZERO),
+        };
+        let append = |(node, batches)| {
+            let hears_you = self.roster.answers(now, node);
+            (
+                node,
+                self.frame(
+                    node,
+                    Ask::Append(Append { round, durable, floor, hears_you, ack_all, batches }),
+                ),
+            )
+        };
+        parcels.into_iter().map(append).collect()
+    }
+
+    /// Through relays where they are known to get through, and otherwise directly.
+    pub(super) fn send_each(&mut self, now: Instant, asks: Vec<(NodeId, Ask)>) {
+        let reached = |node| self.relays.as_ref().is_some_and(|relays| relays.reaches(now, node));
+        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask)));
+        let (relayed, direct): (Frames, Frames) = frames.partition(|&(node, _)| reached(node));
+        self.send_frames(direct);
+        self.send_by_relays(relayed, None);
+    }
+
+    pub(super) fn send_direct(&mut self, to: NodeId, ask: Ask) {
+        self.send_frames([(to, self.frame(to, ask))]);
+    }
+
+    fn send_by_relays(&mut self, frames: Frames, expecting: Option<Instant>) {
+        match &mut self.relays {
+            Some(relays) if !frames.is_empty() => {
+                let packed = relays.route(&self.state.layout, frames, expecting);
+                self.send_frames(packed);
+            }
+            _ => self.send_frames(frames),
+        }
+    }
+
+    fn send_frames(&mut self, frames: impl IntoIterator<Item = (NodeId, Bytes)>) {
+        self.actions.extend(frames.into_iter().map(|(to, frame)| Action::Send { to, frame }));
+    }
+
+    fn frame(&self, to: NodeId, body: Ask) -> Bytes {
+        codec::encode(&Request { to, view: self.view(), body })
+    }
+}

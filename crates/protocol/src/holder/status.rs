@@ -1,0 +1,104 @@
+//! The holder's account of the fleet.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::GroupId;
+
+use super::{Holder, Phase};
+use crate::NodeId;
+use crate::recovery::{Shortfall, short_groups};
+use crate::roster::Condition;
+use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
+
+/// A commit that has waited this long is worth explaining.
+const STALL: Duration = Duration::from_millis(500);
+
+impl Holder {
+    pub fn status(&self, now: Instant) -> FleetStatus {
+        let layout = &self.state.layout;
+        let mut nodes: BTreeMap<NodeId, StorageStatus> =
+            layout.nodes.keys().map(|&node| (node, self.storage_status(now, node))).collect();
+        let mut copies = Vec::with_capacity(layout.groups.len());
+        for (group, seats) in layout.iter() {
+            let expected = self.recent.front().map(|older| older.of(group)).unwrap_or_default();
+            for seat in seats {
+                let voter = nodes.get_mut(&seat.voter.node).expect("a seated node is listed");
+                voter.segments += 1;
+                voter.segments_behind += u32::from(self.quorum.complete(seat.voter.id) < expected);
+                if let Some(new) = seat.newcomer {
+                    nodes.get_mut(&new.node).expect("a seated node is listed").newcomers += 1;
+                }
+            }
+            copies.push(
+                seats.iter().filter(|seat| self.roster.answers(now, seat.voter.node)).count() as u8,
+            );
+        }
+        let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
+        storage.sort_by(|a, b| a.name.cmp(&b.name));
+        let (recovery_step, durable) = match &self.phase {
+            Phase::Recovering(recovery) => {
+                (Some(recovery.step_name().to_owned()), self.state.history.last_cut())
+            }
+            Phase::Open(shipping) => (None, shipping.durable().lsn),
+        };
+        let (floor, relays, blockage) = (self.floor, self.relays.is_some(), self.blockage(now));
+        FleetStatus { recovery_step, durable, floor, relays, copies, storage, blockage }
+    }
+
+    fn storage_status(&self, now: Instant, id: NodeId) -> StorageStatus {
+        let node = &self.state.layout.nodes[&id];
+        let contact = self.roster.get(id).cloned().unwrap_or_default();
+        let state = match self.roster.condition(now, id) {
+            Condition::Up => StorageState::Up,
+            Condition::Away(_) if self.roster.answers(now, id) => StorageState::DiskFull,
+            Condition::Away(silent_for) => StorageState::Away { silent_for },
+            Condition::Gone => StorageState::DiskLost,
+        };
+        StorageStatus {
+            id,
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.address.clone(),
+            state,
+            slow: contact.slow_since.is_some(),
+            draining: self.repair.is_leaving(now, &self.roster, id),
+            segments: 0,
+            segments_behind: 0,
+            newcomers: 0,
+            health: contact.health,
+        }
+    }
+
+    /// What recovery, or a stalled commit, is waiting for.
+    pub fn blockage(&self, now: Instant) -> Option<Blockage> {
+        let lacking = |reason, groups: Vec<GroupId>, wanted: &dyn Fn(GroupId) -> _| {
+            Blockage::new(reason, &self.state.layout, groups, |group, voter| {
+                self.quorum.complete(voter.id) < wanted(group)
+                    || !self.roster.answers(now, voter.node)
+            })
+        };
+        let recovery = match &self.phase {
+            Phase::Open(shipping) if shipping.waited(now) < STALL => return None,
+            Phase::Open(_) => {
+                let (lsn, groups) = self.quorum.blockers()?;
+                return lacking(Reason::CommitShortOfCopies, groups.collect(), &|_| lsn);
+            }
+            Phase::Recovering(recovery) => recovery,
+        };
+        if let Some(cut) = recovery.cut() {
+            return lacking(
+                Reason::CutShortOfCopies,
+                short_groups(cut, self.facts()).collect(),
+                &|group| cut.of(group),
+            );
+        }
+        let unfenced = recovery.unfenced(self.facts());
+        let unreachable = unfenced.values().any(|&shortfall| shortfall == Shortfall::Unreachable);
+        let reason = if unreachable { Reason::TooFewReplies } else { Reason::DoubtfulDisks };
+        Blockage::new(reason, &self.state.layout, unfenced.into_keys().collect(), |_, voter| {
+            recovery.wants_report(voter.node).is_some()
+        })
+    }
+}

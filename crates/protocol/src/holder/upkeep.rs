@@ -1,0 +1,158 @@
+//! What the holder writes to the metadata store: the cut, membership and marks; and the review of
+//! the fleet that leads to it. Commits wait for none of this.
+
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+
+use super::{Action, Holder, Phase, is_due};
+use crate::history::Cut;
+use crate::message::{Ask, CatchUp};
+use crate::metadata::VolumeState;
+use crate::recovery::Facts;
+use crate::relay::Relays;
+use crate::roster::Condition;
+use crate::{History, Layout, catch_up, placement};
+
+const REVIEW: Duration = Duration::from_millis(100);
+/// A segment counts as behind when it lacks what was durable this many reviews ago.
+const REVIEWS_KEPT: usize = 4;
+/// A disk rolled back by more than this is caught even if the writer is lost too (R9).
+const MARKS: Duration = Duration::from_secs(1);
+
+impl Holder {
+    pub(super) fn upkeep(&mut self, now: Instant) {
+        if self.proposed.is_none()
+            && let Phase::Recovering(recovery) = &mut self.phase
+        {
+            let (layout, history) = (&self.state.layout, &self.state.history);
+            if let Some(at) = recovery.poll_record(Facts {
+                layout,
+                history,
+                roster: &self.roster,
+                quorum: &self.quorum,
+            }) {
+                let mut history = history.clone();
+                history.push(Cut { epoch: self.state.epoch, at });
+                self.roster.start_vouching();
+                self.propose(now, history, self.state.layout.clone());
+            }
+        }
+        if is_due(&mut self.due.review, now, REVIEW) {
+            self.review(now);
+        }
+    }
+
+    fn review(&mut self, now: Instant) {
+        self.roster.judge_speeds(now);
+        for &node in self.state.layout.nodes.keys() {
+            if self.roster.condition(now, node) != Condition::Gone {
+                self.forgotten.remove(&node);
+            } else if self.forgotten.insert(node) {
+                self.quorum.forget(node);
+            }
+        }
+        if let Some(target) = self.phase.target() {
+            if self.recent.len() == REVIEWS_KEPT {
+                self.recent.pop_front();
+            }
+            self.recent.push_back(target.clone());
+            self.ask_to_catch_up(now);
+        }
+        if self.proposed.is_none() {
+            let layout = self.next_layout(now);
+            if layout != self.state.layout || now >= self.due.marks {
+                self.propose(now, self.state.history.clone(), layout);
+            }
+        }
+    }
+
+    fn ask_to_catch_up(&mut self, now: Instant) {
+        // A segment that lacks only the last moment's slices is about to have them.
+        let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
+        let wants = catch_up::wants(now, self.facts(), newer, older);
+        let longest_wait = match &mut self.phase {
+            Phase::Open(shipping) => shipping.take_longest_wait(now),
+            Phase::Recovering(_) => Duration::ZERO,
+        };
+        let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
+        let ask = |(node, wants)| (node, Ask::CatchUp(CatchUp { bytes_per_second, wants }));
+        self.send_each(now, wants.into_iter().map(ask).collect());
+    }
+
+    fn next_layout(&mut self, now: Instant) -> Layout {
+        let mut next = self.state.layout.clone();
+        self.repair.enrol(now, &mut next, &self.registrations);
+        // R7: no segment is replaced before there is a cut for its successor to reach.
+        if let Some(target) = self.phase.target() {
+            let recent = self.recent.front().unwrap_or(target);
+            self.changes.advance(now, &mut next, &mut self.quorum, target, recent);
+            self.repair.plan(now, &mut next, &self.roster, &self.changes);
+        }
+        if let Phase::Open(shipping) = &self.phase {
+            // New groups are made well before the first page that belongs in them.
+            let stripe = next.geometry.stripe_pages();
+            let capacity = next.groups.len() as u64 * next.geometry.group_pages;
+            if shipping.highest_page().0 + stripe / 4 >= capacity
+                && placement::add_stripe(&mut next, |node| {
+                    self.repair.is_usable(now, &self.roster, node)
+                })
+            {
+                tracing::info!(groups = next.groups.len(), "the volume gains groups");
+            }
+        }
+        if next != self.state.layout {
+            next.version += 1;
+        }
+        next
+    }
+
+    /// Every write carries the marks, so they cover whatever the write relies on (R9).
+    fn propose(&mut self, now: Instant, history: History, layout: Layout) {
+        self.due.marks = now + MARKS;
+        let mut marks = self.roster.marks();
+        marks.retain(|node, _| layout.nodes.contains_key(node));
+        let next = VolumeState {
+            epoch: self.state.epoch,
+            holder: self.state.holder.clone(),
+            history,
+            layout,
+            marks,
+        };
+        if next != self.state {
+            self.actions.push_back(Action::Record(Box::new(next.clone())));
+            self.proposed = Some(next);
+        }
+    }
+
+    /// The last [`Action::Record`] has landed.
+    pub fn handle_recorded(&mut self, now: Instant) {
+        let recorded = self.proposed.take().expect("something was proposed");
+        let before = std::mem::replace(&mut self.state, recorded);
+        if before.layout.version != self.state.layout.version {
+            if before.layout.nodes != self.state.layout.nodes {
+                self.relays = Relays::plan(now, self.fan_out, &self.state.layout);
+            }
+            self.adopt_layout();
+        }
+        if before.history != self.state.history {
+            let Phase::Recovering(recovery) = &mut self.phase else {
+                unreachable!("only recovery records a cut")
+            };
+            recovery.handle_recorded();
+            let learn = |&node| (node, Ask::Learn(self.state.history.clone()));
+            self.send_each(now, self.state.layout.nodes.keys().map(learn).collect());
+            self.actions.push_back(Action::Adopted);
+        }
+    }
+
+    pub(super) fn adopt_layout(&mut self) {
+        let layout = &self.state.layout;
+        self.roster.set_layout(layout);
+        self.roster.handle_registrations(layout, &self.registrations);
+        self.quorum.set_layout(layout);
+        self.forgotten.retain(|node| layout.nodes.contains_key(node));
+        self.assignments.set_layout(&self.state);
+        self.actions.push_back(Action::Adopted);
+    }
+}

@@ -1,0 +1,163 @@
+//! Choosing nodes for segments: two in each zone, balanced, and mixed, so that a lost node's
+//! groups have their other copies, and find their new homes, all over the fleet.
+
+use std::collections::BTreeMap;
+
+use crate::layout::{COPIES_PER_ZONE, Node, Seat, Seats, ZONES};
+use crate::metadata::Registration;
+use crate::{Geometry, Layout, NodeId, SegmentId};
+
+/// In a smaller zone, keeping to lanes would leave too little choice to balance the load.
+const LANES_FROM_NODES: usize = 8;
+
+/// A layout for a new volume, or `None` unless there are three zones of at least two nodes.
+pub fn first_layout(
+    geometry: Geometry,
+    registrations: &BTreeMap<String, Registration>,
+) -> Option<Layout> {
+    let mut layout = Layout {
+        geometry,
+        version: 1,
+        nodes: BTreeMap::new(),
+        groups: Vec::new(),
+        next_segment: SegmentId(0),
+    };
+    for (name, entry) in registrations.iter().filter(|(_, entry)| !entry.draining) {
+        enrol(&mut layout, name, entry);
+    }
+    add_stripe(&mut layout, |_| true).then_some(layout)
+}
+
+/// Adds a node to the emptier lane of its zone.
+pub fn enrol(layout: &mut Layout, name: &str, entry: &Registration) {
+    let zone = || layout.nodes.values().filter(|node| node.zone == entry.zone);
+    let in_lane = |lane| zone().filter(|node| node.lane == lane).count();
+    let lane = zone()
+        .find(|node| node.name == name)
+        .map_or(u8::from(in_lane(1) < in_lane(0)), |old| old.lane);
+    let node = Node {
+        name: name.to_owned(),
+        zone: entry.zone.clone(),
+        address: entry.address.clone(),
+        lane,
+    };
+    layout.nodes.insert(entry.id, node);
+}
+
+/// Adds one stripe's worth of empty groups, on `preferred` nodes where a zone has enough of them.
+pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bool {
+    let everyone = Placer::new(layout, |_| true);
+    let mut placer = Placer::new(layout, preferred);
+    if everyone.zones.len() != ZONES
+        || everyone.zones.values().any(|nodes| nodes.len() < COPIES_PER_ZONE)
+    {
+        return false;
+    }
+    for (zone, nodes) in everyone.zones {
+        if placer.zones.get(&zone).is_none_or(|preferred| preferred.len() < COPIES_PER_ZONE) {
+            placer.zones.insert(zone, nodes);
+        }
+    }
+    let zones: Vec<String> = placer.zones.keys().cloned().collect();
+    for _ in 0..layout.geometry.stripe_groups {
+        let mut seats: Vec<Seat> = Vec::new();
+        for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
+            let taken: Vec<NodeId> = seats.iter().map(|seat| seat.voter.node).collect();
+            let node = placer.best(layout, zone, &taken, &taken).expect("each zone has two nodes");
+            placer.shift(None, node);
+            seats.push(Seat { voter: layout.new_segment(node), newcomer: None });
+        }
+        layout.groups.push(seats.try_into().expect("three zones of two seats"));
+    }
+    true
+}
+
+/// The nodes that can be given segments, and how many each node is to end up with.
+pub struct Placer {
+    /// Each node with its lane.
+    zones: BTreeMap<String, Vec<(NodeId, u8)>>,
+    loads: BTreeMap<NodeId, u32>,
+}
+
+fn heir(seat: &Seat) -> NodeId {
+    seat.newcomer.unwrap_or(seat.voter).node
+}
+
+impl Placer {
+    pub fn new(layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
+        let mut placer = Self { zones: BTreeMap::new(), loads: BTreeMap::new() };
+        for (&id, node) in layout.nodes.iter().filter(|(id, _)| usable(**id)) {
+            placer.zones.entry(node.zone.clone()).or_default().push((id, node.lane));
+        }
+        for seat in layout.groups.iter().flatten() {
+            placer.shift(None, heir(seat));
+        }
+        placer
+    }
+
+    pub fn load(&self, node: NodeId) -> u32 {
+        self.loads.get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn shift(&mut self, from: Option<NodeId>, to: NodeId) {
+        if let Some(load) = from.and_then(|from| self.loads.get_mut(&from)) {
+            *load -= 1;
+        }
+        *self.loads.entry(to).or_default() += 1;
+    }
+
+    /// The nodes that hold at least two segments more than another that could take them.
+    pub fn overloaded(&self) -> Vec<NodeId> {
+        let mut overloaded = Vec::new();
+        for nodes in self.zones.values() {
+            let laned = nodes.len() >= LANES_FROM_NODES;
+            let least = [0, 1].map(|lane| {
+                nodes
+                    .iter()
+                    .filter(|node| !laned || node.1 == lane)
+                    .map(|node| self.load(node.0))
+                    .min()
+            });
+            let heavy = |node: &&(NodeId, u8)| {
+                least[usize::from(node.1 & 1)].is_some_and(|n| self.load(node.0) >= n + 2)
+            };
+            overloaded.extend(nodes.iter().filter(heavy).map(|node| node.0));
+        }
+        overloaded
+    }
+
+    /// The best node to take over a seat: in the same zone, so that the group stays at 2+2+2 (R8).
+    pub fn successor(&self, layout: &Layout, seats: &Seats, seat: usize) -> Option<NodeId> {
+        let taken: Vec<NodeId> =
+            seats.iter().flat_map(Seat::segments).map(|segment| segment.node).collect();
+        let others: Vec<NodeId> =
+            (0..seats.len()).filter(|&i| i != seat).map(|i| heir(&seats[i])).collect();
+        self.best(layout, &layout.nodes[&seats[seat].voter.node].zone, &taken, &others)
+    }
+
+    fn best(
+        &self,
+        layout: &Layout,
+        zone: &str,
+        taken: &[NodeId],
+        others: &[NodeId],
+    ) -> Option<NodeId> {
+        let nodes = self.zones.get(zone)?;
+        let sibling = others.iter().map(|node| &layout.nodes[node]).find(|node| node.zone == zone);
+        let crowded_lane =
+            sibling.filter(|_| nodes.len() >= LANES_FROM_NODES).map(|node| node.lane);
+        let draw = u64::from(layout.next_segment.0);
+        let free = nodes.iter().filter(|(node, _)| !taken.contains(node));
+        free.min_by_key(|&&(node, lane)| {
+            (Some(lane) == crowded_lane, self.load(node), scramble(node, draw))
+        })
+        .map(|&(node, _)| node)
+    }
+}
+
+/// Orders nodes differently for each `draw`, with no state.
+pub fn scramble(node: NodeId, draw: u64) -> u64 {
+    let mixed =
+        (node.0 ^ draw.wrapping_mul(0x9e37_79b9_7f4a_7c15)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (mixed ^ mixed >> 31).wrapping_mul(0x94d0_49bb_1331_11eb)
+}

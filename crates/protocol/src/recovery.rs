@@ -1,0 +1,218 @@
+//! Taking the volume over: fence, cut, copy, record, open, in that order (R7).
+//!
+//! The claim comes before all this, in the metadata store. Copying is done by [`crate::repair`],
+//! which is told the cut as its target; this file decides when there is enough of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, Lsn};
+
+use crate::cut::{Reports, find_cut};
+use crate::layout::{COPIES, READ_QUORUM, Seats};
+use crate::lease::SUCCESSOR_WAIT;
+use crate::message::Report;
+use crate::quorum::Quorum;
+use crate::roster::Roster;
+use crate::{History, Layout, NodeId};
+
+/// How long to wait for further reports when some come from doubtful disks (R9).
+const DOUBT_GRACE: Duration = Duration::from_millis(200);
+
+/// What recovery reads of its holder.
+#[derive(Clone, Copy)]
+pub struct Facts<'a> {
+    pub layout: &'a Layout,
+    pub history: &'a History,
+    pub roster: &'a Roster,
+    pub quorum: &'a Quorum,
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Waiting for three voting segments of every group (P5).
+    Fencing { reports: Reports, enough_since: Option<Instant> },
+    /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
+    Copying { cut: Tails },
+    /// The cut has gone to the metadata store, and can no longer be taken back.
+    Recording { cut: Tails },
+    /// The old writer may still be answering reads (R11).
+    WaitingOutLease { cut: Tails },
+}
+
+/// One epoch's attempt to take the volume over.
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    step: Step,
+    attempt: u32,
+    /// When every older lease is surely over. Known once three of every group are fenced, as no
+    /// lease can be renewed after that.
+    leases_end: Option<Instant>,
+}
+
+/// Why a group holds recovery up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// Fewer than three of its voters have reported.
+    Unreachable,
+    /// Three have, but one of those restarted unseen, so a fourth is needed.
+    Doubtful,
+}
+
+impl Recovery {
+    /// `no_lease` is for a new volume, and for a writer that handed over and gave its lease up.
+    pub fn new(now: Instant, no_lease: bool) -> Self {
+        Self { step: Step::fencing(), attempt: 0, leases_end: no_lease.then_some(now) }
+    }
+
+    /// The attempt number to send in a fence, if this node's report is still wanted.
+    pub fn wants_report(&self, node: NodeId) -> Option<u32> {
+        matches!(&self.step, Step::Fencing { reports, .. } if !reports.contains_key(&node))
+            .then_some(self.attempt)
+    }
+
+    /// The caller has checked that the report is of this view and of a sound boot.
+    pub fn handle_report(&mut self, from: NodeId, report: Report) {
+        if let Step::Fencing { reports, .. } = &mut self.step
+            && report.attempt == self.attempt
+        {
+            reports.entry(from).or_insert(report);
+        }
+    }
+
+    /// What four segments of every group must reach. It is no durable point until it is recorded.
+    pub fn cut(&self) -> Option<&Tails> {
+        match &self.step {
+            Step::Fencing { .. } => None,
+            Step::Copying { cut } | Step::Recording { cut } | Step::WaitingOutLease { cut } => {
+                Some(cut)
+            }
+        }
+    }
+
+    /// Makes the cut once there are reports enough, or starts over if it cannot be copied.
+    pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
+        match &mut self.step {
+            Step::Fencing { reports, enough_since } => {
+                reports.retain(|&node, _| !facts.roster.is_condemned(node));
+                let tallies = || {
+                    facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
+                };
+                if tallies().any(|tally| tally.shortfall().is_some()) {
+                    *enough_since = None;
+                    return;
+                }
+                self.leases_end.get_or_insert(now + SUCCESSOR_WAIT);
+                let in_grace = now.since(*enough_since.get_or_insert(now)) < DOUBT_GRACE;
+                if in_grace && tallies().any(|tally| tally.doubtful && tally.replies < COPIES) {
+                    return;
+                }
+                let cut = find_cut(facts.layout, facts.history, reports);
+                tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
+                self.step = Step::Copying { cut };
+            }
+            Step::Copying { cut } => {
+                if short_groups(cut, facts)
+                    .any(|group| !has_source(now, group, cut.of(group), facts))
+                {
+                    tracing::info!(cut = %cut.lsn, "the last copy of a kept batch is gone; fencing afresh");
+                    self.attempt += 1;
+                    self.step = Step::fencing();
+                }
+            }
+            Step::Recording { .. } | Step::WaitingOutLease { .. } => {}
+        }
+    }
+
+    /// The cut to record, once four segments of every group are complete up to it.
+    pub fn poll_record(&mut self, facts: Facts<'_>) -> Option<Lsn> {
+        let Step::Copying { cut } = &mut self.step else { return None };
+        if short_groups(cut, facts).next().is_some() {
+            return None;
+        }
+        let lsn = cut.lsn;
+        self.step = Step::Recording { cut: std::mem::take(cut) };
+        Some(lsn)
+    }
+
+    pub fn handle_recorded(&mut self) {
+        let Step::Recording { cut } = &mut self.step else {
+            unreachable!("only a proposed cut is recorded")
+        };
+        self.step = Step::WaitingOutLease { cut: std::mem::take(cut) };
+    }
+
+    /// The cut, once the volume may open on it.
+    pub fn poll_open(&self, now: Instant) -> Option<&Tails> {
+        match &self.step {
+            Step::WaitingOutLease { cut } if self.leases_end.is_some_and(|end| now >= end) => {
+                Some(cut)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn step_name(&self) -> &'static str {
+        match self.step {
+            Step::Fencing { .. } => "fencing",
+            Step::Copying { .. } => "copying",
+            Step::Recording { .. } => "recording the cut",
+            Step::WaitingOutLease { .. } => "waiting out the old writer's lease",
+        }
+    }
+
+    /// The groups that fencing is waiting for.
+    pub fn unfenced(&self, facts: Facts<'_>) -> BTreeMap<GroupId, Shortfall> {
+        let Step::Fencing { reports, .. } = &self.step else { return BTreeMap::new() };
+        let judge =
+            |(group, seats)| Some((group, Tally::of(seats, reports, facts.roster).shortfall()?));
+        facts.layout.iter().filter_map(judge).collect()
+    }
+}
+
+impl Step {
+    fn fencing() -> Self {
+        Self::Fencing { reports: Reports::new(), enough_since: None }
+    }
+}
+
+/// One group's reports. Newcomers are not counted: they have no vote (R8).
+struct Tally {
+    replies: usize,
+    doubtful: bool,
+}
+
+impl Tally {
+    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
+        let replied = || seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+        let doubtful =
+            replied().any(|(&node, report)| roster.is_doubtful(node, report.boot.number));
+        Self { replies: replied().count(), doubtful }
+    }
+
+    fn shortfall(&self) -> Option<Shortfall> {
+        if self.replies < READ_QUORUM {
+            Some(Shortfall::Unreachable)
+        } else {
+            (self.replies == READ_QUORUM && self.doubtful).then_some(Shortfall::Doubtful)
+        }
+    }
+}
+
+/// The groups in which fewer than four segments have reached the cut.
+pub fn short_groups<'a>(cut: &'a Tails, facts: Facts<'a>) -> impl Iterator<Item = GroupId> + 'a {
+    facts
+        .layout
+        .iter()
+        .map(|(group, _)| group)
+        .filter(move |&group| !facts.quorum.holds(group, cut.of(group)))
+}
+
+fn has_source(now: Instant, group: GroupId, upto: Lsn, facts: Facts<'_>) -> bool {
+    let mut segments = facts.layout.groups[group.index()].iter().flat_map(|seat| seat.segments());
+    segments.any(|segment| {
+        facts.quorum.complete(segment.id) >= upto && facts.roster.answers(now, segment.node)
+    })
+}

@@ -1,0 +1,178 @@
+//! Reaching a large fleet with a few messages, through nodes that relay for their lane.
+//!
+//! Nothing here bears on safety: a relay passes frames on unread, and cannot make an
+//! acknowledgment. A bad route costs time, and the writer then resends directly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use rustc_hash::FxHashMap;
+
+use crate::message::{Ask, Branch, Request};
+use crate::roster::Roster;
+use crate::{Layout, NodeId, View, codec};
+
+/// The largest fleet that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
+const DIRECT_UP_TO_NODES: usize = 24;
+/// A lane with more nodes than this gets a second level of relays.
+const FLAT_UP_TO_NODES: usize = 20;
+/// The duty passes round this many nodes of a branch, so that their connections stay warm.
+const CANDIDATES: usize = 3;
+/// A node that its relays have brought nothing from for this long is tried directly as well.
+const REACHED_WITHIN: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FanOut {
+    #[default]
+    Auto,
+    Direct,
+    Relays,
+}
+
+/// An encoded request for each of some nodes.
+pub type Frames = FxHashMap<NodeId, Bytes>;
+
+/// Nodes that are reached through one of their own number.
+#[derive(Clone, Debug)]
+struct Tree {
+    nodes: Vec<NodeId>,
+    /// Indexes of subtrees that share `nodes` out, or none if the relay sends to each node itself.
+    subtrees: Vec<usize>,
+    parent: Option<usize>,
+    relay: NodeId,
+    turn: usize,
+    /// Since when nothing has come back through the relay, although something went out.
+    waiting_since: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Relays {
+    trees: Vec<Tree>,
+    /// The smallest tree that holds each node, and when the node last answered through it.
+    leaves: FxHashMap<NodeId, (usize, Instant)>,
+}
+
+impl Relays {
+    /// `None` if this fleet is better sent to directly.
+    pub fn plan(now: Instant, fan_out: FanOut, layout: &Layout) -> Option<Self> {
+        match fan_out {
+            FanOut::Direct => return None,
+            FanOut::Auto if layout.nodes.len() <= DIRECT_UP_TO_NODES => return None,
+            FanOut::Auto | FanOut::Relays => {}
+        }
+        let mut lanes: BTreeMap<(&str, u8), Vec<NodeId>> = BTreeMap::new();
+        for (&id, node) in &layout.nodes {
+            lanes.entry((&node.zone, node.lane)).or_default().push(id);
+        }
+        let mut relays = Self::default();
+        for nodes in lanes.values() {
+            let root = relays.add(now, nodes, None);
+            if nodes.len() > FLAT_UP_TO_NODES {
+                // Reversed, so that the lane's relay is not also a branch's.
+                for chunk in nodes.chunks(nodes.len().isqrt() + 1) {
+                    let subtree = relays.add(
+                        now,
+                        &chunk.iter().rev().copied().collect::<Vec<_>>(),
+                        Some(root),
+                    );
+                    relays.trees[root].subtrees.push(subtree);
+                }
+            }
+        }
+        Some(relays)
+    }
+
+    fn add(&mut self, now: Instant, nodes: &[NodeId], parent: Option<usize>) -> usize {
+        let index = self.trees.len();
+        self.leaves.extend(nodes.iter().map(|&node| (node, (index, now))));
+        let (nodes, relay) = (nodes.to_vec(), nodes[0]);
+        self.trees.push(Tree {
+            nodes,
+            subtrees: Vec::new(),
+            parent,
+            relay,
+            turn: 0,
+            waiting_since: None,
+        });
+        index
+    }
+
+    /// A reply of `node` came back through its relays, so they work.
+    pub fn handle_relayed(&mut self, now: Instant, node: NodeId) {
+        let Some((leaf, reached)) = self.leaves.get_mut(&node) else { return };
+        *reached = now;
+        let mut next = Some(*leaf);
+        while let Some(index) = next {
+            self.trees[index].waiting_since = None;
+            next = self.trees[index].parent;
+        }
+    }
+
+    /// Replaces each relay that has brought nothing back for `patience`.
+    pub fn replace_slow(&mut self, now: Instant, patience: Duration, roster: &Roster) {
+        for tree in &mut self.trees {
+            if tree.waiting_since.is_some_and(|since| now.since(since) > patience) {
+                let others = tree
+                    .nodes
+                    .iter()
+                    .filter(|&&node| node != tree.relay && roster.answers(now, node));
+                let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
+                tree.turn += 1;
+                tree.waiting_since = None;
+                if let Some(&relay) = candidates.get(tree.turn % candidates.len().max(1)) {
+                    tracing::debug!(from = ?tree.relay, to = ?relay, "routing around a slow relay");
+                    tree.relay = relay;
+                }
+            }
+        }
+    }
+
+    pub fn reaches(&self, now: Instant, node: NodeId) -> bool {
+        self.leaves.get(&node).is_some_and(|&(_, reached)| now.since(reached) < REACHED_WITHIN)
+    }
+
+    /// Packs one frame for each of many nodes into one for each lane. `expecting` is when they were
+    /// sent, if they will be answered.
+    pub fn route(
+        &mut self,
+        layout: &Layout,
+        mut frames: Frames,
+        expecting: Option<Instant>,
+    ) -> Vec<(NodeId, Bytes)> {
+        let roots: Vec<usize> =
+            (0..self.trees.len()).filter(|&index| self.trees[index].parent.is_none()).collect();
+        roots
+            .into_iter()
+            .filter_map(|root| self.pack(layout, root, &mut frames, expecting))
+            .collect()
+    }
+
+    fn pack(
+        &mut self,
+        layout: &Layout,
+        index: usize,
+        frames: &mut Frames,
+        expecting: Option<Instant>,
+    ) -> Option<(NodeId, Bytes)> {
+        let tree = &self.trees[index];
+        let parts: Vec<(NodeId, Bytes)> = if tree.subtrees.is_empty() {
+            tree.nodes.iter().filter_map(|node| frames.remove_entry(node)).collect()
+        } else {
+            let subtrees = tree.subtrees.clone().into_iter();
+            subtrees.filter_map(|subtree| self.pack(layout, subtree, frames, expecting)).collect()
+        };
+        if parts.is_empty() {
+            return None;
+        }
+        let tree = &mut self.trees[index];
+        tree.waiting_since = tree.waiting_since.or(expecting);
+        let branch = |(node, frame): (NodeId, Bytes)| Branch {
+            address: layout.nodes[&node].address.clone(),
+            frame,
+        };
+        let body = Ask::Relay(parts.into_iter().map(branch).collect());
+        Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
+    }
+}

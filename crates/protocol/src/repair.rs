@@ -1,0 +1,151 @@
+//! Which seats get a newcomer, and when: at once where commits are waiting, and otherwise only
+//! after a grace, so that a node that is briefly away is caught up rather than replaced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::GroupId;
+
+use crate::layout::{Seat, WRITE_QUORUM};
+use crate::membership::Changes;
+use crate::metadata::Registration;
+use crate::placement::{self, Placer};
+use crate::roster::{Condition, Roster};
+use crate::{Layout, NodeId};
+
+/// How long a group that cannot commit waits for its voters, and any group for a silent newcomer.
+/// Longer than a restart takes.
+const URGENT_GRACE: Duration = Duration::from_secs(2);
+/// Machines that replace a zone arrive one by one; the first must not be given everything.
+const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
+/// Evening out the load is never pressing, so it keeps few copies under way.
+const MAX_BALANCING_MOVES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepairPolicy {
+    /// How long a node may be away before its segments are rebuilt elsewhere.
+    pub away_grace: Duration,
+    /// How long a node's disk may stay slow before it is drained.
+    pub slow_grace: Duration,
+}
+
+impl Default for RepairPolicy {
+    fn default() -> Self {
+        Self { away_grace: Duration::from_secs(30), slow_grace: Duration::from_secs(120) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Repair {
+    policy: RepairPolicy,
+    last_arrival: Instant,
+}
+
+impl Repair {
+    pub fn new(now: Instant, policy: RepairPolicy) -> Self {
+        Self { policy, last_arrival: now }
+    }
+
+    /// Brings `next`'s list of nodes into line with the registrations.
+    pub fn enrol(
+        &mut self,
+        now: Instant,
+        next: &mut Layout,
+        registrations: &BTreeMap<String, Registration>,
+    ) {
+        let zones: BTreeSet<String> = next.nodes.values().map(|node| node.zone.clone()).collect();
+        for (name, entry) in registrations.iter().filter(|(_, entry)| zones.contains(&entry.zone)) {
+            match next.nodes.get_mut(&entry.id) {
+                Some(node) => node.address.clone_from(&entry.address),
+                None => {
+                    tracing::info!(node = name, zone = entry.zone, "a new disk joins the fleet");
+                    placement::enrol(next, name, entry);
+                    self.last_arrival = now;
+                }
+            }
+        }
+        let seated: BTreeSet<NodeId> = next
+            .groups
+            .iter()
+            .flatten()
+            .flat_map(Seat::segments)
+            .map(|segment| segment.node)
+            .collect();
+        next.nodes.retain(|id, node| {
+            seated.contains(id)
+                || registrations.get(&node.name).is_some_and(|entry| entry.id == *id)
+        });
+    }
+
+    /// Whether the node is to be emptied although it works.
+    pub fn is_leaving(&self, now: Instant, roster: &Roster, node: NodeId) -> bool {
+        roster.get(node).is_some_and(|contact| {
+            contact.draining
+                || contact.slow_since.is_some_and(|since| now.since(since) > self.policy.slow_grace)
+        })
+    }
+
+    pub fn is_usable(&self, now: Instant, roster: &Roster, node: NodeId) -> bool {
+        roster.condition(now, node) == Condition::Up && !self.is_leaving(now, roster, node)
+    }
+
+    /// Adds newcomers to `next` where they are needed, and withdraws those that no longer are.
+    pub fn plan(&self, now: Instant, next: &mut Layout, roster: &Roster, changes: &Changes) {
+        let usable = |node| self.is_usable(now, roster, node);
+        let mut placer = Placer::new(next, usable);
+        // Where commits are waiting, a slow or draining node is better than none.
+        let last_resort = Placer::new(next, |node| roster.condition(now, node) == Condition::Up);
+        let settled = now.since(self.last_arrival) > ARRIVALS_SETTLE;
+        let overloaded = if settled { placer.overloaded() } else { Vec::new() };
+        let mut moves = next.groups.iter().flatten().filter(|seat| seat.newcomer.is_some()).count();
+
+        for group in
+            (0..next.groups.len()).filter(|&group| !changes.contains(GroupId(group as u32)))
+        {
+            let conditions = next.groups[group].map(|seat| roster.condition(now, seat.voter.node));
+            let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
+            let stalled = up < WRITE_QUORUM;
+            for (index, condition) in conditions.into_iter().enumerate() {
+                let Seat { voter, newcomer } = next.groups[group][index];
+                if let Some(new) = newcomer {
+                    let lost = match roster.condition(now, new.node) {
+                        Condition::Up => false,
+                        Condition::Away(time) => time > URGENT_GRACE,
+                        Condition::Gone => true,
+                    };
+                    let needless =
+                        usable(voter.node) && placer.load(new.node) >= placer.load(voter.node) + 2;
+                    if lost || needless {
+                        placer.shift(Some(new.node), voter.node);
+                        next.groups[group][index].newcomer = None;
+                    }
+                    continue;
+                }
+
+                let must_go = match condition {
+                    Condition::Gone => stalled || settled,
+                    Condition::Away(time) if stalled => time > URGENT_GRACE,
+                    Condition::Away(time) => settled && time > self.policy.away_grace,
+                    Condition::Up => self.is_leaving(now, roster, voter.node),
+                };
+                let may_go = up == conditions.len()
+                    && moves < MAX_BALANCING_MOVES
+                    && overloaded.contains(&voter.node);
+                if !must_go && !may_go {
+                    continue;
+                }
+                let seats = &next.groups[group];
+                let needed = stalled && condition != Condition::Up;
+                let successor = (placer.successor(next, seats, index))
+                    .or_else(|| needed.then(|| last_resort.successor(next, seats, index)).flatten())
+                    .filter(|&node| must_go || placer.load(voter.node) >= placer.load(node) + 2);
+                if let Some(node) = successor {
+                    placer.shift(Some(voter.node), node);
+                    next.groups[group][index].newcomer = Some(next.new_segment(node));
+                    moves += 1;
+                }
+            }
+        }
+    }
+}

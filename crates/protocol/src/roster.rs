@@ -1,0 +1,200 @@
+//! What the epoch's holder knows of each storage node: whether it answers, and whether its disk can
+//! be believed (R9).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use rustc_hash::FxHashMap;
+
+use crate::message::{Ack, AssignmentId, Boot, Health};
+use crate::metadata::{Mark, Registration};
+use crate::{Layout, NodeId};
+
+/// Twenty missed heartbeats. Until then a node is sent every slice.
+pub const UP_WITHIN: Duration = Duration::from_secs(1);
+/// A disk is slow if its fsync takes this long, and [`SLOW_FACTOR`] times the fleet's median.
+const SLOW_FSYNC_MICROS: u32 = 20_000;
+const SLOW_FACTOR: u32 = 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct Contact {
+    /// Starts as the recorded mark, and covers every acknowledgment counted since.
+    pub mark: Mark,
+    pub heard: Option<Instant>,
+    pub round: u64,
+    pub assignment: Option<AssignmentId>,
+    pub health: Health,
+    pub slow_since: Option<Instant>,
+    pub full_since: Option<Instant>,
+    pub draining: bool,
+    /// For good.
+    pub condemned: bool,
+    /// Another disk has started under this node's name. This one may yet be put back.
+    pub superseded: bool,
+    pub vouched_boot: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Sound,
+    /// A late message of an earlier boot, which may speak of more than the disk now has.
+    Outdated,
+    /// The disk lacks something that it acknowledged.
+    Condemned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Up,
+    /// Silent or unable to write, for this long.
+    Away(Duration),
+    /// Its disk is not coming back.
+    Gone,
+}
+
+#[derive(Clone, Debug)]
+pub struct Roster {
+    contacts: FxHashMap<NodeId, Contact>,
+    /// Silence before this is ours, not the nodes': we had not begun, or were paused.
+    attentive_since: Instant,
+    /// Set once the cut is recorded. All that matters of earlier epochs is then on four copies,
+    /// and we remember the rest, so a boot that passes our check has lost nothing.
+    vouching: bool,
+}
+
+impl Roster {
+    pub fn new(now: Instant, marks: &BTreeMap<NodeId, Mark>) -> Self {
+        let contacts =
+            marks.iter().map(|(&node, &mark)| (node, Contact { mark, ..Contact::default() }));
+        Self { contacts: contacts.collect(), attentive_since: now, vouching: false }
+    }
+
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.contacts.retain(|node, _| layout.nodes.contains_key(node));
+        for &node in layout.nodes.keys() {
+            self.contacts.entry(node).or_default();
+        }
+    }
+
+    pub fn handle_registrations(
+        &mut self,
+        layout: &Layout,
+        registrations: &BTreeMap<String, Registration>,
+    ) {
+        for (id, node) in &layout.nodes {
+            let (Some(contact), Some(entry)) =
+                (self.contacts.get_mut(id), registrations.get(&node.name))
+            else {
+                continue;
+            };
+            contact.condemned |= entry.condemned.contains(id);
+            contact.superseded = entry.id != *id;
+            contact.draining = entry.draining;
+            contact.vouched_boot = entry.vouched_boot;
+        }
+    }
+
+    /// Judges a boot against the mark, and raises the mark to `position` if it is sound.
+    pub fn check(&mut self, now: Instant, node: NodeId, boot: Boot, position: u64) -> Verdict {
+        let Some(contact) = self.contacts.get_mut(&node) else { return Verdict::Outdated };
+        if boot.number < contact.mark.boot {
+            return Verdict::Outdated;
+        }
+        contact.condemned |=
+            boot.number > contact.mark.boot && boot.position < contact.mark.position;
+        if contact.condemned {
+            return Verdict::Condemned;
+        }
+        if boot.number > contact.mark.boot {
+            contact.mark =
+                Mark { position: boot.position, boot: boot.number, checked: self.vouching };
+            contact.assignment = None;
+        }
+        contact.mark.position = contact.mark.position.max(position);
+        contact.heard = Some(now);
+        Verdict::Sound
+    }
+
+    /// Takes the rest of an acknowledgment that [`Self::check`] found sound.
+    pub fn note(&mut self, now: Instant, node: NodeId, ack: &Ack) {
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        contact.round = contact.round.max(ack.round);
+        contact.assignment = contact.assignment.max(ack.assignment);
+        contact.health = ack.health;
+        contact.full_since = ack.health.disk_full.then(|| contact.full_since.unwrap_or(now));
+    }
+
+    pub fn judge_speeds(&mut self, now: Instant) {
+        let mut times: Vec<u32> =
+            self.contacts.values().map(|contact| contact.health.fsync_micros).collect();
+        times.sort_unstable();
+        let median = times.get(times.len() / 2).copied().unwrap_or(0);
+        let limit = median.saturating_mul(SLOW_FACTOR).max(SLOW_FSYNC_MICROS);
+        for contact in self.contacts.values_mut() {
+            contact.slow_since =
+                (contact.health.fsync_micros > limit).then(|| contact.slow_since.unwrap_or(now));
+        }
+    }
+
+    pub fn resume_after_pause(&mut self, now: Instant) {
+        self.attentive_since = now;
+    }
+
+    pub fn start_vouching(&mut self) {
+        self.vouching = true;
+        for contact in self.contacts.values_mut() {
+            contact.mark.checked = true;
+        }
+    }
+
+    pub fn marks(&self) -> BTreeMap<NodeId, Mark> {
+        self.contacts.iter().map(|(&node, contact)| (node, contact.mark)).collect()
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Contact> {
+        self.contacts.get(&node)
+    }
+
+    /// Whether this boot might have lost its last second without anyone having been able to tell.
+    pub fn is_doubtful(&self, node: NodeId, boot: u64) -> bool {
+        self.get(node).is_none_or(|contact| {
+            let checked = contact.mark.checked && contact.mark.boot == boot;
+            !checked && contact.vouched_boot != Some(boot)
+        })
+    }
+
+    pub fn is_condemned(&self, node: NodeId) -> bool {
+        self.get(node).is_none_or(|contact| contact.condemned)
+    }
+
+    /// Whether the node has answered lately, so that it can be asked for its files.
+    pub fn answers(&self, now: Instant, node: NodeId) -> bool {
+        self.get(node).is_some_and(|contact| {
+            !contact.condemned && contact.heard.is_some_and(|heard| now.since(heard) < UP_WITHIN)
+        })
+    }
+
+    pub fn condition(&self, now: Instant, node: NodeId) -> Condition {
+        let Some(contact) = self.get(node).filter(|contact| !contact.condemned) else {
+            return Condition::Gone;
+        };
+        match (self.answers(now, node), contact.full_since) {
+            (true, None) => Condition::Up,
+            (true, Some(since)) => Condition::Away(now.since(since)),
+            (false, _) if contact.superseded => Condition::Gone,
+            (false, _) => Condition::Away(
+                now.since(contact.heard.unwrap_or_default().max(self.attentive_since)),
+            ),
+        }
+    }
+
+    /// Whether sending the node slices is worth the trouble.
+    pub fn takes_slices(&self, now: Instant, node: NodeId) -> bool {
+        match self.condition(now, node) {
+            Condition::Up => true,
+            Condition::Away(time) => time < UP_WITHIN,
+            Condition::Gone => false,
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The batches in flight: who is sent which slices, and when again.
+//!
+//! A slice is kept, and resent, until it is durable. After that a copy that lacks it is on its
+//! own: it fills the hole from its peers, and no commit waits for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, PageId};
+use rustc_hash::FxHashMap;
+
+use crate::batching::Batch;
+use crate::layout::{Seat, Segment};
+use crate::message::Shipment;
+use crate::quorum::Quorum;
+use crate::{Layout, NodeId};
+
+/// Batches are sent together only up to this size, so that a message stays within bounds.
+const PARCEL_BYTES: usize = 4 << 20;
+const LEAST_PATIENCE: Duration = Duration::from_millis(30);
+const MOST_PATIENCE: Duration = Duration::from_millis(400);
+/// A large batch is given this long for each byte before it counts as late: 20 MB a second.
+const NANOS_PER_BYTE: u64 = 50;
+
+/// What each node is to be sent.
+pub type Parcels = FxHashMap<NodeId, Vec<Shipment>>;
+
+#[derive(Clone, Debug)]
+struct InFlight {
+    batch: Batch,
+    appended: Instant,
+    sent: Instant,
+    resends: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Shipping {
+    /// In log order. The quorum expects exactly these.
+    in_flight: VecDeque<InFlight>,
+    /// How many of those, at the back, have not been sent yet.
+    unsent: usize,
+    durable: Tails,
+    highest_page: PageId,
+    mean_wait: Duration,
+    longest_wait: Duration,
+}
+
+impl Shipping {
+    pub fn new(cut: Tails) -> Self {
+        let (mean_wait, longest_wait) = Default::default();
+        Self {
+            in_flight: VecDeque::new(),
+            unsent: 0,
+            durable: cut,
+            highest_page: PageId(0),
+            mean_wait,
+            longest_wait,
+        }
+    }
+
+    pub fn append(&mut self, now: Instant, batch: Batch, quorum: &mut Quorum) {
+        let last = self.in_flight.back().map_or(self.durable.lsn, |last| last.batch.header.lsn);
+        assert_eq!(batch.header.previous, last, "batches are appended in order");
+        quorum.expect(batch.header.lsn, batch.slices().map(|(group, _)| group).collect());
+        self.highest_page = self.highest_page.max(batch.highest_page);
+        self.in_flight.push_back(InFlight { batch, appended: now, sent: now, resends: 0 });
+        self.unsent += 1;
+    }
+
+    pub fn poll_durable(&mut self, now: Instant, quorum: &mut Quorum) -> Option<Batch> {
+        let (lsn, groups) = quorum.poll_durable()?;
+        let InFlight { batch, appended, .. } = self.in_flight.pop_front().expect("it was expected");
+        assert_eq!(batch.header.lsn, lsn);
+        self.unsent = self.unsent.min(self.in_flight.len());
+        self.durable.lsn = lsn;
+        for group in groups {
+            self.durable.set(group, lsn);
+        }
+        let wait = now.since(appended);
+        self.mean_wait = (self.mean_wait * 31 + wait.min(MOST_PATIENCE)) / 32;
+        self.longest_wait = self.longest_wait.max(wait);
+        Some(batch)
+    }
+
+    /// The next batches that have never been sent, for every segment whose node `takes` slices.
+    pub fn poll_new(&mut self, layout: &Layout, takes: impl Fn(NodeId) -> bool) -> Option<Parcels> {
+        let (mut parcels, mut bytes) = (Parcels::default(), 0);
+        for flight in self.in_flight.range(self.in_flight.len() - self.unsent..) {
+            if bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES {
+                break;
+            }
+            bytes += flight.batch.encoded_len();
+            self.unsent -= 1;
+            pack(&flight.batch, layout, &mut parcels, |_, _| true);
+        }
+        parcels.retain(|&node, _| takes(node));
+        (bytes > 0).then_some(parcels)
+    }
+
+    /// The slices that late batches are waiting for, and whether any has been resent before.
+    pub fn poll_late(
+        &mut self,
+        now: Instant,
+        layout: &Layout,
+        quorum: &Quorum,
+        takes: impl Fn(NodeId) -> bool,
+    ) -> (Parcels, bool) {
+        let (patience, sent) = (self.patience(), self.in_flight.len() - self.unsent);
+        let (mut parcels, mut bytes, mut ahead, mut again) = (Parcels::default(), 0, 0, false);
+        for flight in self.in_flight.range_mut(..sent) {
+            let (lsn, length) = (flight.batch.header.lsn, flight.batch.encoded_len());
+            ahead += length as u64;
+            let allowed = MOST_PATIENCE.min(patience * (1 << flight.resends.min(4)));
+            if now.since(flight.sent) < allowed + Duration::from_nanos(ahead * NANOS_PER_BYTE) {
+                continue;
+            }
+            if bytes > 0 && bytes + length > PARCEL_BYTES {
+                break;
+            }
+            bytes += length;
+            again |= flight.resends > 0;
+            (flight.sent, flight.resends) = (now, flight.resends + 1);
+            pack(&flight.batch, layout, &mut parcels, |group, segment| {
+                quorum.complete(segment.id) < lsn
+                    && !quorum.holds(group, lsn)
+                    && takes(segment.node)
+            });
+        }
+        (parcels, again)
+    }
+
+    /// How long an answer may take before something is taken to be wrong with its route.
+    pub fn patience(&self) -> Duration {
+        (self.mean_wait * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    pub fn durable(&self) -> &Tails {
+        &self.durable
+    }
+
+    pub fn highest_page(&self) -> PageId {
+        self.highest_page
+    }
+
+    /// How long the oldest batch in flight has waited.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |oldest| now.since(oldest.appended))
+    }
+
+    /// The longest wait since the last call.
+    pub fn take_longest_wait(&mut self, now: Instant) -> Duration {
+        std::mem::take(&mut self.longest_wait).max(self.waited(now))
+    }
+}
+
+/// A slice of a group that the layout does not have yet waits, and goes out as a late one.
+fn pack(
+    batch: &Batch,
+    layout: &Layout,
+    parcels: &mut Parcels,
+    wanted: impl Fn(GroupId, Segment) -> bool,
+) {
+    let share = 2 * crate::layout::COPIES * batch.encoded_len()
+        / layout.nodes.len().max(2 * crate::layout::COPIES);
+    let mut shares: FxHashMap<NodeId, Vec<u8>> = FxHashMap::default();
+    for (group, slice) in batch.slices() {
+        let segments =
+            layout.groups.get(group.index()).into_iter().flatten().flat_map(Seat::segments);
+        for segment in segments.filter(|&segment| wanted(group, segment)) {
+            shares
+                .entry(segment.node)
+                .or_insert_with(|| Vec::with_capacity(share))
+                .extend_from_slice(slice);
+        }
+    }
+    for (node, slices) in shares {
+        parcels
+            .entry(node)
+            .or_default()
+            .push(Shipment { header: batch.header, slices: slices.into() });
+    }
+}

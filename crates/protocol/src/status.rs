@@ -1,0 +1,168 @@
+//! What a database node says of itself and of the fleet, for operators.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use ledgerline_log::{Epoch, GroupId, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Segment;
+use crate::message::Health;
+use crate::{Layout, NodeId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Follows the writer, or is looking for one.
+    #[default]
+    Replica,
+    /// Has claimed the epoch.
+    Recovering,
+    Writer,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub role: Role,
+    /// The highest that the node knows of.
+    pub epoch: Epoch,
+    /// A writer that holds its lease and whose commits are not stalled, or a replica that is fresh.
+    pub serving: bool,
+    /// On a replica: how long ago the writer was where the replica is now.
+    pub lag: Option<Duration>,
+    /// On the writer.
+    pub replicas: Vec<ReplicaStatus>,
+    /// On the epoch's holder.
+    pub fleet: Option<FleetStatus>,
+    /// On a replica that would take over if it could.
+    pub blockage: Option<Blockage>,
+    /// The latest few, oldest first.
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub name: String,
+    /// The age of the oldest durable batch that the replica had not applied when it last probed.
+    pub lag: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub wall_micros: i64,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FleetStatus {
+    /// `None` once the volume is open.
+    pub recovery_step: Option<String>,
+    pub durable: Lsn,
+    pub floor: Lsn,
+    pub relays: bool,
+    /// Each group's reachable voting segments.
+    pub copies: Vec<u8>,
+    /// By name. A name appears twice while a lost disk's segments are being replaced.
+    pub storage: Vec<StorageStatus>,
+    pub blockage: Option<Blockage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: String,
+    pub address: String,
+    pub state: StorageState,
+    pub slow: bool,
+    pub draining: bool,
+    /// Voting segments, and how many of those are filling holes.
+    pub segments: u32,
+    pub segments_behind: u32,
+    /// Segments being built here.
+    pub newcomers: u32,
+    pub health: Health,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StorageState {
+    Up,
+    Away {
+        silent_for: Duration,
+    },
+    DiskFull,
+    /// Found empty, old or damaged.
+    DiskLost,
+}
+
+/// Groups that are short of copies, and the nodes whose return would help.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blockage {
+    pub reason: Reason,
+    pub groups: Vec<GroupId>,
+    pub nodes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    TooFewReplies,
+    DoubtfulDisks,
+    CutShortOfCopies,
+    CommitShortOfCopies,
+}
+
+impl Blockage {
+    /// `None` if no group is short.
+    pub fn new(
+        reason: Reason,
+        layout: &Layout,
+        groups: Vec<GroupId>,
+        missing: impl Fn(GroupId, Segment) -> bool,
+    ) -> Option<Self> {
+        let mut nodes = BTreeSet::new();
+        for &group in &groups {
+            let voters =
+                layout.groups.get(group.index()).into_iter().flatten().map(|seat| seat.voter);
+            nodes.extend(
+                voters
+                    .filter(|&voter| missing(group, voter))
+                    .map(|voter| &layout.nodes[&voter.node].name),
+            );
+        }
+        (!groups.is_empty()).then(|| Self {
+            reason,
+            groups,
+            nodes: nodes.into_iter().cloned().collect(),
+        })
+    }
+}
+
+impl fmt::Display for Blockage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let waiting = match self.reason {
+            Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
+            Reason::DoubtfulDisks => {
+                "recovery waits for a fourth copy, as one of the three restarted unseen,"
+            }
+            Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
+            Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
+        };
+        let groups = abridge(self.groups.iter().map(|group| group.0.to_string()));
+        write!(f, "{waiting} in {} groups ({groups})", self.groups.len())?;
+        if !self.nodes.is_empty() {
+            write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
+        }
+        if self.reason == Reason::DoubtfulDisks {
+            write!(f, "; if none can return, `ledgerline vouch` for the disks that answer")?;
+        }
+        Ok(())
+    }
+}
+
+fn abridge(items: impl ExactSizeIterator<Item = String>) -> String {
+    const SHOWN: usize = 8;
+    let more = items.len().saturating_sub(SHOWN);
+    let shown = items.take(SHOWN).collect::<Vec<_>>().join(", ");
+    if more == 0 { shown } else { format!("{shown} and {more} more") }
+}

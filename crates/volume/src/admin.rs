@@ -1,0 +1,64 @@
+//! Operators' commands. Each changes only the metadata store; the epoch's holder does the rest.
+
+use ledgerline_meta::{self as meta, Store};
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Meta(#[from] meta::Error),
+    #[error("no storage node is called {0}")]
+    NoSuchNode(String),
+    #[error("{0} still holds segments; drain it first")]
+    StillSeated(String),
+}
+
+/// Has the node's segments moved to others in its zone, and no new ones put on it.
+pub async fn drain(store: &dyn Store, name: &str) -> Result<(), Error> {
+    amend(store, name, |entry| entry.draining = true).await
+}
+
+pub async fn undrain(store: &dyn Store, name: &str) -> Result<(), Error> {
+    amend(store, name, |entry| entry.draining = false).await
+}
+
+/// States that the node's disk lost nothing before its latest start, so that recovery may rely on
+/// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost.
+pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
+    amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
+}
+
+/// How many segments, voting or being built, the recorded layout has on the node.
+pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> {
+    let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(0) };
+    let layout = state.value.layout;
+    let segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
+    Ok(segments.filter(|segment| layout.nodes[&segment.node].name == name).count())
+}
+
+/// Forgets a node that has been drained and stopped.
+pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
+    let key = format!("{STORAGE_PREFIX}{name}");
+    while let Some(entry) = meta::read::<Registration>(store, &key).await? {
+        if segments_on(store, name).await? > 0 {
+            return Err(Error::StillSeated(name.to_owned()));
+        }
+        let _ = store.delete_if(&key, entry.version).await.map_err(meta::Error::from)?;
+    }
+    Ok(())
+}
+
+async fn amend(
+    store: &dyn Store,
+    name: &str,
+    change: impl Fn(&mut Registration),
+) -> Result<(), Error> {
+    let amended =
+        meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |entry: Option<Registration>| {
+            let mut entry = entry?;
+            change(&mut entry);
+            Some(entry)
+        })
+        .await?;
+    amended.map(drop).ok_or_else(|| Error::NoSuchNode(name.to_owned()))
+}

@@ -1,0 +1,100 @@
+//! Step 1 of recovery: taking the next epoch by compare-and-swap.
+
+use std::collections::BTreeMap;
+
+use ledgerline_log::{Epoch, PAGE_SIZE};
+use ledgerline_meta::{self as meta, Put, Store, Version};
+use ledgerline_protocol::metadata::{
+    Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+};
+use ledgerline_protocol::{Geometry, History, Layout, placement};
+
+use crate::node::Node;
+
+/// The holder's writes of its marks can come between our read and our write.
+const ATTEMPTS: usize = 4;
+
+pub type Registrations = BTreeMap<String, Registration>;
+
+/// An epoch won.
+pub struct Claim {
+    pub state: VolumeState,
+    pub version: Version,
+    pub registrations: Registrations,
+    /// The epoch just before this one gave its lease up.
+    pub handed_over: bool,
+}
+
+pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta::Error> {
+    let entries = meta::read_all::<Registration>(store, STORAGE_PREFIX).await?;
+    Ok(entries.into_iter().map(|(name, entry)| (name, entry.value)).collect())
+}
+
+/// Follows nodes that have started at a new address since the layout was recorded.
+pub fn readdress(layout: &mut Layout, registrations: &Registrations) {
+    for (id, node) in &mut layout.nodes {
+        if let Some(entry) = registrations.get(&node.name).filter(|entry| entry.id == *id) {
+            node.address.clone_from(&entry.address);
+        }
+    }
+}
+
+/// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
+/// has done so first. After an error the claim may yet land; it is then an epoch whose holder is
+/// absent, like any other.
+pub async fn claim(
+    node: &Node,
+    suspected: Option<Epoch>,
+    handed_over: bool,
+) -> Result<Option<Claim>, meta::Error> {
+    let store = &*node.meta;
+    let holder = Claimant {
+        name: node.config.name.clone(),
+        address: node.config.advertise.clone(),
+        nonce: node.host.random(),
+    };
+    let registrations = read_registrations(store).await?;
+    for _ in 0..ATTEMPTS {
+        let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
+        let expected = current.as_ref().map(|current| current.version);
+        let state = match current {
+            Some(ours) if ours.value.holder == holder => {
+                return Ok(Some(Claim {
+                    state: ours.value,
+                    version: ours.version,
+                    registrations,
+                    handed_over,
+                }));
+            }
+            Some(current) if Some(current.value.epoch) == suspected => {
+                let mut state = VolumeState {
+                    epoch: current.value.epoch.next(),
+                    holder: holder.clone(),
+                    ..current.value
+                };
+                readdress(&mut state.layout, &registrations);
+                state.layout.version += 1;
+                state
+            }
+            None if suspected.is_none() => {
+                let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
+                let (history, marks) = (History::default(), BTreeMap::new());
+                VolumeState { epoch: Epoch(1), holder: holder.clone(), history, layout, marks }
+            }
+            _ => return Ok(None),
+        };
+        if let Ok(Put::Written(version)) = meta::write_if(store, VOLUME_KEY, expected, &state).await
+        {
+            return Ok(Some(Claim { state, version, registrations, handed_over }));
+        }
+    }
+    Ok(None)
+}
+
+fn first_layout(node: &Node, registrations: &Registrations) -> Option<Layout> {
+    let creation = node.config.creation;
+    let group_pages = (creation.group_bytes / PAGE_SIZE as u64).max(1);
+    let geometry = Geometry { stripe_groups: creation.groups.max(1), group_pages };
+    placement::first_layout(geometry, registrations)
+        .filter(|_| registrations.len() >= creation.storage_nodes)
+}

@@ -1,0 +1,303 @@
+//! The replica's role: follow the writer's feed, and take over if the writer is gone.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Instant, Link, MAX_MESSAGE_BYTES};
+use ledgerline_log::Epoch;
+use ledgerline_meta as meta;
+use ledgerline_protocol::failover::Suspicion;
+use ledgerline_protocol::feed::{Map, Notice, Probe};
+use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
+use ledgerline_protocol::{NodeId, codec};
+use tokio::sync::mpsc;
+
+use crate::claim::{self, Claim};
+use crate::node::{Desk, Node};
+use crate::replica::Replica;
+
+/// With the writer's heartbeat, this makes a healthy replica provably fresh to about 0.1 s.
+const PROBE_EVERY: Duration = Duration::from_millis(50);
+/// How often to read the metadata store while the writer is in doubt, at first and later on.
+const LOOK_EVERY: Duration = Duration::from_millis(40);
+const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
+const HURRY_FOR: Duration = Duration::from_secs(3);
+const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
+/// A writer whose commits have waited longer is not making progress.
+const STALL: Duration = Duration::from_millis(500);
+/// Feed that is waiting to be applied. What does not fit is asked for again.
+const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+enum Input {
+    /// From the link that was dialled for this epoch.
+    Notice(Epoch, Bytes),
+    Looked(Result<Option<Box<VolumeState>>, meta::Error>),
+    Hearing {
+        epoch: Epoch,
+        node: NodeId,
+        asked: Instant,
+        silent_for: Duration,
+    },
+    Claimed(Option<Box<Claim>>),
+}
+
+/// The epoch's holder, as far as we know.
+struct Leader {
+    epoch: Epoch,
+    link: Link,
+    suspicion: Suspicion,
+}
+
+struct Follower<'a> {
+    node: &'a Arc<Node>,
+    replica: &'a mut Replica,
+    reader: u64,
+    leader: Option<Leader>,
+    inputs: mpsc::UnboundedSender<Input>,
+    queued_bytes: Arc<AtomicUsize>,
+    /// One look at the metadata store, or one claim, runs at a time.
+    looking: bool,
+    claiming: bool,
+    uneasy_since: Option<Instant>,
+    next_look: Instant,
+    next_complaint: Instant,
+}
+
+/// Follows until this node has claimed an epoch.
+pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
+    let (inputs, mut received) = mpsc::unbounded_channel();
+    let mut follower = Follower {
+        node,
+        replica,
+        reader: node.host.random(),
+        leader: None,
+        inputs,
+        queued_bytes: Arc::default(),
+        looking: false,
+        claiming: false,
+        uneasy_since: None,
+        next_look: Instant::default(),
+        next_complaint: node.host.now() + HURRY_FOR,
+    };
+    let mut next_probe = node.host.now();
+    loop {
+        let now = node.host.now();
+        if now >= next_probe {
+            next_probe = now + PROBE_EVERY;
+            follower.probe(now);
+            follower.watch(now);
+        }
+        match node.host.timeout(next_probe.since(now), received.recv()).await.flatten() {
+            Some(Input::Claimed(Some(claim))) => {
+                node.bulletin.lock().status.blockage = None;
+                return *claim;
+            }
+            Some(input) => follower.handle(input).await,
+            None => {}
+        }
+    }
+}
+
+impl Follower<'_> {
+    async fn handle(&mut self, input: Input) {
+        let now = self.node.host.now();
+        match input {
+            Input::Notice(epoch, frame) => {
+                self.queued_bytes.fetch_sub(frame.len(), Relaxed);
+                match codec::decode(&frame) {
+                    Ok(notice) => self.handle_notice(now, epoch, notice).await,
+                    Err(cause) => self.complain(now, &format!("the writer sent a {cause}")),
+                }
+            }
+            Input::Looked(outcome) => {
+                self.looking = false;
+                match outcome {
+                    Ok(Some(state)) => self.handle_state(now, *state),
+                    Ok(None) if self.node.reader.map().is_none() => {
+                        let nodes = self.node.config.creation.storage_nodes;
+                        self.complain(now, &format!("waiting for {nodes} storage nodes in three zones, to make the volume"));
+                        self.claim(None, false);
+                    }
+                    Ok(None) => self.complain(now, "the metadata store has lost the volume"),
+                    Err(error) => {
+                        self.complain(now, &format!("cannot look for the writer: {error}"))
+                    }
+                }
+            }
+            Input::Hearing { epoch, node, asked, silent_for } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
+                    leader.suspicion.handle_hearing(node, asked, silent_for);
+                    self.consider_claim(now);
+                }
+            }
+            Input::Claimed(_) => {
+                self.claiming = false;
+                *self.node.desk.lock() = Desk::Following;
+            }
+        }
+    }
+
+    /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
+    /// and they form one history.
+    async fn handle_notice(&mut self, now: Instant, epoch: Epoch, notice: Notice) {
+        let suspicion = self
+            .leader
+            .as_mut()
+            .filter(|leader| leader.epoch == epoch)
+            .map(|leader| &mut leader.suspicion);
+        match notice {
+            Notice::Batches(batches) => {
+                if let Err(cause) = batches.iter().try_for_each(|batch| self.replica.follow(batch))
+                {
+                    self.complain(now, &format!("the writer sent a {cause}"));
+                }
+            }
+            Notice::Skip(to) if self.replica.freshness.is_ahead(to.lsn) => {
+                let changed = self.replica.changes_until(to.clone()).await;
+                self.replica.skip(to, changed.as_deref());
+            }
+            Notice::Fresh { reader, sent, durable, stalled_for } if reader == self.reader => {
+                self.replica.freshness.handle_answer(now, sent, durable);
+                suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
+            }
+            Notice::Skip(_) | Notice::Fresh { .. } => {}
+            Notice::Map(map) => self.node.reader.set_map(*map),
+            Notice::TakeOver { epoch } => self.claim(Some(epoch), true),
+            Notice::Recovering => suspicion.into_iter().for_each(|it| it.handle_alive(now, false)),
+            Notice::NotHolder => {
+                suspicion.into_iter().for_each(Suspicion::handle_absent);
+                self.watch(now);
+            }
+        }
+        self.replica.refresh();
+    }
+
+    fn handle_state(&mut self, now: Instant, state: VolumeState) {
+        let VolumeState { epoch, holder, history, layout, .. } = state;
+        self.node.reader.set_map(Map { epoch, history, layout });
+        if self.leader.as_ref().is_some_and(|leader| leader.epoch >= epoch) {
+            return;
+        }
+        let (inputs, queued_bytes) = (self.inputs.clone(), self.queued_bytes.clone());
+        let inbox = move |_: &Link, frame: Bytes| {
+            if queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
+                queued_bytes.fetch_add(frame.len(), Relaxed);
+                let _ = inputs.send(Input::Notice(epoch, frame));
+            }
+        };
+        let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
+        self.leader = Some(Leader { epoch, link, suspicion: Suspicion::new(now) });
+        self.node.bulletin.lock().status.epoch = epoch;
+        if holder.name != self.node.config.name {
+            self.node.announce(format!("following {} in epoch {}", holder.name, epoch.0));
+        }
+        self.probe(now);
+    }
+
+    fn probe(&mut self, now: Instant) {
+        let floor = self.node.points.floor();
+        let Some(leader) = &mut self.leader else { return };
+        let probe = Probe {
+            reader: self.reader,
+            name: self.node.config.name.clone(),
+            sent: now,
+            applied: self.replica.freshness.applied(),
+            floor,
+            map: self.node.reader.map_version(),
+            rewind: self.replica.freshness.poll_rewind(now),
+        };
+        leader.link.send(codec::encode(&probe));
+        if leader.link.is_broken() {
+            leader.suspicion.handle_absent();
+        }
+    }
+
+    /// While the writer is in doubt: look for a newer one, and ask the fleet about this one.
+    fn watch(&mut self, now: Instant) {
+        let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now));
+        self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
+        if let Some(since) = self.uneasy_since.filter(|_| !self.looking && now >= self.next_look) {
+            let hurried = now.since(since) < HURRY_FOR;
+            self.next_look = now + if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
+            self.look(!hurried);
+        }
+
+        let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
+        let witnesses = leader.suspicion.poll_inquiry(now, &map.layout);
+        if !witnesses.is_empty() {
+            let (node, inputs, epoch) = (self.node.clone(), self.inputs.clone(), leader.epoch);
+            let mut question = node.reader.question();
+            for witness in witnesses {
+                node.reader.ask(&map, witness, Ask::Inquire { id: question.id });
+            }
+            self.node.host.spawn(async move {
+                let collect = async {
+                    while let Some((node, Answer::Hearing { silent_for, .. })) =
+                        question.answers.recv().await
+                    {
+                        let _ = inputs.send(Input::Hearing { epoch, node, asked: now, silent_for });
+                    }
+                };
+                node.host.timeout(INQUIRY_TIMEOUT, collect).await;
+            });
+        }
+        let blockage = leader.suspicion.blockage(now, &map.layout);
+        if let Some(blockage) = &blockage {
+            self.complain(now, &format!("there is no writer: {blockage}"));
+        }
+        self.node.bulletin.lock().status.blockage = blockage;
+    }
+
+    /// `thoroughly` also finds storage nodes that have moved while there was no writer.
+    fn look(&mut self, thoroughly: bool) {
+        self.looking = true;
+        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        self.node.host.spawn(async move {
+            let look = async {
+                let Some(mut state) = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await?
+                else {
+                    return Ok(None);
+                };
+                if thoroughly {
+                    claim::readdress(
+                        &mut state.value.layout,
+                        &claim::read_registrations(&*node.meta).await?,
+                    );
+                }
+                Ok(Some(Box::new(state.value)))
+            };
+            let _ = inputs.send(Input::Looked(look.await));
+        });
+    }
+
+    fn consider_claim(&mut self, now: Instant) {
+        let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
+        if leader.suspicion.should_claim(now, &map.layout) && now >= self.replica.abstains_until {
+            let epoch = leader.epoch;
+            self.claim(Some(epoch), false);
+        }
+    }
+
+    fn claim(&mut self, suspected: Option<Epoch>, handed_over: bool) {
+        if std::mem::replace(&mut self.claiming, true) {
+            return;
+        }
+        *self.node.desk.lock() = Desk::Claiming;
+        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        self.node.host.spawn(async move {
+            let claim = claim::claim(&node, suspected, handed_over).await;
+            let _ = inputs.send(Input::Claimed(claim.ok().flatten().map(Box::new)));
+        });
+    }
+
+    fn complain(&mut self, now: Instant, text: &str) {
+        if now >= self.next_complaint {
+            self.next_complaint = now + COMPLAIN_EVERY;
+            tracing::warn!("{text}");
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! The holder's role: recover, then ship the engine's batches and report them durable.
+//!
+//! This is the commit path between the engine and the network. A batch comes in through
+//! [`Appender::append`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
+
+mod gauges;
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Instant, Link};
+use ledgerline_log::port::{Log, Tails};
+use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
+use ledgerline_meta::Version;
+use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::feed::{Map, Notice, Probe};
+use ledgerline_protocol::holder::{Action, Holder, TICK};
+use ledgerline_protocol::status::Role;
+use ledgerline_protocol::{Geometry, codec};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use self::gauges::Gauges;
+use crate::claim::{Claim, Registrations};
+use crate::links::Links;
+use crate::node::{Desk, Node};
+use crate::publisher::{self, Publisher};
+use crate::replica::Replica;
+use crate::{HandOverError, recorder};
+
+/// Replies waiting to be read. One that does not fit is as good as lost on the way.
+const MAX_INPUTS: usize = 16384;
+/// Inputs taken before their consequences are acted on.
+const INPUTS_PER_TURN: usize = 64;
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// A claimant that cannot record its cut for this long lets another try.
+const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
+/// How long a handover waits for the commits under way; the outcome of the rest is unknown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const ABSTAIN_AFTER_HANDOVER: Duration = Duration::from_secs(1);
+
+type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
+
+pub enum Input {
+    Reply(Bytes),
+    Probe(Link, Probe),
+    Recorded(Version),
+    Registrations(Registrations),
+    EpochLost,
+    /// The pages in which the engine's cache may be behind the cut.
+    CacheChecked {
+        cut: Tails,
+        changed: Option<Vec<PageId>>,
+    },
+    HandOver {
+        to: Option<String>,
+        done: HandOverReply,
+    },
+    Drained {
+        reader: u64,
+        name: String,
+        done: HandOverReply,
+    },
+}
+
+/// The engine's end of the log.
+struct Appender {
+    node: Arc<Node>,
+    geometry: Geometry,
+    tails: Mutex<Tails>,
+    /// Bounded by the engine (R3).
+    batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
+    pace: Arc<Mutex<Duration>>,
+}
+
+impl Log for Appender {
+    fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
+        let mut tails = self.tails.lock();
+        let batch = Batch::new(self.geometry, &mut tails, lsn, records);
+        let point = self.node.points.issue(tails.clone());
+        let _ = self.batches.send((batch, point.clone()));
+        point
+    }
+
+    fn pace(&self) -> Duration {
+        *self.pace.lock()
+    }
+}
+
+struct Holding<'a> {
+    node: &'a Arc<Node>,
+    replica: &'a mut Replica,
+    holder: Holder,
+    /// Of [`Holder::state`] in the metadata store.
+    version: Version,
+    recording_since: Option<Instant>,
+    links: Links,
+    inputs: mpsc::Sender<Input>,
+    batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
+    pace: Arc<Mutex<Duration>>,
+    /// Present while the engine is the writer.
+    publisher: Option<Publisher>,
+    /// The read point of each batch in flight, and when it was appended.
+    in_flight: VecDeque<(ReadPoint, Instant)>,
+    lease_end: Instant,
+    handing_over: bool,
+    gauges: Gauges,
+}
+
+/// Holds the claimed epoch until it is lost or given up.
+pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
+    let Claim { state, version, registrations, handed_over } = claim;
+    let (host, config, epoch) = (&node.host, &node.config, state.epoch);
+    let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
+    let (batches, mut appended) = mpsc::unbounded_channel();
+    let replies = inputs.clone();
+    let inbox = move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame)));
+
+    node.announce(format!("{} claimed epoch {}", config.name, epoch.0));
+    *node.desk.lock() = Desk::Holding(inputs.clone());
+    host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
+    let mut holding = Holding {
+        node,
+        replica,
+        holder: Holder::new(
+            host.now(),
+            state,
+            registrations,
+            config.fan_out,
+            config.repair,
+            handed_over,
+        ),
+        version,
+        recording_since: None,
+        links: Links::new(host.clone(), Arc::new(inbox)),
+        inputs,
+        batches,
+        pace: Arc::default(),
+        publisher: None,
+        in_flight: VecDeque::new(),
+        lease_end: Instant::default(),
+        handing_over: false,
+        gauges: Gauges::new(&host.metrics),
+    };
+    let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
+    holding.step_down();
+    node.announce(format!("{} left epoch {}: {why}", config.name, epoch.0));
+}
+
+/// Breaks with the reason why the epoch is over.
+type Flow<T = ()> = ControlFlow<&'static str, T>;
+
+impl Holding<'_> {
+    async fn run(
+        &mut self,
+        inputs: &mut mpsc::Receiver<Input>,
+        appended: &mut mpsc::UnboundedReceiver<(Batch, ReadPoint)>,
+    ) -> Flow<std::convert::Infallible> {
+        let host = self.node.host.clone();
+        let (mut next_tick, mut next_report) = (host.now() + TICK, host.now());
+        let mut timer = host.runtime.sleep_until(next_tick);
+        loop {
+            self.act()?;
+            tokio::select! {
+                biased;
+                Some((batch, point)) = appended.recv() => self.append(batch, point),
+                Some(input) = inputs.recv() => self.handle(input)?,
+                () = &mut timer => {}
+            }
+            while let Ok((batch, point)) = appended.try_recv() {
+                self.append(batch, point);
+            }
+            for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_PER_TURN) {
+                self.handle(input)?;
+            }
+            let now = host.now();
+            self.holder.flush(now);
+            if now >= next_tick {
+                next_tick = now + TICK;
+                timer = host.runtime.sleep_until(next_tick);
+                self.act()?;
+                self.tick(now)?;
+            }
+            if now >= next_report {
+                next_report = now + REPORT_EVERY;
+                self.report(now);
+            }
+        }
+    }
+
+    fn append(&mut self, batch: Batch, point: ReadPoint) {
+        let now = self.node.host.now();
+        self.gauges.count_batch(&batch);
+        self.in_flight.push_back((point, now));
+        self.holder.append(now, batch);
+    }
+
+    fn handle(&mut self, input: Input) -> Flow {
+        let now = self.node.host.now();
+        match input {
+            Input::Reply(frame) => {
+                self.gauges.replies.inc();
+                if let Ok(reply) = codec::decode(&frame) {
+                    self.holder.handle_reply(now, reply);
+                }
+            }
+            Input::Probe(link, probe) => match &self.publisher {
+                Some(publisher) => {
+                    publisher.send(publisher::Input::Probe {
+                        link,
+                        probe,
+                        latest_round: self.holder.latest_round(),
+                    });
+                }
+                None => drop(link.send(codec::encode(&Notice::Recovering))),
+            },
+            Input::Recorded(version) => {
+                (self.version, self.recording_since) = (version, None);
+                self.holder.handle_recorded(now);
+            }
+            Input::Registrations(registrations) => self.holder.handle_registrations(registrations),
+            Input::EpochLost => return Flow::Break("another node claimed the next"),
+            Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
+            Input::HandOver { to, done } => self.begin_hand_over(to, done),
+            Input::Drained { reader, name, done } => {
+                let publisher = self.publisher.take().expect("only a writer drains");
+                // R11: the lease is given up before the successor is told that it need not wait.
+                self.replica.compute.depose();
+                self.replica.abstains_until = now + ABSTAIN_AFTER_HANDOVER;
+                publisher
+                    .send(publisher::Input::HandOver { reader, epoch: self.holder.state().epoch });
+                let _ = done.send(Ok(name));
+                return Flow::Break("it handed over");
+            }
+        }
+        Flow::Continue(())
+    }
+
+    fn tick(&mut self, now: Instant) -> Flow {
+        if let Some(publisher) = &self.publisher {
+            let replicas = publisher.audience.lock().floor;
+            self.holder
+                .set_floor(self.node.points.floor().map_or(replicas, |own| own.min(replicas)));
+        }
+        self.holder.tick(now);
+        let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
+        if !self.holder.is_open() && waiting > RECORD_TIMEOUT_IN_RECOVERY {
+            return Flow::Break("it cannot reach the metadata store");
+        }
+        Flow::Continue(())
+    }
+
+    fn act(&mut self) -> Flow {
+        let mut durable = None;
+        let outcome = loop {
+            match self.holder.poll_action() {
+                None => break Flow::Continue(()),
+                Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
+                Some(Action::Send { to, frame }) => {
+                    self.gauges.count_message(frame.len());
+                    self.links.send(&self.holder.state().layout, to, frame);
+                }
+                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
+                Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
+                Some(Action::Record(next)) => {
+                    self.recording_since = Some(self.node.host.now());
+                    self.node.host.spawn(recorder::record(
+                        self.node.clone(),
+                        self.inputs.clone(),
+                        self.version,
+                        next,
+                    ));
+                }
+                Some(Action::Adopted) => {
+                    let state = self.holder.state();
+                    self.links.prune(&state.layout);
+                    *self.pace.lock() = self.holder.pace();
+                    self.node.reader.set_map(Map {
+                        epoch: state.epoch,
+                        history: state.history.clone(),
+                        layout: state.layout.clone(),
+                    });
+                }
+                Some(Action::Open { cut }) => {
+                    let (changes, inputs) =
+                        (self.replica.changes_until(cut.clone()), self.inputs.clone());
+                    self.node.host.spawn(async move {
+                        let _ =
+                            inputs.send(Input::CacheChecked { cut, changed: changes.await }).await;
+                    });
+                }
+            }
+        };
+        if let Some(point) = durable {
+            self.replica.compute.durable(point);
+        }
+        outcome
+    }
+
+    fn handle_durable(&mut self, batch: &Batch) -> ReadPoint {
+        let (point, appended) = self.in_flight.pop_front().expect("a durable batch was in flight");
+        assert_eq!(point.lsn(), batch.header.lsn);
+        self.gauges.waits.observe(self.node.host.now().since(appended));
+        if let Some(publisher) = &self.publisher {
+            publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
+        }
+        point
+    }
+
+    fn handle_confirmed(&mut self, round: u64, until: Instant) {
+        self.lease_end = until;
+        self.node.bulletin.lock().lease_end = until;
+        if let Some(publisher) = &self.publisher {
+            self.replica.compute.leased(until);
+            let stalled_for = self.holder.waited(self.node.host.now());
+            publisher.send(publisher::Input::Confirmed { round, stalled_for });
+        }
+    }
+
+    /// Makes the engine the writer. Its cache is brought to the cut first, or it would overwrite
+    /// the commits that it had not been sent.
+    fn lead(&mut self, now: Instant, cut: Tails, changed: Option<&[PageId]>) {
+        self.replica.skip(cut.clone(), changed);
+        let point = self.replica.promote();
+        assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
+        let state = self.holder.state();
+        self.node.announce(format!(
+            "{} is the writer of epoch {}, from {}",
+            state.holder.name, state.epoch.0, cut.lsn
+        ));
+        let appender = Appender {
+            node: self.node.clone(),
+            geometry: state.layout.geometry,
+            tails: Mutex::new(cut),
+            batches: self.batches.clone(),
+            pace: self.pace.clone(),
+        };
+        self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
+        self.replica.compute.leased(self.lease_end);
+        self.publisher = Some(Publisher::start(self.node, point));
+        self.report(now);
+    }
+
+    fn begin_hand_over(&mut self, to: Option<String>, done: HandOverReply) {
+        let successor = || {
+            let publisher = self.publisher.as_ref().ok_or(HandOverError::NotWriter)?;
+            if self.handing_over {
+                return Err(HandOverError::UnderWay);
+            }
+            let replicas = publisher.audience.lock().replicas.clone();
+            let chosen = replicas
+                .into_iter()
+                .find(|(_, replica)| to.as_ref().is_none_or(|to| *to == replica.name));
+            chosen.ok_or(to.clone().map_or(HandOverError::NoReplica, HandOverError::NotFollowing))
+        };
+        let (reader, replica) = match successor() {
+            Ok(successor) => successor,
+            Err(error) => return drop(done.send(Err(error))),
+        };
+        self.handing_over = true;
+        let (host, inputs, drained) =
+            (self.node.host.clone(), self.inputs.clone(), self.replica.compute.drain());
+        self.node.host.spawn(async move {
+            host.timeout(DRAIN_TIMEOUT, drained).await;
+            let _ = inputs.send(Input::Drained { reader, name: replica.name, done }).await;
+        });
+    }
+
+    fn report(&mut self, now: Instant) {
+        let fleet = self.holder.status(now);
+        let epoch = self.holder.state().epoch;
+        let replicas =
+            self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());
+        let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
+        for news in self.gauges.report(now, epoch, &fleet, &replicas) {
+            self.node.announce(news);
+        }
+        let status = &mut self.node.bulletin.lock().status;
+        status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };
+        (status.epoch, status.fleet, status.replicas) = (epoch, Some(fleet), replicas);
+    }
+
+    fn step_down(self) {
+        *self.node.desk.lock() = Desk::Following;
+        if self.publisher.is_some() {
+            self.replica.compute.depose();
+        }
+        self.gauges.clear();
+        let status = &mut self.node.bulletin.lock().status;
+        (status.role, status.fleet, status.replicas) = (Role::Replica, None, Vec::new());
+    }
+}

@@ -1,0 +1,122 @@
+//! What a database node keeps through all its roles.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::{Host, Instant, Link};
+use ledgerline_meta::Store;
+use ledgerline_protocol::codec;
+use ledgerline_protocol::feed::{Notice, Probe};
+use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::status::{Event, NodeStatus, Role};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::holding::Input;
+use crate::points::Points;
+use crate::reader::Reader;
+use crate::{Config, HandOverError};
+
+/// Between attempts to reach the metadata store.
+pub const META_RETRY: Duration = Duration::from_millis(100);
+/// A replica that is further behind refuses reads (P4).
+const STALE_AFTER: Duration = Duration::from_secs(1);
+const EVENTS_KEPT: usize = 100;
+
+/// Who answers when a replica probes this node.
+#[derive(Clone, Default)]
+pub enum Desk {
+    #[default]
+    Following,
+    Claiming,
+    Holding(mpsc::Sender<Input>),
+}
+
+/// The status, kept up to date by whichever role is running.
+#[derive(Default)]
+pub struct Bulletin {
+    pub status: NodeStatus,
+    pub fresh_as_of: Option<Instant>,
+    pub lease_end: Instant,
+}
+
+pub struct Node {
+    pub host: Host,
+    pub meta: Arc<dyn Store>,
+    pub config: Config,
+    pub reader: Reader,
+    pub points: Points,
+    pub desk: Mutex<Desk>,
+    pub bulletin: Mutex<Bulletin>,
+}
+
+impl Node {
+    pub fn new(host: Host, meta: Arc<dyn Store>, config: Config) -> Self {
+        let reader = Reader::new(host.clone(), config.zone.clone());
+        Self {
+            host,
+            meta,
+            config,
+            reader,
+            points: Points::default(),
+            desk: Mutex::default(),
+            bulletin: Mutex::default(),
+        }
+    }
+
+    pub fn listen(self: &Arc<Self>) -> io::Result<()> {
+        let node = self.clone();
+        let inbox = move |link: &Link, frame: bytes::Bytes| {
+            let Ok(probe) = codec::decode::<Probe>(&frame) else { return };
+            let desk = node.desk.lock().clone();
+            match desk {
+                Desk::Following => drop(link.send(codec::encode(&Notice::NotHolder))),
+                Desk::Claiming => drop(link.send(codec::encode(&Notice::Recovering))),
+                Desk::Holding(inputs) => drop(inputs.try_send(Input::Probe(link.clone(), probe))),
+            }
+        };
+        self.host.network.listen(&self.config.listen, Arc::new(inbox))
+    }
+
+    pub async fn register(self: Arc<Self>) {
+        let Config { name, zone, advertise, sql_address, http_address, .. } = self.config.clone();
+        let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
+        let key = format!("{DATABASE_PREFIX}{name}");
+        while ledgerline_meta::update(&*self.meta, &key, |_| Some(entry.clone())).await.is_err() {
+            self.host.sleep(META_RETRY).await;
+        }
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let (bulletin, now) = (self.bulletin.lock(), self.host.now());
+        let mut status = NodeStatus { name: self.config.name.clone(), ..bulletin.status.clone() };
+        if status.role == Role::Writer {
+            let stalled = status.fleet.as_ref().is_some_and(|fleet| fleet.blockage.is_some());
+            status.serving = now < bulletin.lease_end && !stalled;
+        } else {
+            status.lag = bulletin.fresh_as_of.map(|as_of| now.since(as_of));
+            status.serving = status.lag.is_some_and(|lag| lag < STALE_AFTER);
+        }
+        status
+    }
+
+    /// Tells the operator of something that happened, in the log and in the status.
+    pub fn announce(&self, text: String) {
+        tracing::info!("{text}");
+        let events = &mut self.bulletin.lock().status.events;
+        if events.len() == EVENTS_KEPT {
+            events.remove(0);
+        }
+        events.push(Event { wall_micros: self.host.runtime.wall_micros(), text });
+    }
+
+    pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
+        let Desk::Holding(inputs) = self.desk.lock().clone() else {
+            return Err(HandOverError::NotWriter);
+        };
+        let (done, outcome) = oneshot::channel();
+        inputs.send(Input::HandOver { to, done }).await.map_err(|_| HandOverError::NotWriter)?;
+        outcome.await.unwrap_or(Err(HandOverError::NotWriter))
+    }
+}

@@ -1,0 +1,97 @@
+//! Moving the engine from one durable point to the next.
+
+use std::sync::Arc;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::{Compute, Tails};
+use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
+use ledgerline_protocol::freshness::Freshness;
+use ledgerline_protocol::message::Shipment;
+
+use crate::node::Node;
+
+pub struct Replica {
+    node: Arc<Node>,
+    pub compute: Arc<dyn Compute>,
+    /// The engine's read point, which `freshness` also names.
+    point: Option<ReadPoint>,
+    pub freshness: Freshness,
+    /// A writer that has just handed over leaves the claim to its successor until then.
+    pub abstains_until: Instant,
+}
+
+impl Replica {
+    pub fn new(node: Arc<Node>, compute: Arc<dyn Compute>) -> Self {
+        Self {
+            node,
+            compute,
+            point: None,
+            freshness: Freshness::default(),
+            abstains_until: Instant::default(),
+        }
+    }
+
+    /// Applies a durable batch, whole, if it is the next one.
+    pub fn follow(&mut self, batch: &Shipment) -> Result<(), Malformed> {
+        let (true, Some(point)) = (self.freshness.is_next(&batch.header), &self.point) else {
+            return Ok(());
+        };
+        let mut tails = Tails { lsn: batch.header.lsn, groups: point.0.groups.clone() };
+        let (mut records, mut slices) =
+            (Vec::with_capacity(2 * batch.header.groups.min(1024) as usize), 0);
+        for slice in Slices::new(tails.lsn, &batch.slices) {
+            let slice = slice?;
+            if slice.previous != tails.of(slice.group)
+                || slice.group.0 >= ledgerline_protocol::layout::MAX_GROUPS
+            {
+                return Err(Malformed("link to the previous slice"));
+            }
+            tails.set(slice.group, tails.lsn);
+            slices += 1;
+            for record in Records(slice.records) {
+                records.push(record?);
+            }
+        }
+        if slices != batch.header.groups {
+            return Err(Malformed("batch"));
+        }
+        let point = self.move_to(tails);
+        self.compute.follow(point, &records);
+        Ok(())
+    }
+
+    /// The pages that `to` changes, for [`Self::skip`]. It borrows nothing, so it can run beside
+    /// other work; the read point must not move meanwhile.
+    pub fn changes_until(&self, to: Tails) -> impl Future<Output = Option<Vec<PageId>>> + use<> {
+        let (reader, from) = (self.node.reader.clone(), self.point.clone());
+        async move { reader.changes(&from?.0, &to).await }
+    }
+
+    /// Moves to a durable point without the batches before it, if that is a step forward.
+    pub fn skip(&mut self, to: Tails, changed: Option<&[PageId]>) {
+        if self.freshness.is_ahead(to.lsn) {
+            tracing::debug!(to = %to.lsn, cache_kept = changed.is_some(), "skipping ahead");
+            let point = self.move_to(to);
+            self.compute.skip(point, changed);
+        }
+    }
+
+    /// Hands the read point to the writer's role, which must end with `Compute::depose`.
+    pub fn promote(&mut self) -> ReadPoint {
+        self.freshness = Freshness::default();
+        self.node.bulletin.lock().fresh_as_of = None;
+        self.point.take().expect("the engine has been brought to the cut")
+    }
+
+    pub fn refresh(&mut self) {
+        if let Some(as_of) = self.freshness.poll_fresh() {
+            self.compute.fresh(as_of);
+            self.node.bulletin.lock().fresh_as_of = Some(as_of);
+        }
+    }
+
+    fn move_to(&mut self, tails: Tails) -> ReadPoint {
+        self.freshness.handle_applied(self.node.host.now(), tails.lsn);
+        self.point.insert(self.node.points.issue(tails)).clone()
+    }
+}
