@@ -270,6 +270,8 @@ pub struct ListChanges {
 /// What a node's disk says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Description {
+    /// The value of [`crate::metadata::CLUSTER_KEY`] when the disk was formatted.
+    pub cluster: u64,
     pub name: String,
     pub zone: String,
     pub history: History,

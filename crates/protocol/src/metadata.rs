@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
+/// A `u64`, drawn by the first storage node. A disk that bears another is refused.
+pub const CLUSTER_KEY: &str = "cluster";
 /// Followed by the node's name; the value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// Followed by the node's name; the value is a [`DatabaseNode`].

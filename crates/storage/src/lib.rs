@@ -1,25 +1,31 @@
-//! The storage node.
+//! The storage node: it journals slices, acknowledges them, fills its holes from peers, and rebuilds
+//! pages. `README.md` beside this crate argues why it is right.
+//!
+//! A slice comes in at `door`, is journaled by `node`, waits in a `tail`, and is sorted into a
+//! `layer` by `background`.
 
+mod background;
+mod boot;
+mod changes;
 mod config;
+mod door;
+mod files;
+mod inspect;
+mod journal;
+mod layer;
+mod load;
+mod metrics;
+mod node;
+mod peer;
+mod queue;
+mod read;
+mod relay;
+mod segment;
+mod stack;
+mod store;
+mod tail;
 
-use std::sync::Arc;
-
+pub use boot::{StartError, start};
 pub use config::{Config, Limits};
-use ledgerline_host::{Disk, Host};
-
-/// Why a node will not run. Each needs an operator.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("cannot use the data folder: {0}")]
-    Disk(#[from] std::io::Error),
-}
-
-/// Starts a node, which then runs for the life of the process. Resolves once it listens.
-pub async fn start(
-    _host: Host,
-    _disk: Arc<dyn Disk>,
-    _meta: Arc<dyn ledgerline_meta::Store>,
-    _config: Config,
-) -> Result<(), StartError> {
-    todo!()
-}
+pub use files::LoadError;
+pub use inspect::{Inspection, SegmentInspection, inspect};

@@ -1,0 +1,101 @@
+//! Sorts the durable part of every segment's tail into a layer, all in one file, which frees the
+//! journal and the memory.
+
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_log::{Lsn, PageId};
+
+use super::finish_file;
+use super::fold::Folder;
+use crate::changes::Changes;
+use crate::layer::{Draft, Output};
+use crate::segment::Segment;
+use crate::stack::Stack;
+use crate::store::{Store, WRITE_RETRY};
+use crate::tail::{self, Tail};
+
+pub async fn run(store: Arc<Store>) {
+    let host = &store.host;
+    while !store.is_stopped() {
+        let age = store.limits.flush_age.mul_f64(0.75 + (host.random() % 256) as f64 / 512.0);
+        host.timeout(age, store.flush_wanted.notified()).await;
+        while let Err(error) = flush(&store).await {
+            store.write_refused(&error);
+            host.sleep(WRITE_RETRY).await;
+        }
+    }
+}
+
+async fn flush(store: &Store) -> io::Result<()> {
+    // In this order: every slice of these frames is then within a complete point read below.
+    let known = store.known();
+    let (replay_from, frees_journal) = {
+        let ring = store.ring.lock();
+        let place = ring.first_unsettled(|lsn| known.is_settled(lsn));
+        (place, ring.needs_before(place))
+    };
+    if store.is_stopped() {
+        return Ok(());
+    }
+    let crowded = || store.ring.lock().used() > store.identity.journal_bytes / 2;
+    let mut output = Output::new(store, &store.metrics.flush_written, crowded);
+    let drafts = write_layers(store, &mut output, known.durable).await;
+    let additions = finish_file(output, drafts).await?;
+    if frees_journal || !additions.is_empty() {
+        store.install(additions, Some(replay_from)).await?;
+    }
+    // Wishes that came while this flush ran have been met by it.
+    futures::FutureExt::now_or_never(store.flush_wanted.notified());
+    Ok(())
+}
+
+async fn write_layers(
+    store: &Store,
+    output: &mut Output<'_>,
+    durable: Lsn,
+) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
+    let mut drafts = Vec::new();
+    let mut slices = Tail::default();
+    for segment in store.segments().values() {
+        let stack = {
+            let contents = segment.contents.lock();
+            contents.tail.copy_upto(segment.complete().min(durable), &mut slices);
+            contents.stack.clone()
+        };
+        if slices.end() > slices.base() {
+            drafts.push((segment.clone(), write_layer(store, output, &stack, &slices).await?));
+            store.check_for_damage(segment);
+        }
+    }
+    Ok(drafts)
+}
+
+async fn write_layer(
+    store: &Store,
+    output: &mut Output<'_>,
+    stack: &Stack,
+    slices: &Tail,
+) -> io::Result<Draft> {
+    let mut records: Vec<(Lsn, &[u8])> = Vec::new();
+    let mut order: Vec<(PageId, usize)> = Vec::new();
+    for (lsn, encoded) in slices.between(Lsn::ZERO, Lsn::MAX) {
+        for record in tail::records(encoded) {
+            order.push((record.page, records.len()));
+            records.push((lsn, record.change));
+        }
+    }
+    order.sort_by_key(|&(page, _)| page);
+
+    let mut folder = Folder::new(store, output, stack, stack.layers().len());
+    let mut changes = Changes::default();
+    let mut rest = &order[..];
+    while let Some(&(page, _)) = rest.first() {
+        let count = rest.iter().take_while(|&&(other, _)| other == page).count();
+        changes.clear();
+        rest[..count].iter().for_each(|&(_, at)| changes.push(records[at].0, records[at].1));
+        folder.add(page, &[], &changes).await?;
+        rest = &rest[count..];
+    }
+    Ok(folder.finish(slices.base(), slices.end()))
+}

@@ -1,0 +1,114 @@
+//! Merges layers, folding pages as it goes, and removes files that nothing needs.
+
+use std::io;
+use std::sync::Arc;
+
+use super::finish_file;
+use super::fold::Folder;
+use super::plan::{Merge, plan};
+use crate::changes::Changes;
+use crate::files;
+use crate::layer::{Cursor, Draft, Output};
+use crate::segment::Segment;
+use crate::store::{Store, WRITE_RETRY};
+
+pub async fn run(store: Arc<Store>) {
+    let mut predecessors_removed = false;
+    let mut installed_ids = segment_ids(&store);
+    while !store.is_stopped() {
+        let ids = segment_ids(&store);
+        if !predecessors_removed && !ids.is_empty() {
+            predecessors_removed = remove_other_disks(&store).await.is_ok();
+        }
+        let mut outcome = merge_some(&store).await;
+        if installed_ids.iter().any(|id| !ids.contains(id)) {
+            outcome = store.install(Vec::new(), None).await.map(|()| true);
+        }
+        match outcome {
+            Ok(busy) => {
+                installed_ids = ids;
+                if !busy {
+                    // The floor rises unannounced.
+                    let changed = store.stacks_changed.notified();
+                    store.host.timeout(store.limits.flush_age, changed).await;
+                }
+            }
+            Err(error) => {
+                store.write_refused(&error);
+                store.host.sleep(5 * WRITE_RETRY).await;
+            }
+        }
+    }
+}
+
+fn segment_ids(store: &Store) -> std::collections::BTreeSet<u32> {
+    store.segments().values().map(|segment| segment.id.0).collect()
+}
+
+/// A condemned disk's files are kept for an operator until its successor has work of its own.
+async fn remove_other_disks(store: &Store) -> io::Result<()> {
+    for name in store.disk.list().await? {
+        let foreign = files::owner(&name).is_some_and(|owner| owner != store.identity.id);
+        // Once this disk is condemned in its turn, the other files are its successor's.
+        if foreign && !store.is_stopped() {
+            store.disk.remove(&name).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Fills one file. False if there was nothing to merge.
+async fn merge_some(store: &Store) -> io::Result<bool> {
+    let segments: Vec<_> = store.segments().values().cloned().collect();
+    let merges = plan(&segments, store.known().floor, store.identity.id.0, &store.limits);
+    let Some(deepest) = merges.first() else { return Ok(false) };
+    let behind = deepest.stack.layers().len() > 2 * store.limits.layers;
+    let mut output = Output::new(store, &store.metrics.merge_written, move || behind);
+    let drafts = write_layers(store, &mut output, merges).await;
+    let additions = finish_file(output, drafts).await?;
+    if !additions.is_empty() {
+        store.install(additions, None).await?;
+    }
+    Ok(true)
+}
+
+async fn write_layers(
+    store: &Store,
+    output: &mut Output<'_>,
+    merges: Vec<Merge>,
+) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
+    let mut drafts = Vec::new();
+    for merge in merges {
+        if output.position() >= store.limits.merge_bytes || store.is_stopped() {
+            break;
+        }
+        let draft = write_layer(store, output, &merge).await?;
+        store.check_for_damage(&merge.segment);
+        drafts.extend(draft.map(|draft| (merge.segment, draft)));
+    }
+    Ok(drafts)
+}
+
+/// `None` if an input has a bad block.
+async fn write_layer(
+    store: &Store,
+    output: &mut Output<'_>,
+    merge: &Merge,
+) -> io::Result<Option<Draft>> {
+    let inputs = &merge.stack.layers()[merge.from..];
+    let mut cursors: Vec<_> =
+        inputs.iter().map(|layer| Cursor::new(layer, store.limits.step_bytes)).collect();
+    let mut folder = Folder::new(store, output, &merge.stack, merge.from);
+    let (mut images, mut changes) = (Vec::new(), Changes::default());
+    while let Some(page) = cursors.iter().filter_map(Cursor::page).min() {
+        images.clear();
+        changes.clear();
+        for cursor in cursors.iter_mut().filter(|cursor| cursor.page() == Some(page)) {
+            if cursor.take(page, &mut images, &mut changes).await.is_err() {
+                return Ok(None);
+            }
+        }
+        folder.add(page, &images, &changes).await?;
+    }
+    Ok(Some(folder.finish(inputs[0].info.after, merge.stack.upto())))
+}

@@ -1,0 +1,102 @@
+//! Chooses which layers to merge. A merge always takes a segment's layers from some one upwards.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_log::Lsn;
+
+use crate::Limits;
+use crate::segment::Segment;
+use crate::stack::Stack;
+
+pub struct Merge {
+    pub segment: Arc<Segment>,
+    pub stack: Arc<Stack>,
+    pub from: usize,
+}
+
+/// What is worth merging now, the deepest stacks first. `salt` differs between nodes, so that the
+/// copies of a group do not all merge at once.
+pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -> Vec<Merge> {
+    let stacks: Vec<_> = segments.iter().map(|segment| segment.stack()).collect();
+    let wasteful = most_wasteful_file(&stacks, limits);
+    let mut merges = Vec::new();
+    for (segment, stack) in segments.iter().zip(stacks) {
+        if stack.damaged().is_some() {
+            continue;
+        }
+        let layers = stack.layers();
+        let sizes: Vec<u64> = layers.iter().map(|layer| layer.info.bytes).collect();
+        let spread = (salt ^ u64::from(segment.id.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let depth = limits.layers + spread as usize % (limits.layers / 2 + 1);
+        let for_shape = by_size(&sizes, depth, limits.merge_bytes / 8);
+        let for_file = layers.iter().position(|layer| Some(layer.file.number) == wasteful);
+        let for_floor = (0..layers.len()).find(|&at| {
+            let info = &layers[at].info;
+            let worthwhile = sizes[at..].iter().sum::<u64>().max(limits.merge_bytes / 8);
+            info.upto <= floor && info.backlog > worthwhile
+        });
+        if let Some(from) = [for_shape, for_file, for_floor].into_iter().flatten().min() {
+            merges.push(Merge { segment: segment.clone(), stack, from });
+        }
+    }
+    merges.sort_by_key(|merge| Reverse(merge.stack.layers().len()));
+    merges
+}
+
+/// Size-tiered: a layer is rewritten only when those above it have grown to its own size, so each
+/// byte is rewritten a logarithmic number of times, and the whole is at most twice the bottom.
+fn by_size(sizes: &[u64], depth: usize, least_bytes: u64) -> Option<usize> {
+    let (bottom, upper) = sizes.split_first()?;
+    if upper.iter().sum::<u64>() >= least_bytes.max(*bottom) {
+        return Some(0);
+    }
+    if sizes.len() <= depth.max(1) {
+        return None;
+    }
+    let mut from = sizes.len() - 2;
+    let mut taken = sizes[from] + sizes[from + 1];
+    for (at, &size) in sizes[..from].iter().enumerate().rev() {
+        // At least half the stack, or the next flush would call for another merge.
+        if size > taken && at < depth / 2 {
+            break;
+        }
+        (from, taken) = (at, taken + size);
+    }
+    Some(from)
+}
+
+/// A file is removed only with its last layer. When files hold too much that is dead, the one with
+/// the least share alive is emptied.
+fn most_wasteful_file(stacks: &[Arc<Stack>], limits: &Limits) -> Option<u64> {
+    let mut files = BTreeMap::<u64, (u64, u64)>::new();
+    for layer in stacks.iter().flat_map(|stack| stack.layers()) {
+        files.entry(layer.file.number).or_insert((0, layer.file.bytes)).0 += layer.info.bytes;
+    }
+    let live: u64 = files.values().map(|(live, _)| live).sum();
+    let dead: u64 = files.values().map(|(live, all)| all.saturating_sub(*live)).sum();
+    let emptiest =
+        files.iter().min_by_key(|(_, (live, all))| live.saturating_mul(1024) / all.max(&1));
+    emptiest.filter(|_| dead > (live / 3).max(3 * limits.flush_bytes)).map(|(number, _)| *number)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_growing_segment_keeps_few_layers_and_rewrites_each_byte_a_few_times() {
+        let (mut sizes, mut written) = (vec![], 0);
+        for _ in 0..2000 {
+            sizes.push(1);
+            if let Some(from) = by_size(&sizes, 10, 4) {
+                let merged = sizes.drain(from..).sum();
+                written += merged;
+                sizes.push(merged);
+            }
+            assert!(sizes.len() <= 10);
+        }
+        assert!(written < 6 * 2000, "{written}");
+    }
+}

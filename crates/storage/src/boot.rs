@@ -1,0 +1,329 @@
+//! Starting: judge the disk against the metadata store (R9), register, and only then listen.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::{Disk, Host, Priority};
+use ledgerline_meta as meta;
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+};
+use tokio::sync::oneshot;
+
+use crate::background::{flush, merge, scrub};
+use crate::door::Door;
+use crate::files::{
+    self, IDENTITY, Identity, LoadError, Manifest, Orders, read_small, replace_small,
+};
+use crate::load::{Loaded, load};
+use crate::node::Node;
+use crate::peer::{copy, donor};
+use crate::relay::Relay;
+use crate::store::{Known, Store, WRITE_RETRY};
+use crate::{Config, read};
+
+const METADATA_RETRY: Duration = Duration::from_millis(100);
+
+/// Why a node will not run. Each needs an operator, and leaves the folder as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder belongs to node {name} in zone {zone}")]
+    OtherNode { name: String, zone: String },
+    #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
+    OtherCluster,
+    #[error(
+        "the metadata store is at epoch {stored}, but this node has seen {seen}: it is an old copy"
+    )]
+    OldMetadata { stored: u32, seen: u32 },
+    #[error(transparent)]
+    Metadata(#[from] meta::Error),
+    #[error("cannot read the data folder: {0}")]
+    Folder(#[from] LoadError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+}
+
+struct Process {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+}
+
+/// Starts a node, which then runs for the life of the process. Resolves once it listens, however
+/// long the metadata store takes to answer.
+pub async fn start(
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+) -> Result<(), StartError> {
+    let (ready, outcome) = oneshot::channel();
+    let process = Process { host: host.clone(), disk, meta, config };
+    host.runtime.spawn_dedicated("journal", Priority::Foreground, Box::pin(process.run(ready)));
+    match outcome.await {
+        Ok(outcome) => outcome,
+        // The process is ending.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl Process {
+    async fn run(self, ready: oneshot::Sender<Result<(), StartError>>) {
+        let door =
+            Arc::new(Door::new(Relay::new(self.host.clone(), self.config.advertise.clone())));
+        let first = self.boot(None).await.and_then(|booted| {
+            door.lead_to(Some(booted.0.clone()));
+            let address = self.config.listen.clone();
+            let listening = self.host.network.listen(&address, door.clone().inbox());
+            listening.map(|()| booted).map_err(|cause| StartError::Listen { address, cause })
+        });
+        let (mut store, mut node) = match first {
+            Ok(booted) => booted,
+            Err(error) => return drop(ready.send(Err(error))),
+        };
+        ready.send(Ok(())).ok();
+        loop {
+            spawn_tasks(&store);
+            node.run().await;
+            door.lead_to(None);
+            store.stop();
+            (store, node) = match self.boot(Some(store.identity.id)).await {
+                Ok(booted) => booted,
+                Err(error) => return self.host.runtime.halt(&error.to_string()),
+            };
+            door.lead_to(Some(store.clone()));
+        }
+    }
+
+    /// `accused` is a disk that the epoch's holder has condemned.
+    async fn boot(&self, accused: Option<NodeId>) -> Result<(Arc<Store>, Node), StartError> {
+        let Self { host, disk, config, .. } = self;
+        let identity = self.identity().await?;
+        let cluster = self.cluster(identity.as_ref()).await?;
+        let key = format!("{STORAGE_PREFIX}{}", config.name);
+        let registered = self.ask(|| meta::read::<Registration>(&*self.meta, &key)).await?;
+        let registered = registered.map(|it| it.value);
+        let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
+        let volume = volume.map(|it| it.value);
+
+        let mut condemned = None;
+        let mut sound = None;
+        if let Some(identity) = identity {
+            let id = identity.id;
+            let judged = if accused == Some(id) {
+                Err("the writer remembers more of it than it has".to_owned())
+            } else if registered.as_ref().is_some_and(|it| it.condemned.contains(&id)) {
+                Err("it was condemned before".to_owned())
+            } else {
+                self.examine(&identity, volume.as_ref()).await?
+            };
+            match judged {
+                Ok(loaded) => sound = Some((identity, loaded)),
+                Err(reason) => condemned = Some((id, reason)),
+            }
+        } else if let Some(id) = registered.map(|it| it.id) {
+            let names = disk.list().await.map_err(LoadError::Io)?;
+            let has_files = names.iter().any(|name| files::owner(name) == Some(id));
+            condemned = has_files.then(|| (id, "its identity is missing or damaged".to_owned()));
+        }
+
+        // The verdict is recorded before the disk changes, so that no crash can lose it.
+        let id = sound.as_ref().map_or_else(|| NodeId(host.random()), |(identity, _)| identity.id);
+        let boot = self.register(&key, id, condemned.as_ref().map(|(id, _)| *id)).await?;
+        let (identity, mut loaded) = match sound {
+            Some(sound) => sound,
+            None => self.format(cluster, id, volume.as_ref()).await?,
+        };
+        loaded.orders.epoch =
+            loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
+        let (store, node) = self.assemble(identity, loaded, boot).await?;
+        if let Some((id, reason)) = condemned {
+            tracing::warn!(
+                "starting as a new, empty node: disk {:x} is condemned, as {reason}",
+                id.0
+            );
+            store.metrics.condemned.inc();
+        }
+        Ok((store, node))
+    }
+
+    /// `None` if there is none that can be read.
+    async fn identity(&self) -> Result<Option<Identity>, StartError> {
+        match read_small::<Identity>(&*self.disk, IDENTITY).await {
+            Ok(Identity { name, zone, .. })
+                if name != self.config.name || zone != self.config.zone =>
+            {
+                Err(StartError::OtherNode { name, zone })
+            }
+            Ok(identity) => Ok(Some(identity).filter(Identity::is_sane)),
+            Err(LoadError::Damaged(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The cluster's id, which the first empty node draws.
+    async fn cluster(&self, identity: Option<&Identity>) -> Result<u64, StartError> {
+        loop {
+            let stored = self.ask(|| meta::read::<u64>(&*self.meta, CLUSTER_KEY)).await?;
+            match (stored.map(|it| it.value), identity.map(|it| it.cluster)) {
+                (Some(cluster), None) => return Ok(cluster),
+                (stored, Some(ours)) => {
+                    return stored.filter(|it| *it == ours).ok_or(StartError::OtherCluster);
+                }
+                (None, None) => {
+                    let drawn = self.host.random();
+                    let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
+                    self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
+                }
+            }
+        }
+    }
+
+    /// The disk's contents, or the reason to condemn it.
+    async fn examine(
+        &self,
+        identity: &Identity,
+        volume: Option<&VolumeState>,
+    ) -> Result<Result<Loaded, String>, StartError> {
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = match load(&*self.disk, identity, &history).await {
+            Ok(loaded) => loaded,
+            Err(LoadError::Damaged(reason)) => return Ok(Err(reason)),
+            Err(error) => return Err(error.into()),
+        };
+        let Some(volume) = volume else { return Ok(Ok(loaded)) };
+        if volume.epoch < loaded.orders.epoch {
+            return Err(StartError::OldMetadata {
+                stored: volume.epoch.0,
+                seen: loaded.orders.epoch.0,
+            });
+        }
+        let position = loaded.replayed.ring.position();
+        Ok(match volume.marks.get(&identity.id) {
+            Some(mark) if position < mark.position => Err(format!(
+                "its journal ends at frame {position}, and it has acknowledged frame {}",
+                mark.position
+            )),
+            _ => Ok(loaded),
+        })
+    }
+
+    /// Returns the number of this boot.
+    async fn register(
+        &self,
+        key: &str,
+        id: NodeId,
+        condemned: Option<NodeId>,
+    ) -> Result<u64, StartError> {
+        let config = &self.config;
+        let next = |old: Option<Registration>| {
+            let (boot, mut verdicts, draining) =
+                old.map(|old| (old.boot, old.condemned, old.draining)).unwrap_or_default();
+            verdicts.extend(condemned.filter(|id| !verdicts.contains(id)));
+            Some(Registration {
+                id,
+                zone: config.zone.clone(),
+                address: config.advertise.clone(),
+                http_address: config.http_address.clone(),
+                boot: boot + 1,
+                condemned: verdicts,
+                draining,
+                vouched_boot: None,
+            })
+        };
+        let written = self.ask(|| meta::update(&*self.meta, key, next)).await?;
+        Ok(written.expect("the change never declines").value.boot)
+    }
+
+    async fn format(
+        &self,
+        cluster: u64,
+        id: NodeId,
+        volume: Option<&VolumeState>,
+    ) -> Result<(Identity, Loaded), StartError> {
+        let Config { name, zone, limits, .. } = self.config.clone();
+        let (journal_bytes, journal_block) = (limits.journal_bytes, limits.journal_block);
+        let identity = Identity { cluster, name, zone, id, journal_bytes, journal_block };
+        assert!(identity.is_sane(), "the journal must be a whole number of blocks");
+        let mut warned = false;
+        while let Err(error) = self.write_empty_files(&identity).await {
+            if !std::mem::replace(&mut warned, true) {
+                tracing::warn!("cannot format the data folder, and will keep trying: {error}");
+            }
+            self.host.sleep(WRITE_RETRY).await;
+        }
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = load(&*self.disk, &identity, &history).await?;
+        Ok((identity, loaded))
+    }
+
+    async fn write_empty_files(&self, identity: &Identity) -> io::Result<()> {
+        let (host, disk) = (&self.host, &*self.disk);
+        files::synced(host, disk.create(&identity.journal_file()).await?.sync().await).await;
+        replace_small(host, disk, &identity.orders_file(), &Orders::default()).await?;
+        replace_small(host, disk, &identity.manifest_file(), &Manifest::default()).await?;
+        replace_small(host, disk, IDENTITY, identity).await.map(drop)
+    }
+
+    async fn assemble(
+        &self,
+        identity: Identity,
+        loaded: Loaded,
+        boot: u64,
+    ) -> Result<(Arc<Store>, Node), LoadError> {
+        let Loaded { orders, manifest, replayed, segments, headers, durable, floor } = loaded;
+        let history = Arc::new(orders.history.clone());
+        let known = Known { epoch: orders.epoch, history, durable, floor };
+        let (host, disk, limits) =
+            (self.host.clone(), self.disk.clone(), self.config.limits.clone());
+        let store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);
+        store.metrics.segments.set(segments.len() as i64);
+        store.metrics.torn_tails.inc_by(replayed.torn.into());
+        *store.segments.lock() = Arc::new(segments.into_iter().map(|it| (it.group, it)).collect());
+
+        // What was read may have been only in the kernel's cache, and is about to be reported.
+        replayed.journal.secure_last_frame(&store).await?;
+        files::synced(&self.host, self.disk.sync_names().await).await;
+        store.remove_stray_files().await?;
+
+        let store = Arc::new(store);
+        Ok((store.clone(), Node::new(store, boot, orders, replayed.journal, headers)))
+    }
+
+    /// Repeats a call until the metadata store answers it.
+    async fn ask<T, Call>(&self, call: impl Fn() -> Call) -> Result<T, meta::Error>
+    where
+        Call: Future<Output = Result<T, meta::Error>>,
+    {
+        const TRIES_BEFORE_WARNING: u32 = 20;
+        for tries in 1.. {
+            match call().await {
+                Err(meta::Error::Unavailable(error)) if tries == TRIES_BEFORE_WARNING => {
+                    tracing::warn!("waiting to start: {error}");
+                }
+                Err(meta::Error::Unavailable(_)) => {}
+                answer => return answer,
+            }
+            self.host.sleep(METADATA_RETRY).await;
+        }
+        unreachable!("the tries are unbounded")
+    }
+}
+
+fn spawn_tasks(store: &Arc<Store>) {
+    let runtime = &store.host.runtime;
+    let remembered = Arc::<read::Remembered>::default();
+    for _ in 0..store.limits.readers {
+        let reader = read::serve(store.clone(), remembered.clone());
+        runtime.spawn_dedicated("reader", Priority::Foreground, Box::pin(reader));
+    }
+    // Commits wait for a flush when the journal is full, and for a copy when a group is short.
+    runtime.spawn_dedicated("flusher", Priority::Foreground, Box::pin(flush::run(store.clone())));
+    runtime.spawn_dedicated("copier", Priority::Foreground, Box::pin(copy::run(store.clone())));
+    runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor::run(store.clone())));
+    runtime.spawn_dedicated("merger", Priority::Background, Box::pin(merge::run(store.clone())));
+    runtime.spawn_dedicated("scrubber", Priority::Background, Box::pin(scrub::run(store.clone())));
+}

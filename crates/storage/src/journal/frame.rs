@@ -1,0 +1,149 @@
+//! One frame: all that one fsync saves.
+
+use ledgerline_log::{BatchHeader, Lsn, Malformed, varint};
+use ledgerline_protocol::{NodeId, SegmentId};
+
+use crate::files::DISK_VERSION;
+
+pub const HEADER_BYTES: usize = 56;
+/// The most that an entry adds to a slice's records, with the entry for its batch.
+pub const ENTRY_OVERHEAD: usize = 64;
+
+const LSN_ONLY: u64 = 0;
+const WHOLE_HEADER: u64 = 1;
+/// Higher tags are slices, and name their segment.
+const FIRST_SEGMENT: u64 = 2;
+
+/// What the node knew when it wrote a frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stamp {
+    pub durable: Lsn,
+    pub floor: Lsn,
+    /// What was acknowledged with this frame may rest on these generations of the other files, so
+    /// an older one shows that the disk has been partly rolled back.
+    pub orders: u64,
+    pub manifest: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub position: u64,
+    pub stamp: Stamp,
+    pub body_bytes: u32,
+    pub body_checksum: u32,
+}
+
+/// Starts from the disk's id and the format version, so that no other disk's frame passes for
+/// ours, nor one that a client has stored in a row.
+fn header_checksum(disk: NodeId, fields: &[u8]) -> u64 {
+    let seed = disk.0 ^ u64::from(DISK_VERSION);
+    seed ^ u64::from(crc32c::crc32c_append(seed as u32, fields))
+}
+
+impl Header {
+    pub fn encode(&self, disk: NodeId) -> [u8; HEADER_BYTES] {
+        let Stamp { durable, floor, orders, manifest } = self.stamp;
+        let body = u64::from(self.body_bytes) << 32 | u64::from(self.body_checksum);
+        let mut bytes = [0; HEADER_BYTES];
+        let words = [self.position, durable.0, floor.0, orders, manifest, body];
+        for (slot, word) in bytes[8..].chunks_exact_mut(8).zip(words) {
+            slot.copy_from_slice(&word.to_le_bytes());
+        }
+        let checksum = header_checksum(disk, &bytes[8..]);
+        bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(disk: NodeId, bytes: &[u8]) -> Option<Self> {
+        let bytes = bytes.get(..HEADER_BYTES)?;
+        let (words, _) = bytes.as_chunks();
+        let [checksum, position, durable, floor, orders, manifest, body] =
+            std::array::from_fn(|at| u64::from_le_bytes(words[at]));
+        (checksum == header_checksum(disk, &bytes[8..])).then_some(Self {
+            position,
+            stamp: Stamp { durable: Lsn(durable), floor: Lsn(floor), orders, manifest },
+            body_bytes: (body >> 32) as u32,
+            body_checksum: body as u32,
+        })
+    }
+}
+
+/// A frame that is being filled. Only slices that link to their segment's end are put in one.
+pub struct Frame {
+    /// Room for the header, and then the body.
+    pub(super) bytes: Vec<u8>,
+    batch: Lsn,
+    pub(super) highest: Lsn,
+}
+
+impl Default for Frame {
+    fn default() -> Self {
+        Self { bytes: vec![0; HEADER_BYTES], batch: Lsn::ZERO, highest: Lsn::ZERO }
+    }
+}
+
+impl Frame {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(super) fn clear(&mut self, keep_bytes: usize) {
+        self.bytes.truncate(HEADER_BYTES);
+        self.bytes.shrink_to(keep_bytes);
+        (self.batch, self.highest) = (Lsn::ZERO, Lsn::ZERO);
+    }
+
+    #[inline]
+    pub fn add(&mut self, segment: SegmentId, slice: &Linked<'_>) {
+        let out = &mut self.bytes;
+        if slice.lsn != self.batch {
+            varint::put(out, if slice.header.is_some() { WHOLE_HEADER } else { LSN_ONLY });
+            varint::put(out, slice.lsn.0);
+            if let Some(header) = slice.header {
+                varint::put(out, header.previous.0);
+                varint::put(out, header.groups.into());
+            }
+            (self.batch, self.highest) = (slice.lsn, self.highest.max(slice.lsn));
+        }
+        varint::put(out, FIRST_SEGMENT + u64::from(segment.0));
+        varint::put(out, slice.lsn.0 - slice.previous.0);
+        varint::put_bytes(out, slice.records);
+    }
+}
+
+/// A slice with its place in its group's chain.
+#[derive(Clone, Copy)]
+pub struct Linked<'a> {
+    pub lsn: Lsn,
+    pub previous: Lsn,
+    /// Needed only above the durable point, where a recovery may ask for it (R4).
+    pub header: Option<BatchHeader>,
+    pub records: &'a [u8],
+}
+
+pub fn read_body(
+    mut body: &[u8],
+    mut visit: impl FnMut(SegmentId, Linked<'_>) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    const BAD: Malformed = Malformed("journal frame");
+    let input = &mut body;
+    let (mut lsn, mut header) = (Lsn::ZERO, None);
+    while !input.is_empty() {
+        match varint::take(input)? {
+            LSN_ONLY => (lsn, header) = (Lsn(varint::take(input)?), None),
+            WHOLE_HEADER => {
+                lsn = Lsn(varint::take(input)?);
+                let previous = Lsn(varint::take(input)?);
+                let groups = varint::take(input)?.try_into().map_err(|_| BAD)?;
+                header = Some(BatchHeader { lsn, previous, groups });
+            }
+            tag => {
+                let segment = SegmentId((tag - FIRST_SEGMENT).try_into().map_err(|_| BAD)?);
+                let previous = Lsn(lsn.0.checked_sub(varint::take(input)?).ok_or(BAD)?);
+                let records = varint::take_bytes(input)?;
+                visit(segment, Linked { lsn, previous, header, records })?;
+            }
+        }
+    }
+    Ok(())
+}

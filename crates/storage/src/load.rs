@@ -1,0 +1,114 @@
+//! Reads a whole disk into memory, without changing it.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use ledgerline_host::Disk;
+use ledgerline_log::{BatchHeader, Lsn, Malformed};
+use ledgerline_protocol::{History, SegmentId};
+use rustc_hash::FxHashMap;
+
+use crate::files::{Identity, LoadError, Manifest, Orders, StoredLayer, read_small};
+use crate::journal::{self, Linked, Replayed};
+use crate::layer::{Layer, LayerFile};
+use crate::segment::Segment;
+use crate::stack::Stack;
+use crate::tail;
+
+pub struct Loaded {
+    pub orders: Orders,
+    pub manifest: Manifest,
+    pub replayed: Replayed,
+    pub segments: Vec<Arc<Segment>>,
+    /// Of the batches above `durable`.
+    pub headers: BTreeMap<Lsn, BatchHeader>,
+    pub durable: Lsn,
+    pub floor: Lsn,
+}
+
+/// Slices that the longer of `history` and the disk's own annuls are left out.
+pub async fn load(
+    disk: &dyn Disk,
+    identity: &Identity,
+    history: &History,
+) -> Result<Loaded, LoadError> {
+    let mut orders: Orders = read_small(disk, &identity.orders_file()).await?;
+    let manifest: Manifest = read_small(disk, &identity.manifest_file()).await?;
+    if history.cuts().len() > orders.history.cuts().len() {
+        orders.history = history.clone();
+    }
+
+    let stored: BTreeMap<_, _> = manifest.segments.iter().map(|(id, it)| (*id, it)).collect();
+    let mut files = BTreeMap::new();
+    let mut segments = Vec::new();
+    for assigned in orders.assignment.iter().flat_map(|assign| &assign.segments) {
+        let layers = stored.get(&assigned.segment).map_or(&[][..], |layers| layers);
+        let stack = load_stack(disk, identity, layers, &mut files).await?;
+        segments.push(Segment::new(assigned.segment, assigned.group, stack));
+    }
+
+    let by_id: FxHashMap<SegmentId, &Segment> = segments.iter().map(|it| (it.id, &**it)).collect();
+    let mut headers = BTreeMap::new();
+    let replayed =
+        journal::replay(disk, identity, manifest.replay_from, |id, slice| match by_id.get(&id) {
+            Some(segment) if !orders.history.is_annulled(slice.lsn) => {
+                if let Some(header) = slice.header {
+                    headers.entry(slice.lsn).or_insert(header);
+                }
+                relink(segment, &slice)
+            }
+            _ => Ok(()),
+        })
+        .await?;
+
+    let (position, stamp) = (replayed.ring.position(), replayed.stamp);
+    if position < manifest.position {
+        let reached = manifest.position;
+        return Err(LoadError::Damaged(format!(
+            "the journal ends at frame {position}, but once reached {reached}"
+        )));
+    }
+    if stamp.orders > orders.generation || stamp.manifest > manifest.generation {
+        return Err(LoadError::Damaged("the journal is newer than the files beside it".into()));
+    }
+    let durable = manifest.durable.max(stamp.durable).max(orders.history.last_cut());
+    let floor = manifest.floor.max(stamp.floor);
+    headers.retain(|&lsn, _| lsn > durable);
+    segments.iter().for_each(|segment| segment.set_complete(segment.end()));
+    Ok(Loaded { orders, manifest, replayed, segments, headers, durable, floor })
+}
+
+fn relink(segment: &Segment, slice: &Linked<'_>) -> Result<(), Malformed> {
+    let tail = &mut segment.contents.lock().tail;
+    if slice.lsn <= tail.end() {
+        return Ok(());
+    }
+    if slice.previous != tail.end() || !tail::well_formed(slice.records) {
+        return Err(Malformed("slice, or one that does not link"));
+    }
+    tail.push(slice.lsn, slice.records);
+    Ok(())
+}
+
+async fn load_stack(
+    disk: &dyn Disk,
+    identity: &Identity,
+    stored: &[StoredLayer],
+    files: &mut BTreeMap<u64, Arc<LayerFile>>,
+) -> Result<Stack, LoadError> {
+    let mut layers = Vec::new();
+    for &StoredLayer { file: number, offset, info } in stored {
+        let file = match files.entry(number) {
+            Entry::Occupied(open) => open.get().clone(),
+            Entry::Vacant(slot) => {
+                let name = identity.layer_file(number);
+                let handle = disk.open(&name).await.map_err(|it| LoadError::of_file(&name, it))?;
+                let bytes = handle.size().await?;
+                slot.insert(Arc::new(LayerFile { number, handle, bytes })).clone()
+            }
+        };
+        layers.push(Arc::new(Layer::load(file, offset, info).await));
+    }
+    Stack::default().with(&layers).ok_or(LoadError::Damaged("the manifest has a gap".into()))
+}

@@ -1,0 +1,67 @@
+//! What a storage node exports. Write amplification is the sum of `storage_written_bytes` over
+//! `storage_record_bytes`.
+
+use ledgerline_host::{Counter, Gauge, Histogram};
+
+pub struct Metrics {
+    pub slices: Counter,
+    pub record_bytes: Counter,
+    pub dropped: Counter,
+    pub annulled: Counter,
+    pub pulled: Counter,
+    pub fsync: Histogram,
+    pub journal_written: Counter,
+    pub flush_written: Counter,
+    pub merge_written: Counter,
+    pub copy_written: Counter,
+    pub manifest_written: Counter,
+    pub pages_folded: Counter,
+    pub copies: Counter,
+    pub reads: Histogram,
+    pub reads_refused: Counter,
+    pub scrubbed_bytes: Counter,
+    pub bad_layers: Counter,
+    pub condemned: Counter,
+    pub torn_tails: Counter,
+    pub segments: Gauge,
+    pub holes: Gauge,
+    pub layers: Gauge,
+    pub layer_file_bytes: Gauge,
+    pub journal_used_bytes: Gauge,
+    pub disk_full: Gauge,
+}
+
+impl Metrics {
+    pub fn new(all: &ledgerline_host::Metrics) -> Self {
+        let written = |by| {
+            all.counter_with("storage_written_bytes", "Bytes written to the disk", &[("by", by)])
+        };
+        Self {
+            slices: all.counter("storage_slices", "Slices journaled"),
+            record_bytes: all.counter("storage_record_bytes", "Bytes of records journaled"),
+            dropped: all.counter("storage_dropped", "Requests and slices dropped for lack of room"),
+            annulled: all.counter("storage_annulled_tails", "Segments that lost slices to a cut"),
+            pulled: all.counter("storage_pulled_slices", "Slices received from peers"),
+            fsync: all.histogram("storage_fsync_seconds", "Write and fsync of a journal frame"),
+            journal_written: written("journal"),
+            flush_written: written("flush"),
+            merge_written: written("merge"),
+            copy_written: written("copy"),
+            manifest_written: written("manifest"),
+            pages_folded: all.counter("storage_pages_folded", "Page images made from records"),
+            copies: all.counter("storage_copies", "Copies of a peer's layers that were installed"),
+            reads: all.histogram("storage_read_seconds", "Time to rebuild a page"),
+            reads_refused: all.counter("storage_reads_refused", "Page reads refused"),
+            scrubbed_bytes: all.counter("storage_scrubbed_bytes", "Bytes checked by the scrubber"),
+            bad_layers: all.counter("storage_bad_layers", "Layers found to have a bad block"),
+            condemned: all.counter("storage_condemned", "Disks given up as old or damaged"),
+            torn_tails: all.counter("storage_torn_tails", "Starts that dropped a torn frame"),
+            segments: all.gauge("storage_segments", "Segments held"),
+            holes: all.gauge("storage_holes", "Segments that are behind or being repaired"),
+            layers: all.gauge("storage_layers", "Layers of all segments"),
+            layer_file_bytes: all.gauge("storage_layer_file_bytes", "Size of the layer files"),
+            journal_used_bytes: all.gauge("storage_journal_used_bytes", "Journal not yet flushed"),
+            disk_full: all.gauge("storage_disk_full", "1 while the disk refuses writes"),
+        }
+    }
+}

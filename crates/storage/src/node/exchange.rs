@@ -1,0 +1,134 @@
+//! Slices given to peers and taken from them. Both sides first agree on the history (R5).
+
+use std::collections::BTreeMap;
+
+use ledgerline_host::Link;
+use ledgerline_log::{BatchHeader, GroupId, Lsn, varint};
+use ledgerline_protocol::message::{Answer, Ask, Reply};
+use ledgerline_protocol::{NodeId, View, codec};
+
+use super::Node;
+use super::holes::Yield;
+use super::intake::Taken;
+use crate::journal::Linked;
+use crate::peer::{self, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
+
+/// Bounds a reply to a pull, and so how long serving it or taking it keeps commits waiting.
+const STEPS_PER_PULL: usize = 4;
+
+impl Node {
+    pub(super) fn handle_peer_ask(&mut self, link: Link, view: View, ask: &[u8]) {
+        let store = &*self.store;
+        if view.history_len < store.view().history_len {
+            return peer::answer(store, &link, &PeerAnswer::History(self.orders.history.clone()));
+        }
+        match codec::decode(ask) {
+            Ok(PeerAsk::Pull(groups)) => {
+                peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
+            }
+            Ok(PeerAsk::Copy { call, step }) => {
+                store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn give(&self, groups: &[(GroupId, Lsn)]) -> Pulled {
+        let segments = self.store.segments();
+        let mut room = STEPS_PER_PULL * self.store.limits.step_bytes;
+        let gift = |&(group, after): &(GroupId, Lsn)| {
+            let Some(segment) = segments.get(&group) else { return (group, Gift::Nothing) };
+            let tail = &segment.contents.lock().tail;
+            if after < tail.base() {
+                return (group, Gift::Flushed);
+            }
+            if after >= tail.end() || tail.last_upto(after) != after {
+                return (group, Gift::Nothing);
+            }
+            let mut slices = Vec::new();
+            tail.encode_after(after, room, &mut slices);
+            room = room.saturating_sub(slices.len());
+            (group, Gift::Slices { after, slices: slices.into() })
+        };
+        let gifts = groups.iter().map(gift).collect();
+        let durable = self.store.known().durable;
+        let headers = self.intake.headers.values().filter(|it| it.lsn > durable).copied().collect();
+        Pulled { durable, headers, gifts }
+    }
+
+    pub(super) async fn handle_peer_reply(&mut self, reply: Reply) {
+        let answer = match reply.body {
+            Answer::Peer(bytes) => codec::decode(&bytes),
+            Answer::WrongNode { wanted } => return self.holes.suspect(wanted),
+            Answer::Behind => {
+                if let Some(peer) = self.holes.peer(reply.from) {
+                    peer.send(&self.store, Ask::Learn(self.orders.history.clone()));
+                }
+                return;
+            }
+            _ => return,
+        };
+        match answer {
+            Ok(PeerAnswer::History(history)) => {
+                _ = self.learn(reply.view.epoch, Some(&history)).await
+            }
+            // We may hold slices that the peer knows to be annulled. Its next answer will say which.
+            _ if reply.view.history_len > self.store.view().history_len => {}
+            Ok(PeerAnswer::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
+            Ok(offer @ PeerAnswer::Offer { call, durable, .. }) => {
+                // Before the layers come, since none may be above the node's durable point.
+                self.raise_durable(durable, Lsn::ZERO);
+                self.store.calls.complete(call, offer);
+            }
+            _ => {}
+        }
+    }
+
+    fn take_pulled(&mut self, from: NodeId, pulled: Pulled) {
+        if !self.admitted {
+            return;
+        }
+        let durable = self.raise_durable(pulled.durable, Lsn::ZERO);
+        let headers = pulled.headers.iter().map(|header| (header.lsn, *header)).collect();
+        for (group, gift) in pulled.gifts {
+            let result = match gift {
+                Gift::Slices { after, slices } => {
+                    self.take_slices(group, after, &slices, durable, &headers)
+                }
+                Gift::Flushed => Yield::Flushed,
+                Gift::Nothing => Yield::Nothing,
+            };
+            self.holes.answered(from, group, result);
+        }
+    }
+
+    fn take_slices(
+        &mut self,
+        group: GroupId,
+        mut previous: Lsn,
+        mut slices: &[u8],
+        durable: Lsn,
+        headers: &BTreeMap<Lsn, BatchHeader>,
+    ) -> Yield {
+        // With none, the reply was full before it came to this group: ask again at once.
+        let mut result = if slices.is_empty() { Yield::Slices } else { Yield::Nothing };
+        while let (Ok(distance), Ok(records)) =
+            (varint::take(&mut slices), varint::take_bytes(&mut slices))
+        {
+            let lsn = Lsn(previous.0.saturating_add(distance));
+            let header = headers.get(&lsn).copied();
+            let usable = lsn > previous
+                && (lsn <= durable || header.is_some())
+                && !self.orders.history.is_annulled(lsn);
+            if !usable
+                || self.intake.take(group, &Linked { lsn, previous, header, records })
+                    != Taken::Done
+            {
+                break;
+            }
+            self.store.metrics.pulled.inc();
+            (previous, result) = (lsn, Yield::Slices);
+        }
+        result
+    }
+}

@@ -1,0 +1,345 @@
+//! Decides where and when each segment that is behind, or damaged, gets what it lacks.
+//!
+//! Slices are pulled first, from one peer after another. Only when some peers have answered that
+//! theirs are in layers by now is a copy made.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_host::{Inbox, Instant};
+use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::message::{Assign, Want};
+
+use crate::peer::copy::CopyError;
+use crate::peer::{CopyJob, Peer, PeerAsk};
+use crate::segment::Segment;
+use crate::store::Store;
+
+/// Time for a slice that was merely overtaken to arrive, and for gaps to be gathered.
+const GRACE: Duration = Duration::from_millis(3);
+/// A late answer is still used, so this can be short.
+const PULL_PATIENCE: Duration = Duration::from_millis(120);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const REPAIR_RETRY: Duration = Duration::from_millis(500);
+/// A peer that did not answer is asked last for this long.
+const SUSPICION: Duration = Duration::from_secs(2);
+/// Peers flush at different moments, so the next one may still have the slices in memory.
+const PEERS_BEFORE_COPY: u32 = 3;
+const MAX_COPIES: usize = 8;
+const MAX_URGENT_COPIES: usize = 24;
+
+pub struct Holes {
+    store: Arc<Store>,
+    inbox: Inbox,
+    /// Each group's other nodes, nearest first.
+    peers: BTreeMap<GroupId, Vec<NodeId>>,
+    contacts: BTreeMap<NodeId, Contact>,
+    holes: BTreeMap<GroupId, Hole>,
+    repairs: BTreeMap<GroupId, Repair>,
+    copying: BTreeSet<GroupId>,
+    /// Nothing is to be done before this.
+    due: Option<Instant>,
+}
+
+struct Contact {
+    address: String,
+    /// Dialled when first needed.
+    peer: Option<Peer>,
+    suspect_until: Instant,
+}
+
+struct Hole {
+    upto: Lsn,
+    /// Its place in the holder's last list, which starts with the most endangered.
+    rank: usize,
+    sources: Vec<NodeId>,
+    /// Counts fruitless tries, and so picks the next peer.
+    misses: u32,
+    due: Instant,
+    asked: Option<NodeId>,
+    /// The first peer that said it has layers to give, and how many peers were asked since.
+    donor: Option<(NodeId, u32)>,
+}
+
+struct Repair {
+    tries: u32,
+    due: Instant,
+}
+
+/// What came of asking a peer for one group.
+#[derive(Clone, Copy)]
+pub enum Yield {
+    Slices,
+    Flushed,
+    Nothing,
+}
+
+impl Hole {
+    fn miss(&mut self, now: Instant) {
+        self.misses += 1;
+        self.asked = None;
+        // Each peer is tried once without delay.
+        let backoff = GRACE * (1 << self.misses.saturating_sub(4).min(8));
+        self.due = if self.misses < 5 { now } else { now + backoff.min(MAX_BACKOFF) };
+        if let Some((_, since)) = &mut self.donor {
+            *since += 1;
+        }
+    }
+}
+
+impl Holes {
+    /// Peers' replies go to `inbox`.
+    pub fn new(store: Arc<Store>, inbox: Inbox) -> Self {
+        let (peers, contacts, holes, repairs, copying) = Default::default();
+        Self { store, inbox, peers, contacts, holes, repairs, copying, due: None }
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.due
+    }
+
+    fn wake_at(&mut self, at: Instant) {
+        self.due = Some(self.due.map_or(at, |due| due.min(at)));
+    }
+
+    pub fn assign(&mut self, assign: &Assign) {
+        self.peers = assign.segments.iter().map(|it| (it.group, it.peers.clone())).collect();
+        let mut old = std::mem::take(&mut self.contacts);
+        for (id, address) in &assign.addresses {
+            let contact = old.remove(id).filter(|it| it.address == *address).unwrap_or(Contact {
+                address: address.clone(),
+                peer: None,
+                suspect_until: Instant::default(),
+            });
+            self.contacts.insert(*id, contact);
+        }
+        self.wake_at(self.store.host.now());
+    }
+
+    /// After a cut, what was wanted may no longer exist. The holder will ask again.
+    pub fn forget(&mut self) {
+        self.holes.clear();
+        self.store.segments().values().for_each(|it| it.urgent.store(false, Relaxed));
+    }
+
+    fn hole(&mut self, group: GroupId, upto: Lsn, delay: Duration) -> &mut Hole {
+        if !self.holes.contains_key(&group) {
+            let due = self.store.host.now() + delay;
+            self.wake_at(due);
+            let sources = Vec::new();
+            let hole =
+                Hole { upto, rank: usize::MAX, sources, misses: 0, due, asked: None, donor: None };
+            self.holes.insert(group, hole);
+        }
+        let hole = self.holes.get_mut(&group).expect("just made");
+        hole.upto = hole.upto.max(upto);
+        hole
+    }
+
+    pub fn gap(&mut self, group: GroupId, upto: Lsn) {
+        self.hole(group, upto, GRACE);
+    }
+
+    pub fn want(&mut self, rank: usize, want: Want) {
+        let Some(segment) = self.store.segment(want.group) else { return };
+        segment.urgent.store(want.urgent, Relaxed);
+        let hole = self.hole(want.group, want.upto, Duration::ZERO);
+        (hole.rank, hole.sources) = (rank, want.sources);
+        self.wake_at(self.store.host.now());
+    }
+
+    pub fn damaged(&mut self, group: GroupId) {
+        let damaged = self.store.segment(group).is_some_and(|it| it.stack().damaged().is_some());
+        if damaged && !self.repairs.contains_key(&group) {
+            tracing::warn!("a layer of group {} has a bad block; fetching it from a peer", group.0);
+            self.store.metrics.bad_layers.inc();
+            let due = self.store.host.now();
+            self.repairs.insert(group, Repair { tries: 0, due });
+            self.wake_at(due);
+        }
+    }
+
+    pub fn answered(&mut self, from: NodeId, group: GroupId, result: Yield) {
+        let now = self.store.host.now();
+        if let Some(contact) = self.contacts.get_mut(&from) {
+            contact.suspect_until = Instant::default();
+        }
+        let Some(hole) = self.holes.get_mut(&group) else { return };
+        match result {
+            Yield::Slices => (hole.asked, hole.donor, hole.due) = (None, None, now),
+            Yield::Flushed => _ = hole.donor.get_or_insert((from, 0)),
+            Yield::Nothing => {}
+        }
+        if hole.asked == Some(from) {
+            hole.miss(now);
+        }
+        self.wake_at(now);
+    }
+
+    pub fn copied(&mut self, group: GroupId, source: NodeId, outcome: Result<(), CopyError>) {
+        let now = self.store.host.now();
+        self.copying.remove(&group);
+        if let Some(hole) = self.holes.get_mut(&group) {
+            hole.donor = None;
+            match outcome {
+                Ok(()) => (hole.misses, hole.due) = (0, now),
+                // By a random step, or each round could come back to the same failing donor.
+                Err(_) => {
+                    hole.misses += self.store.host.random() as u32 % 4;
+                    hole.miss(now);
+                    hole.due = hole.due.max(now + 4 * GRACE);
+                }
+            }
+        }
+        if outcome == Err(CopyError::Silent) {
+            self.suspect(source);
+        }
+        self.wake_at(now);
+    }
+
+    pub fn suspect(&mut self, peer: NodeId) {
+        let now = self.store.host.now();
+        if let Some(contact) = self.contacts.get_mut(&peer) {
+            contact.suspect_until = now + SUSPICION;
+        }
+        for hole in self.holes.values_mut() {
+            hole.donor.take_if(|(donor, _)| *donor == peer);
+            if hole.asked == Some(peer) {
+                hole.miss(now);
+            }
+        }
+        self.wake_at(now);
+    }
+
+    pub fn peer(&mut self, id: NodeId) -> Option<Peer> {
+        let Contact { address, peer, .. } = self.contacts.get_mut(&id)?;
+        let dial = || Peer { id, link: self.store.host.network.dial(address, self.inbox.clone()) };
+        Some(peer.get_or_insert_with(dial).clone())
+    }
+
+    /// The peer for a group's `turn`th try: those known to be complete come first, and those that
+    /// seem dead are passed over on the first rounds.
+    fn choose(
+        &self,
+        group: GroupId,
+        sources: &[NodeId],
+        turn: u32,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let others = self.peers.get(&group)?.iter().filter(|peer| !sources.contains(peer));
+        let known = sources.iter().chain(others).filter_map(|id| self.contacts.get_key_value(id));
+        let (alive, doubtful): (Vec<_>, Vec<_>) = known.partition(|(_, contact)| {
+            let broken = contact.peer.as_ref().is_some_and(|peer| peer.link.is_broken());
+            contact.suspect_until <= now && !broken
+        });
+        let choices = if alive.is_empty() { doubtful } else { alive };
+        Some(*choices.get((turn as usize).checked_rem(choices.len())?)?.0)
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.holes.keys().copied().collect()
+    }
+
+    /// Sends the pulls, and starts the copies, that are due.
+    pub fn act(&mut self, now: Instant) {
+        let late = self.holes.values().filter(|hole| hole.due <= now).filter_map(|hole| hole.asked);
+        for peer in late.collect::<BTreeSet<_>>() {
+            self.suspect(peer);
+        }
+        self.due = None;
+
+        let segments = self.store.segments();
+        let mut open = Vec::new();
+        self.holes.retain(|group, hole| {
+            let Some(segment) = segments.get(group) else { return false };
+            let end = segment.end();
+            if end < hole.upto {
+                open.push((!segment.urgent.load(Relaxed), hole.rank, segment, end));
+            } else {
+                segment.urgent.store(false, Relaxed);
+            }
+            end < hole.upto
+        });
+        open.sort_by_key(|&(patient, rank, ..)| (patient, rank));
+
+        self.repair(now);
+        let mut pulls = BTreeMap::<NodeId, Vec<(GroupId, Lsn)>>::new();
+        for (_, _, segment, end) in open {
+            if let Some(peer) = self.advance(segment, end, now) {
+                pulls.entry(peer).or_default().push((segment.group, end));
+            }
+        }
+        for (id, groups) in pulls {
+            if let Some(peer) = self.peer(id) {
+                peer.ask(&self.store, &PeerAsk::Pull(groups));
+            }
+        }
+        self.store.metrics.holes.set((self.holes.len() + self.repairs.len()) as i64);
+    }
+
+    /// Takes one hole a step further. Returns the peer to pull from, if that is the step.
+    fn advance(&mut self, segment: &Arc<Segment>, end: Lsn, now: Instant) -> Option<NodeId> {
+        let group = segment.group;
+        if self.copying.contains(&group) {
+            return None;
+        }
+        let hole = self.holes.get(&group)?;
+        let enough = if end == Lsn::ZERO { 1 } else { PEERS_BEFORE_COPY };
+        if let Some((donor, _)) = hole.donor.filter(|&(_, asked)| asked >= enough) {
+            // If every place is taken, the end of a copy brings us back here.
+            self.start_copy(segment, donor, None);
+            return None;
+        }
+        if hole.due > now {
+            self.wake_at(hole.due);
+            return None;
+        }
+        let asked = self.choose(group, &hole.sources, hole.misses, now);
+        let hole = self.holes.get_mut(&group)?;
+        (hole.asked, hole.due) = (asked, now + PULL_PATIENCE);
+        self.wake_at(now + PULL_PATIENCE);
+        asked
+    }
+
+    fn repair(&mut self, now: Instant) {
+        for (group, mut repair) in std::mem::take(&mut self.repairs) {
+            let Some(segment) = self.store.segment(group) else { continue };
+            let Some(range) = segment.stack().damaged().map(|it| (it.info.after, it.info.upto))
+            else {
+                tracing::info!("the bad layer of group {} has been replaced", group.0);
+                continue;
+            };
+            if repair.due <= now {
+                if let Some(source) = self.choose(group, &[], repair.tries, now) {
+                    repair.tries += u32::from(self.start_copy(&segment, source, Some(range)));
+                }
+                repair.due = now + REPAIR_RETRY;
+            }
+            self.wake_at(repair.due);
+            self.repairs.insert(group, repair);
+        }
+    }
+
+    fn start_copy(
+        &mut self,
+        segment: &Arc<Segment>,
+        source: NodeId,
+        damaged: Option<(Lsn, Lsn)>,
+    ) -> bool {
+        let places = if segment.urgent.load(Relaxed) { MAX_URGENT_COPIES } else { MAX_COPIES };
+        if self.copying.len() >= places || self.copying.contains(&segment.group) {
+            return false;
+        }
+        let Some(source) = self.peer(source) else {
+            // The donor has left the assignment.
+            self.suspect(source);
+            return false;
+        };
+        self.copying.insert(segment.group);
+        self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, damaged });
+        true
+    }
+}

@@ -1,0 +1,265 @@
+//! The append path: slices are linked to their segments and put in the journal's next frame, and
+//! complete points move when that frame has been synced (R1).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ledgerline_log::{BatchHeader, GroupId, Lsn};
+use ledgerline_protocol::History;
+use ledgerline_protocol::message::{Progress, SegmentReport};
+use rustc_hash::FxHashMap;
+
+use crate::journal::{ENTRY_OVERHEAD, Journal, Linked, NotSaved, Stamp};
+use crate::segment::Segment;
+use crate::store::Store;
+use crate::tail;
+
+/// A flush copies a tail under its lock and a read scans it, so one may not take all the memory.
+const TAIL_SHARE_OF_FLUSH: u64 = 8;
+
+pub struct Intake {
+    store: Arc<Store>,
+    pub journal: Journal,
+    slots: Vec<Slot>,
+    by_group: FxHashMap<GroupId, usize>,
+    /// The slots to acknowledge after the next fsync.
+    touched: Vec<usize>,
+    /// Of every batch above the durable point that some segment has a slice of (R4).
+    pub headers: BTreeMap<Lsn, BatchHeader>,
+    last_header: Lsn,
+    /// The frame has to be saved before the next acknowledgment.
+    pub unsaved: bool,
+    /// The most that the frame may hold.
+    room: usize,
+    held_bytes: usize,
+    slices: u64,
+    record_bytes: u64,
+    tail_too_long: bool,
+}
+
+struct Slot {
+    segment: Arc<Segment>,
+    /// What the complete point will be once the frame is saved.
+    linked: Lsn,
+    touched: bool,
+    /// Slices behind a hole, in order. They are not journaled until they link.
+    held: VecDeque<Held>,
+}
+
+struct Held {
+    lsn: Lsn,
+    previous: Lsn,
+    header: Option<BatchHeader>,
+    records: Box<[u8]>,
+}
+
+impl Held {
+    fn weight(&self) -> usize {
+        size_of::<Self>() + self.records.len()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Taken {
+    /// Linked, had already, or of no use to this node.
+    Done,
+    /// The segment should fetch what it lacks, up to this slice.
+    Behind,
+}
+
+impl Intake {
+    pub fn new(store: Arc<Store>, journal: Journal, headers: BTreeMap<Lsn, BatchHeader>) -> Self {
+        let mut intake = Self {
+            store,
+            journal,
+            slots: Vec::new(),
+            by_group: FxHashMap::default(),
+            touched: Vec::new(),
+            headers,
+            last_header: Lsn::ZERO,
+            unsaved: false,
+            room: 0,
+            held_bytes: 0,
+            slices: 0,
+            record_bytes: 0,
+            tail_too_long: false,
+        };
+        intake.follow_segments();
+        intake
+    }
+
+    /// Takes up the store's set of segments.
+    pub fn follow_segments(&mut self) {
+        let mut old: BTreeMap<_, _> = self.slots.drain(..).map(|it| (it.segment.id, it)).collect();
+        for segment in self.store.segments().values() {
+            let kept = old.remove(&segment.id).filter(|it| Arc::ptr_eq(&it.segment, segment));
+            self.slots.push(kept.unwrap_or_else(|| Slot {
+                segment: segment.clone(),
+                linked: segment.complete(),
+                touched: false,
+                held: VecDeque::new(),
+            }));
+        }
+        let slots = || self.slots.iter().enumerate();
+        self.by_group = slots().map(|(at, slot)| (slot.segment.group, at)).collect();
+        self.touched = slots().filter(|(_, slot)| slot.touched).map(|(at, _)| at).collect();
+        self.held_bytes = self.slots.iter().flat_map(|slot| &slot.held).map(Held::weight).sum();
+    }
+
+    /// How much more the frame can take. Room only grows until the frame is saved.
+    pub fn measure_room(&mut self) -> usize {
+        self.room = self.store.ring.lock().room() as usize;
+        self.room.saturating_sub(self.journal.frame.len())
+    }
+
+    /// The slice must not be annulled, and must have its header if it is above the durable point.
+    #[inline]
+    pub fn take(&mut self, group: GroupId, slice: &Linked<'_>) -> Taken {
+        let Some(&at) = self.by_group.get(&group) else { return Taken::Done };
+        if !tail::well_formed(slice.records) {
+            return Taken::Done;
+        }
+        let taken = self.link(at, slice);
+        if taken == Taken::Behind {
+            self.hold(at, slice);
+        } else if !self.slots[at].held.is_empty() {
+            self.link_held(at);
+        }
+        taken
+    }
+
+    #[inline]
+    fn link(&mut self, at: usize, slice: &Linked<'_>) -> Taken {
+        let slot = &mut self.slots[at];
+        let mut contents = slot.segment.contents.lock();
+        let end = contents.tail.end();
+        if slice.previous > end {
+            return Taken::Behind;
+        }
+        if slice.previous == end {
+            if self.journal.frame.len() + slice.records.len() + ENTRY_OVERHEAD > self.room {
+                self.store.metrics.dropped.inc();
+                return Taken::Behind;
+            }
+            contents.tail.push(slice.lsn, slice.records);
+            self.tail_too_long |=
+                contents.tail.bytes() as u64 * TAIL_SHARE_OF_FLUSH > self.store.limits.flush_bytes;
+            self.journal.frame.add(slot.segment.id, slice);
+            (slot.linked, self.unsaved) = (slice.lsn, true);
+            self.slices += 1;
+            self.record_bytes += slice.records.len() as u64;
+            if let Some(header) = slice.header.filter(|it| it.lsn != self.last_header) {
+                self.headers.insert(header.lsn, header);
+                self.last_header = header.lsn;
+            }
+        }
+        if !std::mem::replace(&mut slot.touched, true) {
+            self.touched.push(at);
+        }
+        Taken::Done
+    }
+
+    fn hold(&mut self, at: usize, slice: &Linked<'_>) {
+        let held = &mut self.slots[at].held;
+        let Err(place) = held.binary_search_by_key(&slice.lsn, |held| held.lsn) else { return };
+        let Linked { lsn, previous, header, records } = *slice;
+        let new = Held { lsn, previous, header, records: records.into() };
+        self.held_bytes += new.weight();
+        held.insert(place, new);
+        // The oldest go first: a peer will have those, but perhaps not yet the newest.
+        while self.held_bytes > self.store.limits.held_bytes {
+            let Some(oldest) = held.pop_front() else { break };
+            self.held_bytes -= oldest.weight();
+        }
+    }
+
+    fn link_held(&mut self, at: usize) {
+        while let Some(held) = self.slots[at].held.pop_front() {
+            let Held { lsn, previous, header, .. } = held;
+            if self.link(at, &Linked { lsn, previous, header, records: &held.records })
+                != Taken::Done
+            {
+                return self.slots[at].held.push_front(held);
+            }
+            self.held_bytes -= held.weight();
+        }
+        self.slots[at].held = VecDeque::new();
+    }
+
+    /// Links what a copy of layers, or new room in the journal, has made linkable.
+    pub fn resume(&mut self, group: GroupId) {
+        let Some(&at) = self.by_group.get(&group) else { return };
+        self.link_held(at);
+        let slot = &mut self.slots[at];
+        let end = slot.segment.end();
+        if end > slot.linked {
+            // The layers are on disk, but the position has yet to rise past them.
+            (slot.linked, self.unsaved) = (end, true);
+            if !std::mem::replace(&mut slot.touched, true) {
+                self.touched.push(at);
+            }
+        }
+    }
+
+    /// Drops what a longer history annuls (R5). The journal keeps it, and replay drops it again.
+    pub fn annul(&mut self, history: &History) {
+        for slot in &mut self.slots {
+            let tail = &mut slot.segment.contents.lock().tail;
+            if tail.annul(|lsn| history.is_annulled(lsn)) {
+                slot.linked = slot.linked.min(tail.end());
+                slot.segment.set_complete(slot.segment.complete().min(tail.end()));
+                self.store.metrics.annulled.inc();
+            }
+            slot.held = VecDeque::new();
+        }
+        self.headers.retain(|&lsn, _| !history.is_annulled(lsn));
+        (self.held_bytes, self.last_header) = (0, Lsn::ZERO);
+    }
+
+    /// Journals the frame; only then do the complete points move.
+    pub async fn save(&mut self, stamp: Stamp) -> Result<(), NotSaved> {
+        let (slots, touched) = (&self.slots, &self.touched);
+        let advance =
+            || touched.iter().for_each(|&at| slots[at].segment.set_complete(slots[at].linked));
+        self.journal.save(&self.store, stamp, advance).await?;
+        self.unsaved = false;
+        while self.headers.first_key_value().is_some_and(|(&lsn, _)| lsn <= stamp.durable) {
+            self.headers.pop_first();
+        }
+        self.store.metrics.slices.inc_by(std::mem::take(&mut self.slices));
+        self.store.metrics.record_bytes.inc_by(std::mem::take(&mut self.record_bytes));
+        if std::mem::take(&mut self.tail_too_long) {
+            self.store.flush_wanted.notify_one();
+        }
+        Ok(())
+    }
+
+    /// The complete points to acknowledge.
+    pub fn take_progress(&mut self, all: bool) -> Vec<Progress> {
+        let of =
+            |slot: &Slot| Progress { segment: slot.segment.id, complete: slot.segment.complete() };
+        let progress = match (all, self.unsaved) {
+            (true, _) => self.slots.iter().map(of).collect(),
+            (false, true) => Vec::new(),
+            (false, false) => self.touched.iter().map(|&at| of(&self.slots[at])).collect(),
+        };
+        if !self.unsaved {
+            self.touched.drain(..).for_each(|at| self.slots[at].touched = false);
+        }
+        progress
+    }
+
+    /// For recovery: each segment's slices above `durable` that are on disk, and their headers.
+    pub fn report(&self, durable: Lsn) -> (Vec<SegmentReport>, Vec<BatchHeader>) {
+        let mut batches = BTreeMap::new();
+        let report = |Slot { segment, .. }: &Slot| {
+            let (complete, tail) = (segment.complete(), &segment.contents.lock().tail);
+            let above: Vec<Lsn> = tail.between(durable, complete).map(|(lsn, _)| lsn).collect();
+            batches.extend(above.iter().filter_map(|lsn| self.headers.get_key_value(lsn)));
+            let settled = tail.last_upto(durable).min(complete);
+            SegmentReport { segment: segment.id, settled, above }
+        };
+        let segments = self.slots.iter().map(report).collect();
+        (segments, batches.into_values().copied().collect())
+    }
+}

@@ -1,0 +1,214 @@
+//! The journal's task. It takes all that has queued, saves it with one fsync, and then answers.
+//!
+//! Everything that changes what the node has promised passes through here, one thing at a time:
+//! epochs, history, assignments and slices. So an acknowledgment or a report can never straddle a
+//! fence.
+
+mod exchange;
+mod holes;
+mod intake;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use holes::Holes;
+use intake::Intake;
+use ledgerline_host::{Instant, Link};
+use ledgerline_log::{BatchHeader, GroupId, Lsn};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
+
+use crate::door;
+use crate::files::Orders;
+use crate::journal::{Journal, NotSaved, Stamp};
+use crate::peer::copy::CopyError;
+use crate::store::{Known, Store, WRITE_RETRY};
+
+/// A frame is saved once it holds this share of the journal, however much more has queued.
+const FRAMES_PER_JOURNAL: u64 = 32;
+
+pub enum Event {
+    Request(Link, Request),
+    /// From a peer.
+    Reply(Reply),
+    Copied {
+        group: GroupId,
+        source: NodeId,
+        outcome: Result<(), CopyError>,
+    },
+    Damaged(GroupId),
+}
+
+pub struct Node {
+    store: Arc<Store>,
+    boot: Boot,
+    orders: Orders,
+    /// Until this boot has an assignment, its journal position does not move (R9).
+    admitted: bool,
+    condemned: bool,
+    intake: Intake,
+    holes: Holes,
+    holder: Holder,
+    heard: Instant,
+    /// A flush is asked for when the journal holds this much. It is drawn again for each flush, so
+    /// that nodes which get the same load do not all flush together.
+    flush_at: u64,
+    flush_asked: bool,
+    fsync: Duration,
+}
+
+/// What is owed to the holder of the node's epoch. A new epoch starts afresh.
+#[derive(Default)]
+struct Holder {
+    /// The one that its latest message came on.
+    link: Option<Link>,
+    round: u64,
+    wants_ack: bool,
+    wants_all: bool,
+    /// The fence to answer.
+    fence: Option<(Link, u32)>,
+}
+
+impl Node {
+    pub fn new(
+        store: Arc<Store>,
+        boot: u64,
+        orders: Orders,
+        journal: Journal,
+        headers: BTreeMap<Lsn, BatchHeader>,
+    ) -> Self {
+        let position = store.ring.lock().position();
+        Self {
+            boot: Boot { number: boot, position },
+            orders,
+            admitted: false,
+            condemned: false,
+            intake: Intake::new(store.clone(), journal, headers),
+            holes: Holes::new(store.clone(), door::peer_inbox(&store)),
+            holder: Holder::default(),
+            heard: store.host.now(),
+            flush_at: draw_flush_size(&store),
+            flush_asked: false,
+            fsync: Duration::ZERO,
+            store,
+        }
+    }
+
+    /// Returns when the holder condemns this boot.
+    pub async fn run(mut self) {
+        let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
+        while !self.condemned {
+            let mut next = self.wait().await;
+            self.intake.measure_room();
+            while let Some(event) = next {
+                self.handle(event).await;
+                let full = self.intake.journal.frame.len() >= frame_bytes;
+                next = if full || self.condemned { None } else { self.store.events.try_pop() };
+            }
+            if !self.condemned {
+                self.fill_holes();
+                self.save().await;
+                self.answer_holder();
+            }
+        }
+    }
+
+    async fn wait(&self) -> Option<Event> {
+        let (host, events) = (&self.store.host, &self.store.events);
+        let retry = self.intake.unsaved.then(|| host.now() + WRITE_RETRY);
+        match [retry, self.holes.due().filter(|_| self.admitted)].into_iter().flatten().min() {
+            Some(due) => host.timeout(due.since(host.now()), events.pop()).await.flatten(),
+            None => events.pop().await,
+        }
+    }
+
+    async fn handle(&mut self, event: Event) {
+        match event {
+            Event::Request(link, request) => self.handle_request(link, request).await,
+            Event::Reply(reply) => self.handle_peer_reply(reply).await,
+            Event::Copied { group, source, outcome } => {
+                self.intake.resume(group);
+                self.holes.copied(group, source, outcome);
+            }
+            Event::Damaged(group) => self.holes.damaged(group),
+        }
+    }
+
+    fn fill_holes(&mut self) {
+        let now = self.store.host.now();
+        if self.admitted && self.holes.due().is_some_and(|due| due <= now) {
+            self.holes.groups().into_iter().for_each(|group| self.intake.resume(group));
+            self.holes.act(now);
+        }
+    }
+
+    async fn save(&mut self) {
+        let store = &*self.store;
+        if self.intake.unsaved {
+            let Known { durable, floor, .. } = store.known();
+            let (orders, manifest) = (self.orders.generation, store.manifest_generation());
+            let started = store.host.now();
+            match self.intake.save(Stamp { durable, floor, orders, manifest }).await {
+                Ok(()) => {
+                    let took = store.host.now().since(started);
+                    store.metrics.fsync.observe(took);
+                    self.fsync = (self.fsync * 7 + took) / 8;
+                }
+                Err(NotSaved::RingFull) => store.flush_wanted.notify_one(),
+                Err(NotSaved::Refused(error)) => store.write_refused(&error),
+            }
+        }
+        let used = store.ring.lock().used();
+        store.metrics.journal_used_bytes.set(used as i64);
+        if used >= self.flush_at {
+            store.flush_wanted.notify_one();
+            self.flush_asked = true;
+        } else if std::mem::take(&mut self.flush_asked) {
+            self.flush_at = draw_flush_size(store);
+        }
+    }
+
+    fn answer_holder(&mut self) {
+        let store = &*self.store;
+        let position = store.ring.lock().position();
+        if let Some((link, attempt)) = self.holder.fence.take() {
+            let (boot, durable) = (self.boot, store.known().durable);
+            let (segments, batches) = self.intake.report(durable);
+            let report = Report { attempt, boot, position, durable, batches, segments };
+            store.reply(&link, Answer::Report(report));
+        }
+        let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));
+        if (std::mem::take(&mut self.holder.wants_ack) || !segments.is_empty())
+            && let Some(link) = &self.holder.link
+        {
+            let assignment =
+                self.orders.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
+            let (boot, round, health) = (self.boot, self.holder.round, self.health());
+            store.reply(
+                link,
+                Answer::Ack(Ack { boot, position, round, assignment, segments, health }),
+            );
+        }
+    }
+
+    fn health(&self) -> Health {
+        let store = &self.store;
+        let disk_full = store.disk_full();
+        store.metrics.disk_full.set(disk_full.into());
+        Health {
+            fsync_micros: self.fsync.as_micros().try_into().unwrap_or(u32::MAX),
+            disk_full,
+            stored_bytes: store.metrics.layer_file_bytes.get() as u64
+                + self.intake.journal.file_bytes(),
+            copied_bytes: store.copied_bytes.load(Relaxed),
+        }
+    }
+}
+
+fn draw_flush_size(store: &Store) -> u64 {
+    let usual = store.limits.flush_bytes.min(store.identity.journal_bytes / 3);
+    usual * 3 / 4 + store.host.random() % (usual / 2 + 1)
+}

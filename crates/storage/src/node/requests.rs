@@ -1,0 +1,227 @@
+//! What the node does with each request, after first catching up with its sender's view (R5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_host::Link;
+use ledgerline_log::{Epoch, Lsn, Slices};
+use ledgerline_protocol::History;
+use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
+
+use super::intake::Taken;
+use super::{Holder, Node};
+use crate::files::{Orders, replace_small};
+use crate::journal::Linked;
+use crate::read::{self, Query};
+use crate::segment::Segment;
+use crate::stack::Stack;
+
+/// How long slices wait for a flush to make room, before they are dropped and left to be fetched.
+const ROOM_PATIENCE: Duration = Duration::from_millis(250);
+
+impl Node {
+    pub(super) async fn handle_request(&mut self, link: Link, request: Request) {
+        let Request { view, body, .. } = request;
+        let history = match &body {
+            Ask::Describe => return self.describe(&link),
+            Ask::Fence(fence) => Some(&fence.history),
+            Ask::Assign(assign) => Some(&assign.history),
+            Ask::Learn(history) => Some(history),
+            _ => None,
+        };
+        if !self.learn(view.epoch, history).await {
+            return;
+        }
+        if view.history_len > self.store.view().history_len {
+            return self.store.reply(&link, Answer::Behind);
+        }
+        if let Ask::Append(_)
+        | Ask::Fence(_)
+        | Ask::Assign(_)
+        | Ask::CatchUp(_)
+        | Ask::Condemn { .. } = body
+        {
+            if view.epoch < self.orders.epoch {
+                return self.store.reply(&link, Answer::Fenced);
+            }
+            self.holder.link = Some(link.clone());
+        }
+        match body {
+            Ask::Append(append) => self.append(append).await,
+            Ask::Fence(fence) => self.holder.fence = Some((link, fence.attempt)),
+            Ask::Assign(assign) => self.assign(assign).await,
+            Ask::CatchUp(catch_up) => self.catch_up(catch_up),
+            Ask::Condemn { boot } => self.condemned = boot == self.boot.number,
+            Ask::ReadPage(page) => read::enqueue(&self.store, Query::Page(link, page)),
+            Ask::ListChanges(list) => read::enqueue(&self.store, Query::Changes(link, list)),
+            Ask::Inquire { id } => {
+                let silent_for = self.store.host.now().since(self.heard);
+                self.store.reply(&link, Answer::Hearing { id, silent_for });
+            }
+            Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
+            Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
+        }
+    }
+
+    /// Stores a newer epoch and a longer history, and only then acts on them. False if the disk
+    /// refused, in which case the message that brought them must be dropped.
+    pub(super) async fn learn(&mut self, epoch: Epoch, history: Option<&History>) -> bool {
+        let ours = self.orders.history.cuts();
+        let longer =
+            history.filter(|it| it.cuts().len() > ours.len() && it.cuts().starts_with(ours));
+        let epoch =
+            longer.and_then(|it| it.cuts().last()).map_or(epoch, |cut| cut.epoch.max(epoch));
+        let rises = epoch > self.orders.epoch;
+        if !rises && longer.is_none() {
+            return true;
+        }
+        let mut orders = self.orders.clone();
+        orders.epoch = orders.epoch.max(epoch);
+        orders.history = longer.cloned().unwrap_or(orders.history);
+        if !self.store_orders(orders).await {
+            return false;
+        }
+        if rises {
+            (self.holder, self.heard) = (Holder::default(), self.store.host.now());
+        }
+        if let Some(history) = longer {
+            self.intake.annul(history);
+            self.holes.forget();
+            self.holder.wants_all = true;
+        }
+        let mut known = self.store.known.lock();
+        known.epoch = self.orders.epoch;
+        known.history = Arc::new(self.orders.history.clone());
+        known.durable = known.durable.max(self.orders.history.last_cut());
+        true
+    }
+
+    async fn store_orders(&mut self, mut orders: Orders) -> bool {
+        let store = &*self.store;
+        orders.generation += 1;
+        let name = store.identity.orders_file();
+        match replace_small(&store.host, &*store.disk, &name, &orders).await {
+            Ok(_) => self.orders = orders,
+            Err(error) => {
+                store.write_refused(&error);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The teller's history must be no longer than ours, or an annulled slice could pass for durable.
+    pub(super) fn raise_durable(&mut self, durable: Lsn, floor: Lsn) -> Lsn {
+        let mut known = self.store.known.lock();
+        known.durable = known.durable.max(durable);
+        known.floor = known.floor.max(floor.min(known.durable));
+        known.durable
+    }
+
+    async fn append(&mut self, append: Append) {
+        self.holder.round = self.holder.round.max(append.round);
+        self.holder.wants_ack = true;
+        self.holder.wants_all |= append.ack_all;
+        if append.hears_you {
+            self.heard = self.store.host.now();
+        }
+        self.raise_durable(append.durable, append.floor);
+        if !self.admitted {
+            return;
+        }
+        self.wait_for_room(append.batches.iter().map(|batch| batch.slices.len()).sum()).await;
+        for batch in &append.batches {
+            let (lsn, header) = (batch.header.lsn, Some(batch.header));
+            if lsn.epoch() > self.orders.epoch || self.orders.history.is_annulled(lsn) {
+                continue;
+            }
+            for slice in Slices::new(lsn, &batch.slices).map_while(Result::ok) {
+                let linked =
+                    Linked { lsn, previous: slice.previous, header, records: slice.records };
+                if self.intake.take(slice.group, &linked) == Taken::Behind {
+                    self.holes.gap(slice.group, lsn);
+                }
+            }
+        }
+    }
+
+    /// Slows a burst to the pace of the flusher, which is cheaper than dropping and fetching it.
+    async fn wait_for_room(&mut self, bytes: usize) {
+        if bytes == 0 || self.intake.measure_room() > 2 * bytes {
+            return;
+        }
+        self.save().await;
+        self.answer_holder();
+        self.holder.wants_ack = true;
+        let store = self.store.clone();
+        let known = store.known();
+        let flush_would_help = || {
+            let ring = store.ring.lock();
+            ring.needs_before(ring.first_unsettled(|lsn| known.is_settled(lsn)))
+        };
+        let deadline = store.host.now() + ROOM_PATIENCE;
+        while self.intake.measure_room() <= 2 * bytes && !store.disk_full() && flush_would_help() {
+            store.flush_wanted.notify_one();
+            let left = deadline.since(store.host.now());
+            if store.host.timeout(left, store.journal_freed.notified()).await.is_none() {
+                break;
+            }
+        }
+    }
+
+    async fn assign(&mut self, assign: Assign) {
+        (self.holder.wants_ack, self.holder.wants_all) = (true, true);
+        let stored = self.orders.assignment.as_ref().map(|stored| stored.id);
+        let stale = stored > Some(assign.id) || (self.admitted && stored == Some(assign.id));
+        let groups: BTreeSet<_> = assign.segments.iter().map(|it| it.group).collect();
+        let ids: BTreeSet<_> = assign.segments.iter().map(|it| it.segment).collect();
+        let distinct = groups.len().min(ids.len()) == assign.segments.len();
+        if assign.boot != self.boot.number || stale || !distinct {
+            return;
+        }
+        let orders = Orders { assignment: Some(assign.clone()), ..self.orders.clone() };
+        if !self.store_orders(orders).await {
+            return;
+        }
+        let old = self.store.segments();
+        let mut segments = BTreeMap::new();
+        for assigned in &assign.segments {
+            let (group, id) = (assigned.group, assigned.segment);
+            let kept = old.get(&group).filter(|segment| segment.id == id).cloned();
+            segments
+                .insert(group, kept.unwrap_or_else(|| Segment::new(id, group, Stack::default())));
+        }
+        self.store.metrics.segments.set(segments.len() as i64);
+        *self.store.segments.lock() = Arc::new(segments);
+        self.store.stacks_changed.notify_one();
+        self.intake.follow_segments();
+        self.holes.assign(&assign);
+        self.admitted = true;
+    }
+
+    fn catch_up(&mut self, catch_up: CatchUp) {
+        self.store.copy_bytes_per_second.store(catch_up.bytes_per_second, Relaxed);
+        for (rank, want) in catch_up.wants.into_iter().enumerate() {
+            match self.store.segment(want.group) {
+                _ if !self.admitted || self.orders.history.is_annulled(want.upto) => {}
+                // The acknowledgment must have been lost.
+                Some(segment) if segment.complete() >= want.upto => self.holder.wants_all = true,
+                _ => self.holes.want(rank, want),
+            }
+        }
+    }
+
+    fn describe(&self, link: &Link) {
+        let identity = &self.store.identity;
+        let description = Description {
+            cluster: identity.cluster,
+            name: identity.name.clone(),
+            zone: identity.zone.clone(),
+            history: self.orders.history.clone(),
+            assignment: self.orders.assignment.clone(),
+        };
+        self.store.reply(link, Answer::Description(Box::new(description)));
+    }
+}

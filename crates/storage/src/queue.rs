@@ -1,0 +1,72 @@
+//! A queue between tasks that refuses what does not fit, so that its sender never waits.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub struct Queue<T> {
+    inner: Mutex<Inner<T>>,
+    arrival: Notify,
+}
+
+struct Inner<T> {
+    items: VecDeque<(T, usize)>,
+    weight: usize,
+    closed: bool,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let inner = Inner { items: VecDeque::new(), weight: 0, closed: false };
+        Self { inner: Mutex::new(inner), arrival: Notify::new() }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Gives the item back if what already waits weighs `limit` or more.
+    pub fn offer(&self, item: T, weight: usize, limit: usize) -> Result<(), T> {
+        let mut inner = self.inner.lock();
+        if inner.closed || inner.weight >= limit {
+            return Err(item);
+        }
+        inner.weight += weight;
+        inner.items.push_back((item, weight));
+        drop(inner);
+        self.arrival.notify_one();
+        Ok(())
+    }
+
+    /// For items whose number is bounded by their sender.
+    pub fn push(&self, item: T) {
+        self.offer(item, 0, usize::MAX).ok();
+    }
+
+    pub fn try_pop(&self) -> Option<T> {
+        let mut inner = self.inner.lock();
+        let (item, weight) = inner.items.pop_front()?;
+        inner.weight -= weight;
+        Some(item)
+    }
+
+    /// `None` once the queue is closed.
+    pub async fn pop(&self) -> Option<T> {
+        loop {
+            let mut arrival = pin!(self.arrival.notified());
+            arrival.as_mut().enable();
+            if let Some(item) = self.try_pop() {
+                return Some(item);
+            }
+            if self.inner.lock().closed {
+                return None;
+            }
+            arrival.await;
+        }
+    }
+
+    pub fn close(&self) {
+        *self.inner.lock() = Inner { items: VecDeque::new(), weight: 0, closed: true };
+        self.arrival.notify_waiters();
+    }
+}

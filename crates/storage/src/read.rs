@@ -1,0 +1,177 @@
+//! Page reads (R6), and the list of pages that a stretch of the log changed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_host::Link;
+use ledgerline_log::{GroupId, Lsn, PageId};
+use ledgerline_protocol::message::{Answer, ListChanges, ReadPage, Refusal};
+use parking_lot::Mutex;
+
+use crate::changes::{Changes, Version};
+use crate::segment::Segment;
+use crate::stack::Rebuilder;
+use crate::store::Store;
+use crate::tail;
+
+/// More than this would wait longer than it takes to ask another copy.
+const MAX_QUERIES: usize = 4096;
+/// A page that took this many records to rebuild is remembered, so that the next read of a page
+/// which changes in every batch starts from there.
+const COSTLY_RECORDS: usize = 256;
+const REMEMBERED_PAGES: usize = 509;
+/// Bound the work and the reply of one [`ListChanges`].
+const MAX_LISTING_BYTES: u64 = 256 << 20;
+const MAX_LISTED_PAGES: usize = 1 << 20;
+
+pub enum Query {
+    Page(Link, ReadPage),
+    Changes(Link, ListChanges),
+}
+
+pub fn enqueue(store: &Store, query: Query) {
+    let weight = match &query {
+        Query::Page(..) => 1,
+        Query::Changes(_, list) => 1 + list.groups.len(),
+    };
+    if let Err(Query::Page(link, read)) = store.queries.offer(query, weight, MAX_QUERIES) {
+        store.metrics.reads_refused.inc();
+        store.reply(&link, Answer::Page { id: read.id, page: Err(Refusal::TryAnother) });
+    }
+}
+
+/// Versions of costly pages. Each is durable, so it stays true whatever happens to its segment.
+pub struct Remembered(Vec<Mutex<Option<(PageId, Version)>>>);
+
+impl Default for Remembered {
+    fn default() -> Self {
+        Self((0..REMEMBERED_PAGES).map(|_| Mutex::new(None)).collect())
+    }
+}
+
+impl Remembered {
+    fn slot(&self, page: PageId) -> &Mutex<Option<(PageId, Version)>> {
+        &self.0[(page.0 % REMEMBERED_PAGES as u64) as usize]
+    }
+
+    fn get(&self, page: PageId, upto: Lsn) -> Option<Version> {
+        let slot = self.slot(page).lock();
+        let usable = slot.as_ref().filter(|(id, version)| *id == page && version.lsn <= upto);
+        usable.map(|(_, version)| version.clone())
+    }
+}
+
+struct Reader {
+    store: Arc<Store>,
+    remembered: Arc<Remembered>,
+    rebuilder: Rebuilder,
+    recent: Changes,
+}
+
+pub async fn serve(store: Arc<Store>, remembered: Arc<Remembered>) {
+    let (rebuilder, recent) = Default::default();
+    let mut reader = Reader { store: store.clone(), remembered, rebuilder, recent };
+    while let Some(query) = store.queries.pop().await {
+        match query {
+            Query::Page(link, read) => {
+                let started = store.host.now();
+                let page = reader.read(read).await;
+                match page {
+                    Ok(_) => store.metrics.reads.observe(store.host.now().since(started)),
+                    Err(_) => _ = store.metrics.reads_refused.inc(),
+                }
+                store.reply(&link, Answer::Page { id: read.id, page });
+            }
+            Query::Changes(link, list) => {
+                let groups = reader.list(&list).await;
+                store.reply(&link, Answer::Changes { id: list.id, groups });
+            }
+        }
+    }
+}
+
+impl Reader {
+    async fn read(&mut self, read: ReadPage) -> Result<Bytes, Refusal> {
+        let ReadPage { group, page, upto, .. } = read;
+        let segment = self.store.segment(group).ok_or(Refusal::TryAnother)?;
+        let known = self.remembered.get(page, upto);
+        self.recent.clear();
+        let stack = {
+            let mut contents = segment.contents.lock();
+            if contents.tail.end() < upto {
+                return Err(Refusal::TryAnother);
+            }
+            let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
+            contents.tail.read(page, after, upto, &mut self.recent);
+            contents.stack.clone()
+        };
+        if stack.folded() > upto {
+            return Err(Refusal::TooOld);
+        }
+        let rebuilt = self.rebuilder.rebuild(stack.layers(), page, upto, known).await;
+        let (mut version, older) = rebuilt.map_err(|_| {
+            self.store.check_for_damage(&segment);
+            Refusal::TryAnother
+        })?;
+        let recent = version.advance(&self.recent, self.recent.len());
+        let applied = older + recent.map_err(|_| Refusal::TryAnother)?;
+        let bytes = Bytes::copy_from_slice(version.page.as_bytes());
+        if applied >= COSTLY_RECORDS {
+            *self.remembered.slot(page).lock() = Some((page, version));
+        }
+        Ok(bytes)
+    }
+
+    async fn list(&mut self, list: &ListChanges) -> Vec<(GroupId, Option<Vec<PageId>>)> {
+        let (mut bytes_left, mut pages_left) = (MAX_LISTING_BYTES, MAX_LISTED_PAGES);
+        let mut groups = Vec::new();
+        for &(group, upto) in &list.groups {
+            let pages = match self.store.segment(group).filter(|_| pages_left > 0) {
+                Some(segment) => self.changed(&segment, list.after, upto, &mut bytes_left).await,
+                None => None,
+            };
+            let count = pages.as_ref().map_or(0, Vec::len);
+            groups.push((group, pages.filter(|_| count <= pages_left)));
+            pages_left = pages_left.saturating_sub(count);
+        }
+        groups
+    }
+
+    async fn changed(
+        &mut self,
+        segment: &Segment,
+        after: Lsn,
+        upto: Lsn,
+        bytes_left: &mut u64,
+    ) -> Option<Vec<PageId>> {
+        let mut pages = Vec::new();
+        let stack = {
+            let contents = segment.contents.lock();
+            if contents.tail.end() < upto || contents.stack.folded() > upto {
+                return None;
+            }
+            for (_, records) in contents.tail.between(after, upto) {
+                *bytes_left = bytes_left.checked_sub(records.len() as u64)?;
+                pages.extend(tail::records(records).map(|record| record.page));
+            }
+            contents.stack.clone()
+        };
+        // An image bears the LSN of the last record that was folded into it.
+        for layer in stack.layers().iter().filter(|it| it.info.upto > after && it.info.after < upto)
+        {
+            *bytes_left = bytes_left.checked_sub(layer.record_bytes())?;
+            let read = layer.read_keys(&mut self.rebuilder.scratch, |key| {
+                if after < key.lsn && key.lsn <= upto && pages.last() != Some(&key.page) {
+                    pages.push(key.page);
+                }
+            });
+            if read.await.is_err() || layer.is_damaged() {
+                self.store.check_for_damage(segment);
+                return None;
+            }
+        }
+        pages.sort_unstable();
+        pages.dedup();
+        Some(pages)
+    }
+}

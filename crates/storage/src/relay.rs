@@ -1,0 +1,198 @@
+//! Passes frames on to other nodes, and their replies back, several to a message.
+//!
+//! A relay reads nothing that it passes on and vouches for none of it: each reply bears its own
+//! node and view (R1). It keeps only connections, so losing it loses only messages.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Counter, Host, Instant, Link, Route};
+use ledgerline_protocol::message::{Answer, Branch, Reply};
+use ledgerline_protocol::{NodeId, View, codec};
+use parking_lot::Mutex;
+
+/// The longest that a reply waits for those of the other branches.
+const WINDOW: Duration = Duration::from_millis(1);
+const MAX_GATHERED_BYTES: usize = 1 << 20;
+/// Connections that nothing has been sent on for this long are closed.
+const IDLE: Duration = Duration::from_secs(30);
+const MAX_UPSTREAMS: usize = 64;
+const MAX_BRANCHES: usize = 1024;
+
+pub struct Relay {
+    host: Host,
+    own_address: String,
+    /// Each upstream link has links of its own to the branches, so a reply needs no address.
+    sessions: Arc<Mutex<Vec<Session>>>,
+    forwarded: Counter,
+}
+
+struct Session {
+    upstream: Arc<Upstream>,
+    branches: BTreeMap<String, (Link, Instant)>,
+    used: Instant,
+}
+
+/// The way back. To this node's own journal it looks like any other link.
+struct Upstream {
+    this: Weak<Upstream>,
+    host: Host,
+    link: Link,
+    gathered: Mutex<Gathered>,
+}
+
+struct Gathered {
+    sender: (NodeId, View),
+    /// As many messages as the last request had branches are sent without waiting for more.
+    expected: usize,
+    messages: usize,
+    replies: Vec<Bytes>,
+    bytes: usize,
+    /// Counts what has been sent, so that a timer can tell that it is no longer needed.
+    window: u64,
+}
+
+impl Relay {
+    pub fn new(host: Host, own_address: String) -> Self {
+        let sessions = Arc::<Mutex<Vec<Session>>>::default();
+        let forwarded = host.metrics.counter("storage_relayed", "Frames passed on as a relay");
+        host.spawn(close_idle(host.clone(), sessions.clone()));
+        Self { host, own_address, sessions, forwarded }
+    }
+
+    /// Frames for this node go to `deliver`, after the others are on their way.
+    pub fn forward(
+        &self,
+        from: &Link,
+        sender: (NodeId, View),
+        branches: Vec<Branch>,
+        deliver: impl Fn(&Link, &Bytes),
+    ) {
+        let now = self.host.now();
+        let mut sessions = self.sessions.lock();
+        let session = self.session(&mut sessions, from, sender);
+        session.used = now;
+        let upstream = session.upstream.clone();
+        {
+            let mut gathered = upstream.gathered.lock();
+            (gathered.sender, gathered.expected) = (sender, branches.len());
+        }
+        let mut own = Vec::new();
+        let mut sends = Vec::with_capacity(branches.len());
+        for Branch { address, frame } in branches {
+            if address == self.own_address {
+                own.push(frame);
+            } else if session.branches.len() < MAX_BRANCHES
+                || session.branches.contains_key(&address)
+            {
+                let (link, used) = (session.branches.entry(address))
+                    .or_insert_with_key(|address| (upstream.dial(address), now));
+                *used = now;
+                sends.push((link.clone(), frame));
+            }
+        }
+        drop(sessions);
+        self.forwarded.inc_by(sends.len() as u64);
+        for (link, frame) in sends {
+            link.send(frame);
+        }
+        let back: Link = upstream;
+        own.iter().for_each(|frame| deliver(&back, frame));
+    }
+
+    fn session<'a>(
+        &self,
+        sessions: &'a mut Vec<Session>,
+        link: &Link,
+        sender: (NodeId, View),
+    ) -> &'a mut Session {
+        if let Some(at) = sessions.iter().position(|it| Arc::ptr_eq(&it.upstream.link, link)) {
+            return &mut sessions[at];
+        }
+        if sessions.len() >= MAX_UPSTREAMS {
+            sessions.sort_by_key(|session| session.used);
+            sessions.remove(0);
+        }
+        let gathered =
+            Gathered { sender, expected: 0, messages: 0, replies: Vec::new(), bytes: 0, window: 0 };
+        let upstream = Arc::new_cyclic(|this| Upstream {
+            this: this.clone(),
+            host: self.host.clone(),
+            link: link.clone(),
+            gathered: Mutex::new(gathered),
+        });
+        sessions.push(Session { upstream, branches: BTreeMap::new(), used: self.host.now() });
+        sessions.last_mut().expect("just pushed")
+    }
+}
+
+async fn close_idle(host: Host, sessions: Arc<Mutex<Vec<Session>>>) {
+    loop {
+        host.sleep(IDLE / 2).await;
+        let now = host.now();
+        sessions.lock().retain_mut(|session| {
+            session.branches.retain(|_, (_, used)| now.since(*used) < IDLE);
+            now.since(session.used) < IDLE
+        });
+    }
+}
+
+impl Upstream {
+    fn dial(&self, address: &str) -> Link {
+        let this = self.this.clone();
+        let inbox = move |_: &Link, message| {
+            if let Some(upstream) = this.upgrade() {
+                upstream.send(message);
+            }
+        };
+        self.host.network.dial(address, Arc::new(inbox))
+    }
+
+    /// Sends what has been gathered in `window`, unless that has gone already.
+    fn close_window(&self, window: u64) {
+        let mut gathered = self.gathered.lock();
+        if gathered.window != window {
+            return;
+        }
+        (gathered.window, gathered.messages, gathered.bytes) = (window + 1, 0, 0);
+        let (from, view) = gathered.sender;
+        let body = Answer::Relayed(std::mem::take(&mut gathered.replies));
+        drop(gathered);
+        self.link.send(codec::encode(&Reply { from, view, body }));
+    }
+}
+
+impl Route for Upstream {
+    fn send(&self, message: Bytes) -> bool {
+        let Ok(reply) = codec::decode::<Reply>(&message) else { return false };
+        let mut gathered = self.gathered.lock();
+        gathered.messages += 1;
+        gathered.bytes += message.len();
+        match reply.body {
+            Answer::Relayed(replies) => gathered.replies.extend(replies),
+            _ => gathered.replies.push(message),
+        }
+        let (window, first) = (gathered.window, gathered.messages == 1);
+        let enough = gathered.messages >= gathered.expected || gathered.bytes >= MAX_GATHERED_BYTES;
+        drop(gathered);
+        if enough {
+            self.close_window(window);
+        } else if first && let Some(this) = self.this.upgrade() {
+            self.host.spawn(async move {
+                this.host.sleep(WINDOW).await;
+                this.close_window(window);
+            });
+        }
+        true
+    }
+
+    fn queued_bytes(&self) -> usize {
+        self.link.queued_bytes()
+    }
+
+    fn is_broken(&self) -> bool {
+        self.link.is_broken()
+    }
+}

@@ -1,0 +1,290 @@
+//! What the tasks of one boot of one disk share, and the one way in which layers change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use ledgerline_host::{Disk, Host, Instant, Link};
+use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_protocol::message::{Answer, Reply};
+use ledgerline_protocol::{History, View, codec};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Limits;
+use crate::files::{Identity, Manifest, StoredLayer, replace_small, synced};
+use crate::journal::{Place, Ring};
+use crate::layer::Layer;
+use crate::metrics::Metrics;
+use crate::node::Event;
+use crate::peer::{Calls, CopyJob, Donation};
+use crate::queue::Queue;
+use crate::read::Query;
+use crate::segment::Segment;
+use crate::stack::Stack;
+
+/// How soon a write that the disk refused is tried again.
+pub const WRITE_RETRY: Duration = Duration::from_millis(100);
+/// The disk is reported as full until no write has failed for this long.
+const FULL_MEMORY: Duration = Duration::from_secs(1);
+/// For copies, until the epoch's holder gives a budget.
+const DEFAULT_COPY_BYTES_PER_SECOND: u64 = 32 << 20;
+
+/// Changed only by the journal's task. No segment holds a slice that `history` annuls, so any slice
+/// at or below `durable` is there for good.
+#[derive(Clone)]
+pub struct Known {
+    pub epoch: Epoch,
+    pub history: Arc<History>,
+    pub durable: Lsn,
+    pub floor: Lsn,
+}
+
+impl Known {
+    /// Whether a flush leaves nothing needed in a frame whose highest slice is `highest`. If that is
+    /// annulled, each of the others is too, or is before the cut.
+    pub fn is_settled(&self, highest: Lsn) -> bool {
+        highest <= self.durable || self.history.is_annulled(highest)
+    }
+}
+
+pub type Segments = Arc<BTreeMap<GroupId, Arc<Segment>>>;
+/// New layers, for each of some segments.
+pub type Additions = Vec<(Arc<Segment>, Vec<Arc<Layer>>)>;
+
+pub struct Store {
+    pub host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub identity: Identity,
+    pub limits: Limits,
+    pub metrics: Metrics,
+
+    pub known: Mutex<Known>,
+    pub segments: Mutex<Segments>,
+    pub ring: Mutex<Ring>,
+    /// Held while the manifest is replaced.
+    installed: tokio::sync::Mutex<Installed>,
+    manifest_generation: AtomicU64,
+    next_file: AtomicU64,
+    last_refusal: Mutex<Option<Instant>>,
+
+    pub events: Queue<Event>,
+    pub queries: Queue<Query>,
+    pub donations: Queue<Donation>,
+    pub copy_jobs: Queue<CopyJob>,
+    pub calls: Calls,
+    pub copy_bytes_per_second: AtomicU64,
+    pub copied_bytes: AtomicU64,
+    /// The journal or some tail has grown past its share.
+    pub flush_wanted: Notify,
+    pub journal_freed: Notify,
+    /// Layers or segments have come or gone.
+    pub stacks_changed: Notify,
+    stopped: AtomicBool,
+}
+
+/// What the manifest on disk says.
+struct Installed {
+    replay_from: Place,
+    files: BTreeSet<u64>,
+}
+
+impl Store {
+    pub fn new(
+        host: Host,
+        disk: Arc<dyn Disk>,
+        (identity, limits): (Identity, Limits),
+        known: Known,
+        manifest: &Manifest,
+        ring: Ring,
+    ) -> Self {
+        let files = files_of(manifest);
+        Self {
+            metrics: Metrics::new(&host.metrics),
+            host,
+            disk,
+            identity,
+            limits,
+            known: Mutex::new(known),
+            segments: Mutex::default(),
+            ring: Mutex::new(ring),
+            manifest_generation: AtomicU64::new(manifest.generation),
+            next_file: AtomicU64::new(files.last().map_or(1, |last| last + 1)),
+            installed: Installed { replay_from: manifest.replay_from, files }.into(),
+            last_refusal: Mutex::default(),
+            events: Queue::default(),
+            queries: Queue::default(),
+            donations: Queue::default(),
+            copy_jobs: Queue::default(),
+            calls: Calls::default(),
+            copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
+            copied_bytes: AtomicU64::new(0),
+            flush_wanted: Notify::new(),
+            journal_freed: Notify::new(),
+            stacks_changed: Notify::new(),
+            stopped: AtomicBool::new(false),
+        }
+    }
+
+    pub fn known(&self) -> Known {
+        self.known.lock().clone()
+    }
+
+    pub fn view(&self) -> View {
+        let known = self.known.lock();
+        known.history.view(known.epoch)
+    }
+
+    pub fn segments(&self) -> Segments {
+        self.segments.lock().clone()
+    }
+
+    pub fn segment(&self, group: GroupId) -> Option<Arc<Segment>> {
+        self.segments.lock().get(&group).cloned()
+    }
+
+    /// The view is read after the answer was made, so it is never older than what the answer holds.
+    pub fn reply(&self, link: &Link, body: Answer) {
+        link.send(codec::encode(&Reply { from: self.identity.id, view: self.view(), body }));
+    }
+
+    pub fn manifest_generation(&self) -> u64 {
+        self.manifest_generation.load(SeqCst)
+    }
+
+    pub fn new_file_number(&self) -> u64 {
+        self.next_file.fetch_add(1, SeqCst)
+    }
+
+    /// One that stays is removed at the next start.
+    pub async fn remove_layer_file(&self, number: u64) {
+        self.disk.remove(&self.identity.layer_file(number)).await.ok();
+    }
+
+    /// Removes what a flush, merge or copy of an earlier boot left behind. Only at start.
+    pub async fn remove_stray_files(&self) -> io::Result<()> {
+        let installed = self.installed.lock().await;
+        for name in self.disk.list().await? {
+            let number = self.identity.layer_file_number(&name);
+            if number.is_some_and(|number| !installed.files.contains(&number)) {
+                self.disk.remove(&name).await?;
+            }
+        }
+        self.measure();
+        Ok(())
+    }
+
+    /// Adds layers to their segments, and moves the journal's start to `replay_from`, in one atomic
+    /// step. Files that no segment needs any more are removed; after an error, the new ones.
+    pub async fn install(
+        &self,
+        additions: Additions,
+        replay_from: Option<Place>,
+    ) -> io::Result<()> {
+        let mut installed = self.installed.lock().await;
+        let new_layers = additions.iter().flat_map(|(_, layers)| layers);
+        let mut files: BTreeSet<u64> = new_layers.map(|layer| layer.file.number).collect();
+        if !files.is_empty() {
+            synced(&self.host, self.disk.sync_names().await).await;
+        }
+        let changed: BTreeMap<_, _> = (additions.iter())
+            .filter_map(|(it, new)| Some((it.id, (it, Arc::new(it.stack().with(new)?)))))
+            .collect();
+        let stored = |segment: &Arc<Segment>| match changed.get(&segment.id) {
+            Some((_, stack)) => (segment.id, stored_layers(stack)),
+            None => (segment.id, stored_layers(&segment.stack())),
+        };
+        let Known { durable, floor, .. } = self.known();
+        let position = self.ring.lock().position();
+        let manifest = Manifest {
+            generation: self.manifest_generation() + 1,
+            durable,
+            floor,
+            replay_from: replay_from.unwrap_or(installed.replay_from),
+            position,
+            segments: self.segments().values().map(stored).collect(),
+        };
+        let name = self.identity.manifest_file();
+        let outcome = replace_small(&self.host, &*self.disk, &name, &manifest).await;
+
+        if let Ok(&bytes) = outcome.as_ref() {
+            self.manifest_generation.store(manifest.generation, SeqCst);
+            changed.into_values().for_each(|(segment, stack)| segment.set_stack(stack));
+            self.ring.lock().release_before(manifest.replay_from);
+            files.append(&mut installed.files);
+            *installed =
+                Installed { replay_from: manifest.replay_from, files: files_of(&manifest) };
+            self.metrics.manifest_written.inc_by(bytes);
+            self.measure();
+            self.journal_freed.notify_one();
+            self.stacks_changed.notify_one();
+        }
+        files.retain(|number| !installed.files.contains(number));
+        drop(installed);
+        for number in files {
+            self.remove_layer_file(number).await;
+        }
+        outcome.map(drop)
+    }
+
+    fn measure(&self) {
+        let (mut files, mut layers) = (BTreeMap::new(), 0);
+        for segment in self.segments().values() {
+            let stack = segment.stack();
+            layers += stack.layers().len();
+            files.extend(stack.layers().iter().map(|layer| (layer.file.number, layer.file.bytes)));
+        }
+        self.metrics.layers.set(layers as i64);
+        self.metrics.layer_file_bytes.set(files.values().sum::<u64>() as i64);
+        self.metrics.journal_used_bytes.set(self.ring.lock().used() as i64);
+    }
+
+    /// Whatever the cause, a refused write leaves nothing in doubt, so the caller can try again.
+    pub fn write_refused(&self, error: &io::Error) {
+        if !self.disk_full() {
+            tracing::warn!(
+                "the disk refuses writes, and will be tried until it takes them: {error}"
+            );
+        }
+        *self.last_refusal.lock() = Some(self.host.now());
+    }
+
+    pub fn disk_full(&self) -> bool {
+        let last = *self.last_refusal.lock();
+        last.is_some_and(|last| self.host.now().since(last) < FULL_MEMORY)
+    }
+
+    /// Has the segment repaired if one of its layers has been marked as damaged.
+    pub fn check_for_damage(&self, segment: &Segment) {
+        if segment.stack().damaged().is_some() {
+            self.events.offer(Event::Damaged(segment.group), 1, self.limits.queue_bytes).ok();
+        }
+    }
+
+    /// Ends this boot's tasks.
+    pub fn stop(&self) {
+        self.stopped.store(true, SeqCst);
+        self.events.close();
+        self.queries.close();
+        self.donations.close();
+        self.copy_jobs.close();
+        self.flush_wanted.notify_one();
+        self.stacks_changed.notify_one();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.load(SeqCst)
+    }
+}
+
+fn stored_layers(stack: &Stack) -> Vec<StoredLayer> {
+    let stored =
+        |it: &Arc<Layer>| StoredLayer { file: it.file.number, offset: it.offset, info: it.info };
+    stack.layers().iter().map(stored).collect()
+}
+
+fn files_of(manifest: &Manifest) -> BTreeSet<u64> {
+    manifest.segments.iter().flat_map(|(_, layers)| layers).map(|layer| layer.file).collect()
+}

@@ -1,0 +1,173 @@
+//! A segment's slices after its last layer, in memory, with no hole among them.
+//!
+//! Adding a slice is a copy to the end of two vectors. The index by page is built only when a read
+//! needs it, so a copy that serves no reads never pays for one.
+
+use ledgerline_log::{Lsn, PageId, Record, Records, varint};
+
+use crate::changes::Changes;
+
+#[derive(Default)]
+pub struct Tail {
+    /// The slice before the first.
+    base: Lsn,
+    /// The slices' records, all well formed.
+    bytes: Vec<u8>,
+    /// Each slice's LSN, and where it ends in `bytes`.
+    slices: Vec<(Lsn, usize)>,
+    index: PageIndex,
+}
+
+/// For each record of the first `slices`, the low bits of its page, and its slice and offset.
+#[derive(Default)]
+struct PageIndex {
+    slices: usize,
+    tags: Vec<u32>,
+    places: Vec<(u32, u32)>,
+}
+
+impl Tail {
+    pub fn new(base: Lsn) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn base(&self) -> Lsn {
+        self.base
+    }
+
+    #[inline]
+    pub fn end(&self) -> Lsn {
+        self.slices.last().map_or(self.base, |&(lsn, _)| lsn)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, lsn: Lsn, records: &[u8]) {
+        debug_assert!(lsn > self.end());
+        self.bytes.extend_from_slice(records);
+        self.slices.push((lsn, self.bytes.len()));
+    }
+
+    fn count_upto(&self, lsn: Lsn) -> usize {
+        self.slices.partition_point(|&(at, _)| at <= lsn)
+    }
+
+    fn start(&self, slice: usize) -> usize {
+        slice.checked_sub(1).map_or(0, |before| self.slices[before].1)
+    }
+
+    /// The last slice at or before `lsn`, or the base.
+    pub fn last_upto(&self, lsn: Lsn) -> Lsn {
+        self.slices[..self.count_upto(lsn)].last().map_or(self.base, |&(lsn, _)| lsn)
+    }
+
+    /// The slices in `after < lsn <= upto`, each with its encoded records.
+    pub fn between(&self, after: Lsn, upto: Lsn) -> impl Iterator<Item = (Lsn, &[u8])> {
+        (self.count_upto(after)..self.count_upto(upto)).map(|slice| {
+            let (lsn, end) = self.slices[slice];
+            (lsn, &self.bytes[self.start(slice)..end])
+        })
+    }
+
+    /// A copy of the slices up to `lsn`.
+    pub fn copy_upto(&self, lsn: Lsn, copy: &mut Tail) {
+        let count = self.count_upto(lsn);
+        copy.base = self.base;
+        self.bytes[..self.start(count)].clone_into(&mut copy.bytes);
+        self.slices[..count].clone_into(&mut copy.slices);
+        copy.index = PageIndex::default();
+    }
+
+    /// Drops the slices from the first annulled one on. True if there was one.
+    pub fn annul(&mut self, is_annulled: impl Fn(Lsn) -> bool) -> bool {
+        // What follows an annulled slice links to it, and so is annulled too.
+        let live = self.slices.partition_point(|&(lsn, _)| !is_annulled(lsn));
+        if live == self.slices.len() {
+            return false;
+        }
+        self.bytes.truncate(self.start(live));
+        self.slices.truncate(live);
+        self.index = PageIndex::default();
+        true
+    }
+
+    /// Layers now cover everything up to the slice `base`, which may lie past the end.
+    pub fn rebase(&mut self, base: Lsn) {
+        if base <= self.base {
+            return;
+        }
+        // Room for as much again is kept, but not what a past burst needed.
+        self.bytes.shrink_to(self.bytes.len() * 3 / 2);
+        self.slices.shrink_to(self.slices.len() * 3 / 2);
+        let count = self.count_upto(base);
+        let dropped = self.start(count);
+        self.bytes.drain(..dropped);
+        self.slices.drain(..count);
+        self.slices.iter_mut().for_each(|(_, end)| *end -= dropped);
+        self.base = base;
+        self.index = PageIndex::default();
+    }
+
+    /// Adds the page's records in `after < lsn <= upto`.
+    pub fn read(&mut self, page: PageId, after: Lsn, upto: Lsn, out: &mut Changes) {
+        /// Tags are compared this many at a time, which the compiler does with vector instructions.
+        const STRIDE: usize = 32;
+        let wanted = self.count_upto(after) as u32..self.count_upto(upto) as u32;
+        self.extend_index(wanted.end as usize);
+        let PageIndex { tags, places, .. } = &self.index;
+        let first = places.partition_point(|&(slice, _)| slice < wanted.start);
+        let tag = page.0 as u32;
+        for (tags, places) in tags[first..].chunks(STRIDE).zip(places[first..].chunks(STRIDE)) {
+            if !tags.iter().fold(false, |found, &other| found | (other == tag)) {
+                continue;
+            }
+            for (_, &(slice, offset)) in tags.iter().zip(places).filter(|(it, _)| **it == tag) {
+                let record = records(&self.bytes[offset as usize..]).next();
+                if let Some(record) = record.filter(|it| it.page == page && slice < wanted.end) {
+                    out.push(self.slices[slice as usize].0, record.change);
+                }
+            }
+        }
+    }
+
+    fn extend_index(&mut self, slices: usize) {
+        for slice in self.index.slices..slices {
+            let end = self.slices[slice].1;
+            let mut rest = Records(&self.bytes[self.start(slice)..end]);
+            let mut offset = end - rest.0.len();
+            while let Some(Ok(record)) = rest.next() {
+                self.index.tags.push(record.page.0 as u32);
+                self.index.places.push((slice as u32, offset as u32));
+                offset = end - rest.0.len();
+            }
+            self.index.slices = slice + 1;
+        }
+    }
+
+    /// Encodes the slices after `after` for a peer, until `out` holds `limit` bytes.
+    pub fn encode_after(&self, after: Lsn, limit: usize, out: &mut Vec<u8>) {
+        let mut previous = after;
+        for (lsn, records) in self.between(after, Lsn::MAX) {
+            if out.len() >= limit {
+                break;
+            }
+            varint::put(out, lsn.0 - previous.0);
+            varint::put_bytes(out, records);
+            previous = lsn;
+        }
+    }
+}
+
+/// The records of slices that have been let into a tail.
+#[inline]
+pub fn records(encoded: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    Records(encoded).map_while(Result::ok)
+}
+
+#[inline]
+pub fn well_formed(encoded: &[u8]) -> bool {
+    Records(encoded).all(|record| record.is_ok())
+}
