@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Error, Snapshot, Transaction};
+use ledgerline_engine::{Error, Isolation, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
-use crate::catalog::{Catalog, CatalogCache, SearchPath};
+use crate::catalog::{Catalog, CatalogCache, Namer, SearchPath};
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
 pub struct Context {
@@ -23,6 +23,7 @@ pub struct Context {
 /// What the executor keeps between the statements of a connection.
 #[derive(Default)]
 pub struct ExecState {
+    pub drawn: crate::catalog::sequence::Drawn,
     /// In a `READ ONLY` transaction.
     pub read_only: bool,
     /// Set by the executor while it calls a stable or immutable function, whose statements read
@@ -45,6 +46,23 @@ impl Context {
     pub fn resolve_path(&mut self) {
         self.path =
             self.catalog.search_path(self.session.role(), &self.session.settings.search_path);
+        self.env.names = Some(Arc::new(self.namer()));
+    }
+
+    /// Names objects as this session would.
+    pub fn namer(&self) -> Namer {
+        Namer { catalog: self.catalog.clone(), path: self.path.clone() }
+    }
+
+    /// Like [`Context::refresh_catalog`], but does not take the transaction's snapshot.
+    pub async fn glance_at_catalog(&mut self) -> Result<()> {
+        if self.txn.isolation() == Isolation::ReadCommitted || self.txn.has_writes() {
+            return self.refresh_catalog().await;
+        }
+        let mut aside = self.txn.client().engine().connect(0).begin(Isolation::ReadCommitted);
+        self.catalogs.refresh(&mut aside, &mut self.catalog).await?;
+        self.resolve_path();
+        aside.rollback().wait().await.sql()
     }
 
     /// Checks the foreign keys that were put off. Call before committing.

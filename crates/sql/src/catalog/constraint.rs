@@ -17,6 +17,9 @@ pub struct Index {
     pub include: Vec<ColumnId>,
     pub unique: bool,
     pub nulls_not_distinct: bool,
+    /// False while it is built `CONCURRENTLY`, or if that failed: writes keep it up, and reads must
+    /// not use it.
+    pub valid: bool,
     /// Only rows for which this is true are in the index.
     pub predicate: Option<StoredSql>,
     /// The PRIMARY KEY or UNIQUE constraint that it enforces.

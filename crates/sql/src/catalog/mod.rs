@@ -1,23 +1,31 @@
 //! The catalog: every schema, table, function and role, as an immutable snapshot.
 
 mod constraint;
+mod default_grants;
 mod function;
+pub(crate) mod mentions;
+mod names;
+mod object;
 mod password;
 mod privilege;
 mod relation;
+pub(crate) mod sequence;
 mod snapshot;
 mod store;
 mod types;
 
 pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger};
+pub use default_grants::{DefaultGrants, ObjectClass};
 pub use function::{Function, Language, Parameter, ParameterMode};
+pub use names::{Namer, split_name};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
     Column, ColumnId, Identity, Relation, RelationKind, Sequence, StoredSql, Table, View,
     ViewSource,
 };
-pub use snapshot::{Catalog, Database, EnumLabel, EnumType, Object, Schema, SearchPath};
+pub use object::{Database, EnumLabel, EnumType, Object, Schema};
+pub use snapshot::{Catalog, SearchPath};
 pub use store::{CatalogCache, bootstrap};
 
 pub use ledgerline_engine::TreeId;

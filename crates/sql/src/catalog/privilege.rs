@@ -96,6 +96,10 @@ impl Privileges {
         Self::NAMED.iter().find(|named| named.1.eq_ignore_ascii_case(keyword)).map(|named| named.0)
     }
 
+    pub fn keywords(self) -> impl Iterator<Item = &'static str> {
+        Self::NAMED.into_iter().filter(move |named| self.contains(named.0)).map(|named| named.1)
+    }
+
     pub const fn with(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -126,6 +130,15 @@ pub type Acl = Option<Vec<Grant>>;
 pub struct Grant {
     pub grantee: Oid,
     pub privileges: Privileges,
+}
+
+impl Grant {
+    pub fn add_to(self, grants: &mut Vec<Grant>) {
+        match grants.iter_mut().find(|grant| grant.grantee == self.grantee) {
+            Some(grant) => grant.privileges = grant.privileges.with(self.privileges),
+            None => grants.push(self),
+        }
+    }
 }
 
 /// An object with an owner and an access list.
@@ -216,6 +229,24 @@ impl Secured for super::Database {
     }
     fn noun_and_name(&self) -> (&'static str, &str) {
         ("database", &self.name)
+    }
+}
+
+impl Secured for super::EnumType {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        Privileges::USAGE
+    }
+    fn public_by_default(&self) -> Privileges {
+        Privileges::USAGE
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        ("type", &self.name)
     }
 }
 

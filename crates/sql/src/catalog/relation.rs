@@ -3,7 +3,7 @@
 use ledgerline_value::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, Check, ForeignKey, Index, Oid, TreeId, Trigger};
+use super::{Acl, Check, ForeignKey, Index, KeySource, Oid, TreeId, Trigger};
 
 /// A column's position in [`Relation::columns`]. It never changes and is never reused, because a
 /// dropped column keeps its place. PostgreSQL's `attnum` is one more.
@@ -94,6 +94,7 @@ pub struct View {
     pub query: StoredSql,
     /// The query as it was created, from which `query` is derived again when a source changes.
     pub original: String,
+    /// What the relation names in `original` meant.
     pub sources: Vec<ViewSource>,
 }
 
@@ -121,8 +122,9 @@ pub struct Sequence {
     pub cycle: bool,
     /// The table and column with which it is dropped.
     pub owned_by: Option<(Oid, ColumnId)>,
-    /// Names the stored position. A restart takes a new one, which is how it can be rolled back.
-    pub counter: Oid,
+    /// Names the engine's counter, which no rollback undoes. So every change takes a new counter,
+    /// drawn at random: an oid may be given out again after a rollback.
+    pub counter: u64,
     /// The first value that `counter` hands out.
     pub first: i64,
 }
@@ -181,9 +183,31 @@ impl Relation {
         }
     }
 
+    /// The table and column that own it, if it is a sequence.
+    pub fn owning_column(&self) -> Option<(Oid, ColumnId)> {
+        self.sequence()?.owned_by
+    }
+
     /// The primary key, then the other indexes; nothing unless this is a table.
     pub fn indexes(&self) -> impl Iterator<Item = &Index> {
         self.table().into_iter().flat_map(Table::all_indexes)
+    }
+
+    /// Every expression on its columns, indexes, constraints and triggers.
+    pub(crate) fn expressions_mut(&mut self) -> Vec<&mut StoredSql> {
+        let mut all: Vec<_> = self.columns.iter_mut().filter_map(|c| c.default.as_mut()).collect();
+        if let RelationKind::Table(table) = &mut self.kind {
+            all.extend(table.checks.iter_mut().map(|check| &mut check.expression));
+            all.extend(table.triggers.iter_mut().filter_map(|trigger| trigger.when.as_mut()));
+            for index in table.primary_key.iter_mut().chain(&mut table.indexes) {
+                all.extend(&mut index.predicate);
+                all.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
+                    KeySource::Expression(expression) => Some(expression),
+                    KeySource::Column(_) => None,
+                }));
+            }
+        }
+        all
     }
 
     /// The word that PostgreSQL's messages use for this kind of relation.
@@ -207,6 +231,14 @@ impl Table {
             triggers: Vec::new(),
             options: Vec::new(),
         }
+    }
+
+    /// The names of its constraints, which share one name space.
+    pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
+        let keys = self.all_indexes().filter(|index| index.constraint.is_some());
+        (keys.map(|index| index.name.as_str()))
+            .chain(self.checks.iter().map(|check| check.name.as_str()))
+            .chain(self.foreign_keys.iter().map(|key| key.name.as_str()))
     }
 
     /// The primary key, then the other indexes.

@@ -5,59 +5,9 @@ use std::sync::Arc;
 
 use ledgerline_value::{Result, bail, error};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::store::{Header, Origin};
-use super::{Acl, ForeignKey, Function, Index, Oid, PG_CATALOG, Privileges, Relation, Role};
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Schema {
-    pub oid: Oid,
-    pub name: String,
-    pub owner: Oid,
-    pub acl: Acl,
-    pub comment: Option<String>,
-}
-
-/// The volume's one database.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Database {
-    pub name: String,
-    pub owner: Oid,
-    pub acl: Acl,
-    pub comment: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EnumType {
-    pub oid: Oid,
-    pub array_oid: Oid,
-    pub schema: Oid,
-    pub name: String,
-    pub owner: Oid,
-    pub comment: Option<String>,
-    /// In sort order.
-    pub labels: Vec<EnumLabel>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EnumLabel {
-    pub oid: Oid,
-    pub name: String,
-    /// Never changes. Ranks start far apart, so that a label can be added between two others.
-    pub rank: i64,
-}
-
-/// What is stored under one key of the catalog's tree.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Object {
-    Database(Arc<Database>),
-    Schema(Arc<Schema>),
-    Relation(Arc<Relation>),
-    Function(Arc<Function>),
-    Enum(Arc<EnumType>),
-    Role(Arc<Role>),
-}
+use super::{Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation, Role, Schema};
 
 /// The schemas in which a role's unqualified names are looked up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -132,6 +82,37 @@ impl Catalog {
 
     pub fn object(&self, oid: Oid) -> Option<&Object> {
         self.objects.get(&oid)
+    }
+
+    /// In order of creation.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.values()
+    }
+
+    pub fn user_relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations().filter(|relation| relation.oid >= super::FIRST_USER_OID)
+    }
+
+    /// The sequences that go with a table's columns.
+    pub fn sequences_of(&self, table: Oid) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations().filter(move |it| it.owning_column().is_some_and(|(oid, _)| oid == table))
+    }
+
+    /// The sequence of a serial or identity column.
+    pub fn sequence_of(&self, table: Oid, column: super::ColumnId) -> Option<&Arc<Relation>> {
+        let owned = self.sequences_of(table).filter(|it| it.owning_column() == Some((table, column)));
+        let default = self.relation(table)?.columns.get(column)?.default.as_ref();
+        owned.max_by_key(|it| default.is_some_and(|default| default.uses.contains(&it.oid)))
+    }
+
+    pub fn is_identity_sequence(&self, sequence: &Relation) -> bool {
+        let column = sequence.owning_column().and_then(|(table, id)| self.relation(table)?.columns.get(id));
+        let default = column.filter(|column| column.identity.is_some()).and_then(|c| c.default.as_ref());
+        default.is_some_and(|default| default.uses.contains(&sequence.oid))
+    }
+
+    pub fn role_name(&self, oid: Oid) -> &str {
+        self.role(oid).map_or("", |role| &role.name)
     }
 
     pub fn database(&self) -> &Arc<Database> {
@@ -325,30 +306,3 @@ impl Catalog {
     }
 }
 
-impl Object {
-    pub fn oid(&self) -> Oid {
-        match self {
-            Object::Database(_) => super::DATABASE,
-            Object::Schema(schema) => schema.oid,
-            Object::Relation(relation) => relation.oid,
-            Object::Function(function) => function.oid,
-            Object::Enum(ty) => ty.oid,
-            Object::Role(role) => role.oid,
-        }
-    }
-}
-
-macro_rules! into_object {
-    ($($type:ty => $variant:ident),*) => {$(
-        impl From<$type> for Object {
-            fn from(object: $type) -> Object {
-                Object::$variant(Arc::new(object))
-            }
-        }
-    )*};
-}
-
-into_object!(
-    Database => Database, Schema => Schema, Relation => Relation, Function => Function,
-    EnumType => Enum, Role => Role
-);

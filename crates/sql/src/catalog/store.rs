@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Grant, Object, Oid,
-    PUBLIC, PUBLIC_SCHEMA, Privileges, Role, Schema, ScramVerifier,
+    PUBLIC, PUBLIC_SCHEMA, Privileges, Relation, Role, Schema, ScramVerifier,
 };
 use crate::EngineResult;
 
@@ -121,6 +121,23 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// A relation as the newest commit has it, for what acts outside any snapshot.
+    pub(crate) async fn newest_relation(
+        &self,
+        txn: &mut Transaction,
+        oid: Oid,
+    ) -> Result<Option<Arc<Relation>>> {
+        let snapshot = txn.latest().sql()?;
+        if self.is_current(&snapshot) {
+            return Ok(self.relation(oid).cloned());
+        }
+        let stored = txn.get(&snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+        match stored.map(|bytes| decode(&bytes)).transpose()? {
+            Some(Object::Relation(relation)) => Ok(Some(relation)),
+            _ => Ok(None),
+        }
+    }
+
     fn with_origin(&self, origin: Origin) -> Catalog {
         let mut copy = self.clone();
         copy.origin = origin;
@@ -225,7 +242,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         ]),
         comment: Some("standard public schema".into()),
     };
-    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None };
+    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None, default_grants: Vec::new() };
     for object in [Object::from(superuser), public.into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }

@@ -1,11 +1,190 @@
 //! Statements that change the catalog.
+//!
+//! Each takes the catalog's lock, then the locks of the tables that it alters, and writes the
+//! changed objects as ordinary rows of its transaction. So it commits, rolls back, reaches replicas
+//! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
-use ledgerline_value::{Result, SqlError};
+mod access;
+mod alter;
+mod column;
+mod concurrently;
+mod constraint;
+pub(crate) mod dependency;
+mod drop;
+mod enums;
+mod function;
+mod grant;
+pub(crate) mod index;
+mod maintenance;
+mod owner;
+mod rename;
+mod rewrite;
+mod role;
+mod schema;
+mod sequence;
+mod stored;
+mod syntax;
+mod table;
+mod target;
+mod trigger;
+mod view;
+
+use futures::future::BoxFuture;
+use ledgerline_value::{Result, SqlError, bail};
 use pg_query::NodeEnum;
+use pg_query::protobuf::ObjectType;
 
+use self::syntax::{refuse, required};
 use crate::Context;
+use crate::catalog::Catalog;
+
+/// What to call a statement in "… cannot run inside a transaction block", if it is one of those.
+pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
+    match statement {
+        NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => Some("VACUUM"),
+        NodeEnum::IndexStmt(index) if index.concurrent => Some("CREATE INDEX CONCURRENTLY"),
+        NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
+        _ => None,
+    }
+}
 
 /// Runs any statement that is not a query or the session's own, and returns its command tag.
-pub async fn execute(_cx: &mut Context, _statement: &NodeEnum) -> Result<String> {
-    Err(SqlError::unsupported("this statement"))
+///
+/// Boxed, because a default or a check may call a function that runs DDL.
+pub fn execute<'a>(cx: &'a mut Context, statement: &'a NodeEnum) -> BoxFuture<'a, Result<String>> {
+    Box::pin(async move {
+        let tag = tag(statement);
+        match statement {
+            NodeEnum::LockStmt(lock) => maintenance::lock(cx, lock).await?,
+            NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(cx, vacuum).await?,
+            _ => {
+                if cx.exec.read_only || cx.txn.check_writable().is_err() {
+                    bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {tag} in a read-only transaction");
+                }
+                Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+                cx.resolve_path();
+                if let Some(rows) = change(cx, statement, &tag).await? {
+                    return Ok(format!("SELECT {rows}"));
+                }
+            }
+        }
+        Ok(tag)
+    })
+}
+
+/// Returns the number of rows if the statement filled a table from a query.
+async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Option<u64>> {
+    use NodeEnum::*;
+    // One box for each arm keeps the largest statement's state off every caller's stack.
+    let work: BoxFuture<Result<()>> = match statement {
+        CreateTableAsStmt(create) => {
+            refuse(create.objtype() != ObjectType::ObjectTable, "a materialized view")?;
+            let (into, query) = (required(&create.into)?, required(&required(&create.query)?.node)?);
+            return Box::pin(table::create_as(cx, into, query, create.if_not_exists)).await;
+        }
+        SelectStmt(select) => {
+            let mut select = select.clone();
+            let into = select.into_clause.take();
+            return Box::pin(table::create_as(cx, required(&into)?, &SelectStmt(select), false)).await;
+        }
+        CreateStmt(it) => Box::pin(table::create(cx, it)),
+        AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),
+        IndexStmt(it) => Box::pin(index::create(cx, it)),
+        ReindexStmt(it) => Box::pin(maintenance::reindex(cx, it)),
+        ViewStmt(it) => Box::pin(view::create(cx, it)),
+        CreateSeqStmt(it) => Box::pin(sequence::create(cx, it)),
+        AlterSeqStmt(it) => Box::pin(sequence::alter(cx, it)),
+        CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
+        AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
+        CreateFunctionStmt(it) => Box::pin(function::create(cx, it)),
+        AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
+        CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
+        CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
+        DropStmt(it) => Box::pin(drop::drop(cx, it)),
+        TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),
+        RenameStmt(it) => Box::pin(rename::rename(cx, it)),
+        AlterObjectSchemaStmt(it) => Box::pin(rename::set_schema(cx, it)),
+        CommentStmt(it) => Box::pin(rename::comment(cx, it)),
+        AlterOwnerStmt(it) => Box::pin(owner::alter(cx, it)),
+        ReassignOwnedStmt(it) => Box::pin(owner::reassign(cx, it)),
+        DropOwnedStmt(it) => Box::pin(owner::drop_owned(cx, it)),
+        GrantStmt(it) => Box::pin(grant::grant(cx, it)),
+        AlterDefaultPrivilegesStmt(it) => Box::pin(grant::alter_defaults(cx, it)),
+        CreateRoleStmt(it) => Box::pin(role::create(cx, it)),
+        AlterRoleStmt(it) => Box::pin(role::alter(cx, it)),
+        AlterRoleSetStmt(it) => Box::pin(role::alter_settings(cx, it)),
+        DropRoleStmt(it) => Box::pin(role::drop(cx, it)),
+        GrantRoleStmt(it) => Box::pin(role::grant(cx, it)),
+        CreateExtensionStmt(it) if it.extname == "plpgsql" && it.if_not_exists => {
+            cx.tell("extension \"plpgsql\" already exists, skipping");
+            return Ok(None);
+        }
+        _ => return Err(SqlError::unsupported(tag)),
+    };
+    work.await.map(|()| None)
+}
+
+fn tag(statement: &NodeEnum) -> String {
+    use NodeEnum::*;
+    let of = |verb: &str, kind| format!("{verb} {}", target::keywords(kind));
+    let fixed = match statement {
+        DropStmt(it) => return of("DROP", it.remove_type()),
+        AlterTableStmt(it) => return of("ALTER", it.objtype()),
+        AlterFunctionStmt(it) => return of("ALTER", it.objtype()),
+        AlterOwnerStmt(it) => return of("ALTER", it.object_type()),
+        AlterObjectSchemaStmt(it) => return of("ALTER", it.object_type()),
+        RenameStmt(it) => match it.rename_type() {
+            ObjectType::ObjectColumn => return of("ALTER", it.relation_type()),
+            ObjectType::ObjectTabconstraint => "ALTER TABLE",
+            kind => return of("ALTER", kind),
+        },
+        DefineStmt(it) => return of("CREATE", it.kind()),
+        CreateStmt(_) => "CREATE TABLE",
+        CreateTableAsStmt(_) => "CREATE TABLE AS",
+        SelectStmt(_) => "SELECT INTO",
+        IndexStmt(_) => "CREATE INDEX",
+        ViewStmt(_) => "CREATE VIEW",
+        RuleStmt(_) => "CREATE RULE",
+        CreateSeqStmt(_) => "CREATE SEQUENCE",
+        AlterSeqStmt(_) => "ALTER SEQUENCE",
+        CreateEnumStmt(_) => "CREATE TYPE",
+        CompositeTypeStmt(_) => "CREATE TYPE for a composite type",
+        AlterEnumStmt(_) => "ALTER TYPE",
+        CreateFunctionStmt(it) if it.is_procedure => "CREATE PROCEDURE",
+        CreateTrigStmt(_) => "CREATE TRIGGER",
+        CreatedbStmt(_) => "CREATE DATABASE",
+        DropdbStmt(_) => "DROP DATABASE",
+        TruncateStmt(_) => "TRUNCATE TABLE",
+        LockStmt(_) => "LOCK TABLE",
+        VacuumStmt(it) if !it.is_vacuumcmd => "ANALYZE",
+        GrantStmt(it) if !it.is_grant => "REVOKE",
+        GrantRoleStmt(it) if !it.is_grant => "REVOKE ROLE",
+        AlterRoleSetStmt(_) => "ALTER ROLE",
+        other => return spell(variant_name(other).trim_end_matches("Stmt")),
+    };
+    fixed.to_owned()
+}
+
+/// `CreateRoleStmt`, without formatting the rest of the tree.
+fn variant_name(node: &NodeEnum) -> String {
+    struct FirstWord(String);
+    impl std::fmt::Write for FirstWord {
+        fn write_str(&mut self, word: &str) -> std::fmt::Result {
+            self.0.push_str(word);
+            Err(std::fmt::Error)
+        }
+    }
+    let mut first = FirstWord(String::new());
+    let _ = std::fmt::write(&mut first, format_args!("{node:?}"));
+    first.0
+}
+
+/// `CreateRole` as `CREATE ROLE`.
+fn spell(camel_case: &str) -> String {
+    let mut words = String::new();
+    for letter in camel_case.chars() {
+        words.extend((letter.is_uppercase() && !words.is_empty()).then_some(' '));
+        words.push(letter.to_ascii_uppercase());
+    }
+    words
 }

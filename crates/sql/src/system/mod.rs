@@ -37,3 +37,6 @@ pub async fn rows(_cx: &mut Context, _relation: &Relation) -> Result<Vec<Vec<Val
 pub(crate) fn catalog() -> Catalog {
     Catalog::default()
 }
+
+pub(crate) fn support_function_oid(_: &str) -> Option<u32> { None }
+pub(crate) fn support_function_name(_: u32) -> Option<&'static str> { None }

@@ -1,0 +1,269 @@
+//! Finds where stored SQL names something, and rewrites those names.
+//!
+//! The parse tree says what each name is and where it starts; the scanner says where it ends.
+
+use std::ops::Range;
+
+use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::{ObjectNames, Result, SqlError, Type};
+use pg_query::protobuf::ScanToken;
+use serde_json::Value as Json;
+
+use super::{Namer, Oid, StoredSql};
+use crate::parse::{Mode, parse_with};
+
+/// Enough to walk the deepest tree that the parser lets through, in an unoptimised build.
+pub(crate) const WALK_STACK: usize = 64 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Mention {
+    pub kind: Kind,
+    /// The dotted parts, unquoted. A star is `*`.
+    pub parts: Vec<String>,
+    pub span: Range<usize>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Kind {
+    Relation { alias: Option<String>, renames_columns: bool },
+    /// A string that stands for a `regclass`, as in `nextval('s')`.
+    ClassLiteral,
+    Function,
+    Type,
+    /// Also a column in `USING`, and a star for `NATURAL`; those have an empty span.
+    Column,
+}
+
+impl Mention {
+    pub fn name(&self) -> &str {
+        self.parts.last().map_or("", String::as_str)
+    }
+
+    /// The part before the name, or nothing.
+    pub fn qualifier(&self) -> &str {
+        self.parts.iter().nth_back(1).map_or("", String::as_str)
+    }
+}
+
+/// Every name in one query or expression, in the order of the text.
+pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
+    let broken = |cause: &dyn std::fmt::Display| SqlError::internal(format!("stored SQL: {cause}"));
+    let tokens = pg_query::scan_tokens(sql).map_err(|cause| broken(&cause))?;
+    let mut walk = Walk { sql, tokens, ctes: Vec::new(), found: Vec::new() };
+    for statement in parse_with(sql, mode)? {
+        // The tree has some 250 kinds of node and no visitor, but it can describe itself.
+        stacker::grow(WALK_STACK, || serde_json::to_value(&statement.node).map(|j| walk.visit(&j)))
+            .map_err(|cause| broken(&cause))?;
+    }
+    walk.found.sort_by_key(|mention| mention.span.start);
+    Ok(walk.found)
+}
+
+/// Replaces each mention for which `replace` gives text.
+pub(crate) fn rewrite(
+    sql: &str,
+    mode: Mode,
+    mut replace: impl FnMut(&Mention) -> Result<Option<String>>,
+) -> Result<String> {
+    let mut out = String::new();
+    let mut copied = 0;
+    for mention in find(sql, mode)? {
+        if !mention.span.is_empty()
+            && mention.span.start >= copied
+            && let Some(text) = replace(&mention)?
+        {
+            out.push_str(&sql[copied..mention.span.start]);
+            out.push_str(&text);
+            copied = mention.span.end;
+        }
+    }
+    Ok(out + &sql[copied..])
+}
+
+/// The object that a mention means to `from`, with its name as `to` writes it. `None` for columns
+/// and for built-in functions and types. A call means a user's function only if `uses` has it.
+pub(crate) fn translate(
+    mention: &Mention,
+    uses: &[Oid],
+    from: &Namer,
+    to: &Namer,
+) -> Result<Option<(Oid, String)>> {
+    let (schema, name) = (mention.qualifier(), mention.name());
+    Ok(match mention.kind {
+        Kind::Relation { .. } => {
+            let oid = from.catalog.resolve_relation(&from.path, schema, name)?.oid;
+            to.class(oid).map(|name| (oid, name))
+        }
+        Kind::ClassLiteral if name.bytes().all(|byte| byte.is_ascii_digit()) => None,
+        Kind::ClassLiteral => {
+            let oid = from.oid_of(&Type::RegClass, name)?;
+            to.class(oid).map(|name| (oid, quote_literal(&name)))
+        }
+        Kind::Function => {
+            let candidates = from.catalog.find_functions(&from.path, schema, name)?;
+            let used = candidates.iter().find(|function| uses.contains(&function.oid));
+            let function = used.and_then(|function| to.catalog.function(function.oid));
+            function.map(|function| (function.oid, to.function(function)))
+        }
+        Kind::Type => from.catalog.find_type(&from.path, schema, name)?.and_then(|ty| {
+            Some((from.catalog.type_definition(ty.oid())?.oid(), to.ty(&ty, -1)))
+        }),
+        Kind::Column => None,
+    })
+}
+
+impl StoredSql {
+    /// The text with the names that `to` gives to what they meant to `from`.
+    pub(crate) fn translated(&self, mode: Mode, from: &Namer, to: &Namer) -> Result<String> {
+        if self.uses.is_empty() {
+            return Ok(self.sql.clone());
+        }
+        rewrite(&self.sql, mode, |mention| {
+            Ok(translate(mention, &self.uses, from, to)?.map(|(_, name)| name))
+        })
+    }
+
+    /// An expression as a client should see it: qualified only where its search path needs that.
+    pub(crate) fn shown(&self, namer: &Namer) -> String {
+        let stored = Namer::qualifying(&namer.catalog);
+        self.translated(Mode::Expression, &stored, namer).unwrap_or_else(|_| self.sql.clone())
+    }
+}
+
+struct Walk<'a> {
+    sql: &'a str,
+    tokens: Vec<ScanToken>,
+    /// The `WITH` queries in scope, which hide relations of the same name.
+    ctes: Vec<String>,
+    found: Vec<Mention>,
+}
+
+impl Walk<'_> {
+    fn visit(&mut self, json: &Json) {
+        let fields = match json {
+            Json::Array(items) => return items.iter().for_each(|item| self.visit(item)),
+            Json::Object(fields) => fields,
+            _ => return,
+        };
+        let outer_ctes = self.ctes.len();
+        self.enter_with(&json["with_clause"]);
+        for (field, value) in fields {
+            match field.as_str() {
+                // `FOR UPDATE OF` names aliases, though it spells them as relations.
+                "with_clause" | "locked_rels" => continue,
+                "RangeVar" => self.relation(value),
+                "ColumnRef" => self.add(Kind::Column, names(&value["fields"]), value),
+                "type_name" => self.add(Kind::Type, names(&value["names"]), value),
+                "FuncCall" => self.call(value),
+                "TypeCast" if names(&value["type_name"]["names"]).ends_with(&["regclass".into()]) => {
+                    self.class_literal(&value["arg"]);
+                }
+                "using_clause" => self.implied_columns(names(value)),
+                "is_natural" if value == true => self.implied_columns(vec!["*".into()]),
+                _ => {}
+            }
+            self.visit(value);
+        }
+        self.ctes.truncate(outer_ctes);
+    }
+
+    fn enter_with(&mut self, with: &Json) {
+        let ctes = with["ctes"].as_array().into_iter().flatten();
+        let ctes = ctes.map(|cte| &cte["node"]["CommonTableExpr"]);
+        if with["recursive"] == true {
+            self.ctes.extend(ctes.clone().map(|cte| text(&cte["ctename"])));
+        }
+        for cte in ctes {
+            self.visit(cte);
+            self.ctes.push(text(&cte["ctename"]));
+        }
+    }
+
+    fn relation(&mut self, node: &Json) {
+        let parts = ["catalogname", "schemaname", "relname"].map(|part| text(&node[part]));
+        let parts: Vec<String> = parts.into_iter().filter(|part| !part.is_empty()).collect();
+        if matches!(&parts[..], [name] if self.ctes.contains(name)) {
+            return;
+        }
+        let alias = node["alias"]["aliasname"].as_str().map(str::to_owned);
+        let renames_columns = !names(&node["alias"]["colnames"]).is_empty();
+        self.add(Kind::Relation { alias, renames_columns }, parts, node);
+        // Without inheritance `ONLY` means nothing, and it could not precede a subquery.
+        if node["inh"] == false
+            && let Some(mention) = self.found.last_mut()
+            && self.sql[..mention.span.start].ends_with("ONLY ")
+        {
+            mention.span.start -= "ONLY ".len();
+        }
+    }
+
+    fn call(&mut self, node: &Json) {
+        let parts = names(&node["funcname"]);
+        if matches!(parts.last().map(String::as_str), Some("nextval" | "currval" | "setval")) {
+            self.class_literal(&node["args"][0]);
+        }
+        self.add(Kind::Function, parts, node);
+    }
+
+    fn class_literal(&mut self, node: &Json) {
+        let constant = &node["node"]["AConst"];
+        if let Some(name) = constant["val"]["Sval"]["sval"].as_str() {
+            self.add(Kind::ClassLiteral, vec![name.into()], constant);
+        }
+    }
+
+    fn implied_columns(&mut self, columns: Vec<String>) {
+        let mention = |name| Mention { kind: Kind::Column, parts: vec![name], span: 0..0 };
+        self.found.extend(columns.into_iter().map(mention));
+    }
+
+    fn add(&mut self, kind: Kind, parts: Vec<String>, node: &Json) {
+        if parts.is_empty() {
+            return;
+        }
+        let location = node["location"].as_i64().unwrap_or(-1);
+        let first = self.tokens.binary_search_by_key(&location, |token| token.start.into());
+        let tokens = first.ok().and_then(|first| self.tokens.get(first..first + 2 * parts.len() - 1));
+        let span = match tokens {
+            Some([first, .., last] | [first @ last]) => first.start as usize..last.end as usize,
+            _ => 0..0,
+        };
+        self.found.push(Mention { kind, parts, span });
+    }
+}
+
+fn text(json: &Json) -> String {
+    json.as_str().unwrap_or_default().to_owned()
+}
+
+fn names(list: &Json) -> Vec<String> {
+    let part = |item: &Json| item["node"]["String"]["sval"].as_str().unwrap_or("*").to_owned();
+    list.as_array().into_iter().flatten().map(part).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bracketed(sql: &str, wanted: fn(&Kind) -> bool) -> String {
+        let bracket = |m: &Mention| Ok(wanted(&m.kind).then(|| format!("<{}>", m.parts.join("/"))));
+        rewrite(sql, Mode::Statements, bracket).unwrap()
+    }
+
+    #[test]
+    fn a_with_query_hides_a_table_only_where_it_is_in_scope() {
+        let sql = "WITH a AS (SELECT * FROM a) SELECT * FROM a, s.a, ONLY \"B\" b FOR UPDATE OF b";
+        assert_eq!(
+            bracketed(sql, |kind| matches!(kind, Kind::Relation { .. })),
+            "WITH a AS (SELECT * FROM <a>) SELECT * FROM a, <s/a>, <B> b FOR UPDATE OF b"
+        );
+    }
+
+    #[test]
+    fn sequences_named_in_strings_are_found() {
+        assert_eq!(
+            bracketed("SELECT nextval('a'), 'b'::regclass, 'c'", |kind| *kind == Kind::ClassLiteral),
+            "SELECT nextval(<a>), <b>::regclass, 'c'"
+        );
+    }
+}

@@ -1,0 +1,125 @@
+//! The kinds of object that the catalog stores.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Acl, DefaultGrants, Function, Oid, Relation, Role, Secured};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+/// The volume's one database.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    pub default_grants: Vec<DefaultGrants>,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+    /// In sort order.
+    pub labels: Vec<EnumLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumLabel {
+    pub oid: Oid,
+    pub name: String,
+    /// Never changes. Ranks start far apart, so that a label can be added between two others.
+    pub rank: i64,
+}
+
+/// What is stored under one key of the catalog's tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Database(Arc<Database>),
+    Schema(Arc<Schema>),
+    Relation(Arc<Relation>),
+    Function(Arc<Function>),
+    Enum(Arc<EnumType>),
+    Role(Arc<Role>),
+}
+
+impl Object {
+    /// Everything but a role.
+    pub fn secured(&self) -> Option<&dyn Secured> {
+        match self {
+            Object::Database(it) => Some(&**it),
+            Object::Schema(it) => Some(&**it),
+            Object::Relation(it) => Some(&**it),
+            Object::Function(it) => Some(&**it),
+            Object::Enum(it) => Some(&**it),
+            Object::Role(_) => None,
+        }
+    }
+
+    pub(crate) fn owner_and_acl_mut(&mut self) -> Option<(&mut Oid, &mut Acl)> {
+        macro_rules! fields {
+            ($object:expr) => {{
+                let object = Arc::make_mut($object);
+                Some((&mut object.owner, &mut object.acl))
+            }};
+        }
+        match self {
+            Object::Database(it) => fields!(it),
+            Object::Schema(it) => fields!(it),
+            Object::Relation(it) => fields!(it),
+            Object::Function(it) => fields!(it),
+            Object::Enum(it) => fields!(it),
+            Object::Role(_) => None,
+        }
+    }
+
+    /// The schema that it lives in, if it lives in one.
+    pub fn schema(&self) -> Option<Oid> {
+        match self {
+            Object::Relation(it) => Some(it.schema),
+            Object::Function(it) => Some(it.schema),
+            Object::Enum(it) => Some(it.schema),
+            _ => None,
+        }
+    }
+
+    pub fn oid(&self) -> Oid {
+        match self {
+            Object::Database(_) => super::DATABASE,
+            Object::Schema(schema) => schema.oid,
+            Object::Relation(relation) => relation.oid,
+            Object::Function(function) => function.oid,
+            Object::Enum(ty) => ty.oid,
+            Object::Role(role) => role.oid,
+        }
+    }
+}
+
+macro_rules! into_object {
+    ($($type:ty => $variant:ident),*) => {$(
+        impl From<$type> for Object {
+            fn from(object: $type) -> Object {
+                Object::$variant(Arc::new(object))
+            }
+        }
+    )*};
+}
+
+into_object!(
+    Database => Database, Schema => Schema, Relation => Relation, Function => Function,
+    EnumType => Enum, Role => Role
+);

@@ -1,0 +1,205 @@
+//! The steps that all DDL shares: find an object, check the right to change it, lock it, save it.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{LockMode, LockName, Wait};
+use ledgerline_value::{Result, SqlError, bail, error, state};
+use pg_query::protobuf::{RoleSpec, RoleSpecType};
+
+use super::syntax::{Name, refuse};
+use crate::catalog::{
+    ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC, Privileges,
+    Relation, Schema, Secured, Table,
+};
+use crate::session::Severity;
+use crate::{Context, EngineResult};
+
+/// PostgreSQL's limit on a name, in bytes.
+pub(super) const MAX_NAME_BYTES: usize = 63;
+
+impl Context {
+    pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
+        self.catalog.put(&mut self.txn, object.into()).await?;
+        self.resolve_path();
+        Ok(())
+    }
+
+    pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {
+        self.catalog.delete(&mut self.txn, oid).await?;
+        self.resolve_path();
+        Ok(())
+    }
+
+    pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
+        self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
+    }
+
+    /// A copy to change, and then to [`Context::save`].
+    pub(super) fn draft(&self, oid: Oid) -> Result<Relation> {
+        let relation = self.catalog.relation(oid).map(|relation| Relation::clone(relation));
+        relation.ok_or_else(|| error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist"))
+    }
+
+    pub(super) fn tell(&mut self, message: impl Into<String>) {
+        self.session.notice(Severity::Notice, SqlError::new(state::SUCCESSFUL_COMPLETION, message));
+    }
+
+    pub(super) fn warn(&mut self, message: impl Into<String>) {
+        self.session.notice(Severity::Warning, SqlError::new(state::WARNING, message));
+    }
+
+    /// `IF EXISTS` and `IF NOT EXISTS`: if `lenient`, an error that says that the object is missing,
+    /// or is there already, becomes a notice.
+    pub(super) fn or_skip<T>(&mut self, lenient: bool, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(found) => Ok(Some(found)),
+            Err(mut error) if lenient && is_about_existence(&error) => {
+                error.message.push_str(", skipping");
+                error.position = None;
+                self.session.notice(Severity::Notice, error);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn find_schema(&self, name: &str) -> Result<&Arc<Schema>> {
+        let schema = self.catalog.schema_named(name);
+        schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
+    }
+
+    /// The schema for a new object, in which the current role may create it.
+    pub(super) fn creation_schema(&self, qualifier: &str) -> Result<Oid> {
+        refuse(qualifier == "pg_temp", "a temporary object")?;
+        let schema = match (qualifier, self.path.schemas.first()) {
+            ("", None) => bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+            ("", Some(first)) => self.find_schema(self.catalog.schema_name(*first))?,
+            (name, _) => self.find_schema(name)?,
+        };
+        refuse_system_schema(schema)?;
+        self.catalog.require(self.path.role, &**schema, Privileges::CREATE)?;
+        Ok(schema.oid)
+    }
+
+    pub(super) fn find_relation(&self, name: Name) -> Result<Arc<Relation>> {
+        if !name.schema.is_empty() {
+            self.find_schema(name.schema)?;
+        }
+        self.catalog.resolve_relation(&self.path, name.schema, name.name).cloned()
+    }
+
+    pub(super) fn require_owner(&self, object: &dyn Secured) -> Result<()> {
+        self.catalog.require_owner(self.path.role, object)
+    }
+
+    /// Checks that the current role may alter a relation, and locks it. The catalog's own lock is
+    /// held already, so the definition cannot change during the wait.
+    pub(super) async fn claim(&mut self, relation: &Relation, mode: LockMode) -> Result<()> {
+        refuse_system_relation(relation)?;
+        self.require_owner(relation)?;
+        self.lock_object(relation.oid, mode).await
+    }
+
+    pub(super) fn find_role(&self, name: &str) -> Result<Oid> {
+        let role = self.catalog.role_named(name).map(|role| role.oid);
+        role.ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
+    }
+
+    /// May be [`PUBLIC`].
+    pub(super) fn grantee(&self, spec: &RoleSpec) -> Result<Oid> {
+        match spec.roletype() {
+            RoleSpecType::RolespecPublic => Ok(PUBLIC),
+            _ => self.specified_role(spec),
+        }
+    }
+
+    pub(super) fn specified_role(&self, spec: &RoleSpec) -> Result<Oid> {
+        match spec.roletype() {
+            RoleSpecType::RolespecCurrentRole | RoleSpecType::RolespecCurrentUser => Ok(self.path.role),
+            RoleSpecType::RolespecSessionUser => Ok(self.session.settings.session_role),
+            RoleSpecType::RolespecPublic => bail!(UNDEFINED_OBJECT, "role \"public\" does not exist"),
+            _ => self.find_role(&spec.rolename),
+        }
+    }
+
+    /// Fails if a relation, an index or a type in `schema` has this name.
+    pub(super) fn require_free(&self, schema: Oid, name: &str) -> Result<()> {
+        if self.catalog.class_in(schema, name).is_some() {
+            bail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
+        }
+        if self.catalog.enum_in(schema, name).is_some() {
+            bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+        }
+        Ok(())
+    }
+
+    /// The name that PostgreSQL would make up, such as `payments_rider_fkey`.
+    pub(super) fn choose_name(&self, table: &Relation, columns: &[&str], label: &str) -> String {
+        let in_schema = |other: &&Arc<Relation>| other.schema == table.schema;
+        let taken = |name: &str| {
+            let others = self.catalog.relations().filter(in_schema).filter_map(|r| r.table());
+            let mut constraints = others.chain(table.table()).flat_map(Table::constraint_names);
+            self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
+        };
+        let columns = columns.join("_");
+        let mut name = object_name(&table.name, &columns, label);
+        for attempt in 1.. {
+            if !taken(&name) {
+                break;
+            }
+            name = object_name(&table.name, &columns, &format!("{label}{attempt}"));
+        }
+        name
+    }
+}
+
+fn is_about_existence(error: &SqlError) -> bool {
+    use state::*;
+    let missing = [UNDEFINED_TABLE, UNDEFINED_OBJECT, UNDEFINED_FUNCTION, UNDEFINED_COLUMN];
+    let present = [DUPLICATE_TABLE, DUPLICATE_OBJECT, DUPLICATE_COLUMN, DUPLICATE_SCHEMA];
+    error.state == INVALID_SCHEMA_NAME || missing.iter().chain(&present).any(|s| *s == error.state)
+}
+
+/// Joins the parts, cutting the longer of the first two until the name fits.
+fn object_name<'a>(mut table: &'a str, mut columns: &'a str, label: &str) -> String {
+    let room = MAX_NAME_BYTES - label.len() - 1 - usize::from(!columns.is_empty());
+    while table.len() + columns.len() > room {
+        let longer = if table.len() > columns.len() { &mut table } else { &mut columns };
+        *longer = &longer[..longer.char_indices().next_back().map_or(0, |(at, _)| at)];
+    }
+    let parts = [table, columns, label].into_iter().filter(|part| !part.is_empty());
+    parts.collect::<Vec<_>>().join("_")
+}
+
+pub(super) fn refuse_system_relation(relation: &Relation) -> Result<()> {
+    if relation.oid < FIRST_USER_OID {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system catalog", relation.name);
+    }
+    Ok(())
+}
+
+pub(super) fn refuse_system_schema(schema: &Schema) -> Result<()> {
+    if matches!(schema.oid, PG_CATALOG | INFORMATION_SCHEMA) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system schema", schema.name);
+    }
+    Ok(())
+}
+
+pub(super) fn table_of(relation: &Relation) -> Result<&Table> {
+    relation.table().ok_or_else(|| not_a_table(&relation.name))
+}
+
+pub(super) fn table_mut(relation: &mut Relation) -> Result<&mut Table> {
+    let error = not_a_table(&relation.name);
+    relation.table_mut().ok_or(error)
+}
+
+fn not_a_table(name: &str) -> SqlError {
+    error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table")
+}
+
+pub(super) fn column_of(relation: &Relation, name: &str) -> Result<ColumnId> {
+    relation.column_id(name).ok_or_else(|| {
+        error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", relation.name)
+    })
+}

@@ -1,0 +1,159 @@
+//! `ALTER TABLE`.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, SqlError, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    AlterTableCmd, AlterTableStmt, AlterTableType, ConstrType, Constraint, DropBehavior, Node,
+};
+
+use super::access::{table_mut, table_of};
+use super::constraint::{self, Contents};
+use super::dependency::Item;
+use super::syntax::{Name, each, refuse, required};
+use super::table::storage_options;
+use super::{column, drop, owner, stored, target};
+use crate::Context;
+use crate::catalog::{Oid, Relation};
+
+pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
+    let found = target::class(cx, Name::of(required(&statement.relation)?)?, statement.objtype());
+    let Some(item) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
+    let mut commands: Vec<&AlterTableCmd> =
+        each!(statement.cmds, AlterTableCmd).map(|command| &**command).collect();
+    let Item::Relation(oid) = item else {
+        // An index always has its table's owner, and dumps of old say so.
+        let changes_owner = |c: &&AlterTableCmd| c.subtype() == AlterTableType::AtChangeOwner;
+        return refuse(!commands.iter().all(changes_owner), "this form of ALTER INDEX");
+    };
+    let mode = commands.iter().map(|command| lock_mode(command)).max();
+    cx.claim(&cx.draft(oid)?, mode.unwrap_or(LockMode::AccessExclusive)).await?;
+    commands.sort_by_key(|command| pass(command.subtype()));
+    let before = cx.catalog.clone();
+    for command in commands {
+        Box::pin(apply(cx, oid, command)).await?;
+    }
+    stored::follow_changes(cx, &before).await
+}
+
+fn constraint_of(command: &AlterTableCmd) -> Option<&Constraint> {
+    match command.def.as_ref()?.node.as_ref()? {
+        NodeEnum::Constraint(constraint) => Some(constraint),
+        _ => None,
+    }
+}
+
+pub(super) fn list_of(command: &AlterTableCmd) -> &[Node] {
+    match command.def.as_ref().and_then(|def| def.node.as_ref()) {
+        Some(NodeEnum::List(list)) => &list.items,
+        _ => &[],
+    }
+}
+
+fn lock_mode(command: &AlterTableCmd) -> LockMode {
+    use AlterTableType::*;
+    let adds_foreign_key =
+        constraint_of(command).is_some_and(|c| c.contype() == ConstrType::ConstrForeign);
+    match command.subtype() {
+        AtValidateConstraint | AtSetRelOptions | AtResetRelOptions => LockMode::ShareUpdateExclusive,
+        AtAddConstraint if adds_foreign_key => LockMode::ShareRowExclusive,
+        AtEnableTrig | AtEnableTrigUser | AtEnableTrigAll | AtDisableTrig | AtDisableTrigUser => {
+            LockMode::ShareRowExclusive
+        }
+        _ => LockMode::AccessExclusive,
+    }
+}
+
+/// PostgreSQL runs one statement's commands in this order, and not as they are written.
+fn pass(kind: AlterTableType) -> u8 {
+    use AlterTableType::*;
+    match kind {
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity | AtDropExpression => 0,
+        AtColumnDefault => 3,
+        AtAlterColumnType => 1,
+        AtAddColumn => 2,
+        AtSetNotNull => 4,
+        _ => 5,
+    }
+}
+
+async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()> {
+    use AlterTableType::*;
+    let mut table = cx.draft(oid)?;
+    let name = command.name.as_str();
+    if command.subtype() == AtChangeOwner {
+        let role = cx.specified_role(required(&command.newowner)?)?;
+        return owner::change(cx, Item::Relation(oid), role).await;
+    }
+    refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
+    table_of(&table)?;
+    match command.subtype() {
+        AtAddColumn => column::add(cx, &mut table, command).await?,
+        AtDropColumn | AtDropConstraint => {
+            let found = match command.subtype() {
+                AtDropColumn => target::column(&table, name),
+                _ => target::constraint(&table, name),
+            };
+            let items = cx.or_skip(command.missing_ok, found)?.into_iter().collect();
+            return drop::items(cx, items, command.behavior() == DropBehavior::DropCascade).await;
+        }
+        AtColumnDefault => column::set_default(cx, &mut table, name, command.def.as_deref())?,
+        AtSetNotNull => column::set_not_null(cx, &mut table, name).await?,
+        AtDropNotNull => column::drop_not_null(&mut table, name)?,
+        AtAlterColumnType => column::set_type(cx, &mut table, command).await?,
+        AtAddIdentity => {
+            column::add_identity(cx, &mut table, name, required(&constraint_of(command))?).await?;
+        }
+        AtSetIdentity => column::set_identity(cx, &mut table, name, list_of(command)).await?,
+        AtDropIdentity => return column::drop_identity(cx, table, command).await,
+        AtDropExpression => column::drop_expression(cx, &mut table, command)?,
+        AtAddConstraint => {
+            let constraint = Constraint::clone(required(&constraint_of(command))?);
+            constraint::add_all(cx, &mut table, vec![constraint], Contents::Unknown).await?;
+        }
+        AtValidateConstraint => constraint::validate(cx, &mut table, name).await?,
+        AtAlterConstraint => set_timing(&mut table, command)?,
+        AtEnableTrig | AtDisableTrig => {
+            let missing = target::no_trigger(&table, name);
+            let triggers = &mut table_mut(&mut table)?.triggers;
+            let trigger = triggers.iter_mut().find(|trigger| trigger.name == name).ok_or(missing)?;
+            trigger.enabled = command.subtype() == AtEnableTrig;
+        }
+        kind @ (AtEnableTrigUser | AtEnableTrigAll | AtDisableTrigUser | AtDisableTrigAll) => {
+            let has_foreign_keys = !table_of(&table)?.foreign_keys.is_empty()
+                || !cx.catalog.references_to(oid).is_empty();
+            refuse(kind == AtDisableTrigAll && has_foreign_keys, "disabling foreign keys")?;
+            let enabled = matches!(kind, AtEnableTrigUser | AtEnableTrigAll);
+            table_mut(&mut table)?.triggers.iter_mut().for_each(|trigger| trigger.enabled = enabled);
+        }
+        kind @ (AtSetRelOptions | AtResetRelOptions) => {
+            let given = storage_options(list_of(command))?;
+            let same = |a: &str, b: &str| a.split('=').next() == b.split('=').next();
+            let options = &mut table_mut(&mut table)?.options;
+            options.retain(|old| !given.iter().any(|new| same(old, new)));
+            options.extend(given.into_iter().filter(|_| kind == AtSetRelOptions));
+        }
+        // Every table is so already.
+        AtSetLogged | AtDropOids | AtDropCluster | AtDisableRowSecurity | AtNoForceRowSecurity => {}
+        other => {
+            let form = super::spell(other.as_str_name().trim_start_matches("AT_"));
+            return Err(SqlError::unsupported(format_args!("ALTER TABLE … {form}")));
+        }
+    }
+    cx.save(table).await
+}
+
+/// `ALTER CONSTRAINT … DEFERRABLE`.
+fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
+    let Some(NodeEnum::AtalterConstraint(change)) = &required(&command.def)?.node else {
+        return Err(error!(INTERNAL_ERROR, "ALTER CONSTRAINT without a constraint"));
+    };
+    refuse(change.alter_enforceability || change.alter_inheritability, "this ALTER CONSTRAINT")?;
+    let name = &change.conname;
+    target::constraint(table, name)?;
+    let Some(key) = table_mut(table)?.foreign_keys.iter_mut().find(|key| key.name == *name) else {
+        bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint");
+    };
+    (key.deferrable, key.initially_deferred) = (change.deferrable, change.initdeferred);
+    Ok(())
+}

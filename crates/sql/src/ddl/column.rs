@@ -1,0 +1,283 @@
+//! The forms of `ALTER TABLE` that add or change one column.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{AlterTableCmd, ColumnDef, Constraint, Node};
+
+use super::access::{column_of, table_mut, table_of};
+use super::constraint::{self, Contents};
+use super::dependency::{Item, dependents};
+use super::rewrite::{self, Rule};
+use super::syntax::{integer_option, options, required};
+use super::table::{check_collation, column_type, complete_column, declare_column, identity_kind};
+use super::{drop, index, sequence, stored};
+use crate::catalog::{Column, ColumnId, ForeignKey, Identity, KeySource, Relation};
+use crate::parse::parse_expression;
+use crate::{Context, Scalar, validate_foreign_key};
+
+fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
+    match &required(&command.def)?.node {
+        Some(NodeEnum::ColumnDef(definition)) => Ok(definition),
+        _ => Err(SqlError::internal("ALTER TABLE without a column's definition")),
+    }
+}
+
+fn described(table: &Relation, name: &str) -> String {
+    format!("column \"{name}\" of relation \"{}\"", table.name)
+}
+
+pub(super) async fn add(cx: &mut Context, table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
+    let definition = definition_of(command)?;
+    let name = &definition.colname;
+    if table.column_id(name).is_some() {
+        let exists = error!(DUPLICATE_COLUMN, "{} already exists", described(table, name));
+        return cx.or_skip::<()>(command.missing_ok, Err(exists)).map(|_| ());
+    }
+    let old = table.clone();
+    let id = declare_column(cx, table, definition)?;
+    let constraints = complete_column(cx, table, id, definition).await?;
+    if table.columns[id].default.is_some() {
+        cx.save(table.clone()).await?;
+        rewrite::rewrite(cx, &old, table, None).await?;
+    } else if table.columns[id].not_null {
+        verify_not_null(cx, table, id).await?;
+    }
+    cx.save(table.clone()).await?;
+    constraint::add_all(cx, table, constraints, Contents::Unknown).await
+}
+
+async fn verify_not_null(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {
+    let name = &table.columns[id].name;
+    let violation = error!(NOT_NULL_VIOLATION, "{} contains null values", described(table, name));
+    rewrite::verify(cx, table, Rule::NotNull(id), violation.with_column(name)).await
+}
+
+pub(super) fn set_default(
+    cx: &Context,
+    table: &mut Relation,
+    name: &str,
+    default: Option<&Node>,
+) -> Result<()> {
+    let id = column_of(table, name)?;
+    let column = &table.columns[id];
+    if column.identity.is_some() || column.generated {
+        let kind = if column.generated { "a generated" } else { "an identity" };
+        bail!(SYNTAX_ERROR, "{} is {kind} column", described(table, name));
+    }
+    let default = default.map(|node| stored::default(cx, node, column)).transpose()?;
+    table.columns[id].default = default.flatten();
+    Ok(())
+}
+
+pub(super) async fn set_not_null(cx: &mut Context, table: &mut Relation, name: &str) -> Result<()> {
+    let id = column_of(table, name)?;
+    if !table.columns[id].not_null {
+        verify_not_null(cx, table, id).await?;
+    }
+    table.columns[id].not_null = true;
+    Ok(())
+}
+
+pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
+    let id = column_of(table, name)?;
+    if table.columns[id].identity.is_some() {
+        bail!(SYNTAX_ERROR, "{} is an identity column", described(table, name));
+    }
+    let keys = table_of(table)?.primary_key.iter().flat_map(|key| &key.keys);
+    if keys.into_iter().any(|key| key.column() == Some(id)) {
+        bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
+    }
+    table.columns[id].not_null = false;
+    Ok(())
+}
+
+pub(super) async fn set_type(
+    cx: &mut Context,
+    table: &mut Relation,
+    command: &AlterTableCmd,
+) -> Result<()> {
+    let (name, definition) = (&command.name, definition_of(command)?);
+    let id = column_of(table, name)?;
+    definition.coll_clause.iter().try_for_each(|clause| check_collation(&clause.collname))?;
+    let (ty, typmod, serial) = column_type(cx, name, required(&definition.type_name)?)?;
+    if serial {
+        bail!(UNDEFINED_OBJECT, "type \"serial\" does not exist");
+    }
+    for (dependent, _) in dependents(&cx.catalog, Item::Column(table.oid, id)) {
+        let user = match dependent {
+            Item::Relation(oid) if cx.draft(oid)?.view().is_some() => "a view or rule",
+            Item::Trigger(..) => "a trigger definition",
+            Item::Column(..) => "a generated column",
+            _ => continue,
+        };
+        bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by {user}");
+    }
+
+    let itself = parse_expression(&quote_ident(name))?;
+    let using = definition.raw_default.as_deref().unwrap_or(&itself);
+    let conversion = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
+    let Some(conversion) = conversion.cast(cx, &ty, typmod, Coercion::Assignment)? else {
+        let error =
+            error!(DATATYPE_MISMATCH, "column \"{name}\" cannot be cast automatically to type {ty}");
+        return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
+    };
+    let old = table.clone();
+    table.columns[id] = Column { ty: ty.clone(), typmod, ..old.columns[id].clone() };
+    rebind_expressions(cx, table, id)?;
+    if table.columns[id].identity.is_some() {
+        let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
+        sequence::change(cx, owned, Some(ty), &[]).await?;
+    }
+    let rewrites = definition.raw_default.is_some()
+        || !keeps_its_bytes(&old.columns[id], &table.columns[id])
+        || old.indexes().flat_map(|index| index.expressions()).any(|e| e.columns.contains(&id));
+    if rewrites {
+        rewrite::rewrite(cx, &old, table, Some((id, &conversion))).await?;
+    }
+    cx.save(table.clone()).await?;
+    recheck_foreign_keys(cx, table, id, rewrites).await
+}
+
+/// Whether every value of `old` is stored just as it would be in `new`, and fits there.
+fn keeps_its_bytes(old: &Column, new: &Column) -> bool {
+    let no_tighter = new.typmod < 0 || (0..=new.typmod).contains(&old.typmod);
+    match (&old.ty, &new.ty) {
+        (Type::Text | Type::Varchar, Type::Text | Type::Varchar) => no_tighter,
+        (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8) => true,
+        (a, b) => a == b && old.typmod == new.typmod,
+    }
+}
+
+/// Checks that what reads a column still makes sense with its new type.
+fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Result<()> {
+    let retyped = table.clone();
+    let column = &retyped.columns[id];
+    if let Some(default) = column.default.as_ref().filter(|_| column.identity.is_none()) {
+        let node = parse_expression(&default.sql)?;
+        let scalar = Scalar::compile_for_table(cx, &node, Some(&retyped), "DEFAULT expression")?;
+        if scalar.cast(cx, &column.ty, -1, Coercion::Assignment)?.is_none() {
+            let Column { name, ty, .. } = column;
+            bail!(DATATYPE_MISMATCH, "default for column \"{name}\" cannot be cast automatically to type {ty}");
+        }
+    }
+    let table = table_mut(table)?;
+    let predicates = table.all_indexes().filter_map(|index| index.predicate.as_ref());
+    for condition in table.checks.iter().map(|check| &check.expression).chain(predicates) {
+        let node = parse_expression(&condition.sql)?;
+        stored::condition(cx, &node, &retyped, "check constraint", "CHECK")?;
+    }
+    for index in table.all_indexes_mut() {
+        for key in &mut index.keys {
+            key.ty = match &key.source {
+                KeySource::Column(id) => retyped.columns[*id].ty.clone(),
+                KeySource::Expression(expression) => {
+                    index::expression_key(cx, &retyped, &parse_expression(&expression.sql)?)?.ty
+                }
+            };
+        }
+        index::check_ordered(index)?;
+    }
+    Ok(())
+}
+
+async fn recheck_foreign_keys(
+    cx: &mut Context,
+    table: &Relation,
+    id: ColumnId,
+    values_changed: bool,
+) -> Result<()> {
+    let outgoing = table_of(table)?.foreign_keys.iter().filter(|key| key.columns.contains(&id));
+    let incoming = cx.catalog.references_to(table.oid).into_iter();
+    let incoming = incoming.filter(|key| key.parent_columns.contains(&id));
+    let keys: Vec<ForeignKey> = outgoing.chain(incoming).cloned().collect();
+    for key in keys {
+        cx.lock_object(key.child, LockMode::ShareRowExclusive).await?;
+        cx.lock_object(key.parent, LockMode::ShareRowExclusive).await?;
+        let (child, parent) = (cx.draft(key.child)?, cx.draft(key.parent)?);
+        constraint::check_key_types(&key, &child, &parent)?;
+        if values_changed && key.validated {
+            validate_foreign_key(cx, &child, &parent, &key).await?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn add_identity(
+    cx: &mut Context,
+    table: &mut Relation,
+    name: &str,
+    constraint: &Constraint,
+) -> Result<()> {
+    let id = column_of(table, name)?;
+    let problem = match &table.columns[id] {
+        Column { not_null: false, .. } => "must be declared NOT NULL before identity can be added",
+        Column { identity: Some(_), .. } => "is already an identity column",
+        Column { default: Some(_), .. } => "already has a default value",
+        _ => {
+            let identity = Some(identity_kind(constraint));
+            return sequence::attach(cx, table, id, identity, &constraint.options).await;
+        }
+    };
+    bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{} {problem}", described(table, name))
+}
+
+fn not_an_identity(table: &Relation, name: &str) -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{} is not an identity column", described(table, name))
+}
+
+pub(super) async fn set_identity(
+    cx: &mut Context,
+    table: &mut Relation,
+    name: &str,
+    list: &[Node],
+) -> Result<()> {
+    let id = column_of(table, name)?;
+    if table.columns[id].identity.is_none() {
+        return Err(not_an_identity(table, name));
+    }
+    let (kinds, others): (Vec<_>, Vec<_>) =
+        options(list)?.into_iter().partition(|option| option.defname == "generated");
+    for kind in kinds {
+        let always = integer_option(kind)? == Some(b'a'.into());
+        table.columns[id].identity = Some(if always { Identity::Always } else { Identity::ByDefault });
+    }
+    let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
+    sequence::change(cx, owned, None, &others).await
+}
+
+pub(super) async fn drop_identity(
+    cx: &mut Context,
+    mut table: Relation,
+    command: &AlterTableCmd,
+) -> Result<()> {
+    let id = column_of(&table, &command.name)?;
+    if table.columns[id].identity.is_none() {
+        let error = not_an_identity(&table, &command.name);
+        if !command.missing_ok {
+            return Err(error);
+        }
+        cx.tell(format!("{}, skipping", error.message));
+        return Ok(());
+    }
+    let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
+    (table.columns[id].identity, table.columns[id].default) = (None, None);
+    cx.save(table).await?;
+    drop::items(cx, vec![Item::Relation(owned)], false).await
+}
+
+pub(super) fn drop_expression(
+    cx: &mut Context,
+    table: &mut Relation,
+    command: &AlterTableCmd,
+) -> Result<()> {
+    let id = column_of(table, &command.name)?;
+    let problem = format!("{} is not a stored generated column", described(table, &command.name));
+    match &mut table.columns[id] {
+        column if column.generated => (column.generated, column.default) = (false, None),
+        _ if command.missing_ok => cx.tell(format!("{problem}, skipping")),
+        _ => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{problem}"),
+    }
+    Ok(())
+}

@@ -1,0 +1,312 @@
+//! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Category, Result, SqlError, Type, bail, error};
+use pg_query::protobuf::{ConstrType, Constraint, Node};
+
+use super::access::{refuse_system_relation, table_mut, table_of};
+use super::rewrite::{self, Rule};
+use super::syntax::{Name, refuse, required, strings};
+use super::{index, stored};
+use crate::catalog::{
+    Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation,
+};
+use crate::parse::parse_expression;
+use crate::{Context, validate_foreign_key};
+
+/// Whether a table may have rows that a new constraint must be checked against.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Contents {
+    Empty,
+    Unknown,
+}
+
+/// Adds constraints to a table, and saves it.
+pub(super) async fn add_all(
+    cx: &mut Context,
+    table: &mut Relation,
+    mut constraints: Vec<Constraint>,
+    contents: Contents,
+) -> Result<()> {
+    use ConstrType::*;
+    // A foreign key may refer to a key that is declared after it.
+    constraints.sort_by_key(|constraint| constraint.contype());
+    let mut keys: Vec<(Vec<&str>, bool)> = Vec::new();
+    for constraint in &constraints {
+        let name = &constraint.conname;
+        if table_of(table)?.constraint_names().any(|taken| taken == name) {
+            let table = &table.name;
+            bail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{table}\" already exists");
+        }
+        match constraint.contype() {
+            ConstrCheck => add_check(cx, table, constraint, contents).await?,
+            ConstrPrimary | ConstrUnique => {
+                // PostgreSQL makes one index for a key that one statement declares twice.
+                let key = (strings(&constraint.keys), constraint.nulls_not_distinct);
+                if constraint.contype() == ConstrPrimary || !name.is_empty() || !keys.contains(&key) {
+                    add_key(cx, table, constraint, contents).await?;
+                }
+                keys.push(key);
+            }
+            ConstrForeign => add_foreign_key(cx, table, constraint, contents).await?,
+            ConstrExclusion => return Err(SqlError::unsupported("an exclusion constraint")),
+            _ => return Err(SqlError::unsupported("this kind of table constraint")),
+        }
+        cx.save(table.clone()).await?;
+    }
+    Ok(())
+}
+
+fn name_or(cx: &Context, given: &str, table: &Relation, columns: &[ColumnId], label: &str) -> String {
+    if !given.is_empty() {
+        return given.to_owned();
+    }
+    let columns: Vec<&str> = columns.iter().map(|id| table.columns[*id].name.as_str()).collect();
+    cx.choose_name(table, &columns, label)
+}
+
+async fn add_check(
+    cx: &mut Context,
+    table: &mut Relation,
+    constraint: &Constraint,
+    contents: Contents,
+) -> Result<()> {
+    refuse(constraint.is_no_inherit, "NO INHERIT")?;
+    refuse(!constraint.is_enforced, "NOT ENFORCED")?;
+    let node = required(&constraint.raw_expr)?;
+    let (_, expression) = stored::condition(cx, node, table, "check constraint", "CHECK")?;
+    let sole_column = if expression.columns.len() == 1 { &expression.columns[..] } else { &[] };
+    let check = Check {
+        oid: cx.catalog.allocate(1)?,
+        name: name_or(cx, &constraint.conname, table, sole_column, "check"),
+        expression,
+        validated: contents == Contents::Empty || !constraint.skip_validation,
+        comment: None,
+    };
+    if contents == Contents::Unknown && check.validated {
+        validate_check(cx, table, &check).await?;
+    }
+    let checks = &mut table_mut(table)?.checks;
+    checks.push(check);
+    checks.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(())
+}
+
+async fn validate_check(cx: &mut Context, table: &Relation, check: &Check) -> Result<()> {
+    let node = parse_expression(&check.expression.sql)?;
+    let (scalar, _) = stored::condition(cx, &node, table, "check constraint", "CHECK")?;
+    let violation = error!(
+        CHECK_VIOLATION,
+        "check constraint \"{}\" of relation \"{}\" is violated by some row", check.name, table.name
+    );
+    let violation = violation.with_constraint(&check.name);
+    rewrite::verify(cx, table, Rule::NotFalse(&scalar), violation).await
+}
+
+async fn add_key(
+    cx: &mut Context,
+    table: &mut Relation,
+    constraint: &Constraint,
+    contents: Contents,
+) -> Result<()> {
+    refuse(constraint.deferrable, "a deferrable unique constraint")?;
+    refuse(constraint.without_overlaps, "WITHOUT OVERLAPS")?;
+    index::check_placement(&constraint.indexspace, &constraint.options)?;
+    let primary = constraint.contype() == ConstrType::ConstrPrimary;
+    if !constraint.indexname.is_empty() {
+        return adopt_index(cx, table, constraint, primary).await;
+    }
+    let columns = column_ids(table, &constraint.keys, "named in key")?;
+    if let Some(at) = (1..columns.len()).find(|at| columns[..*at].contains(&columns[*at])) {
+        let kind = if primary { "primary key" } else { "unique" };
+        let name = &table.columns[columns[at]].name;
+        bail!(DUPLICATE_COLUMN, "column \"{name}\" appears twice in {kind} constraint");
+    }
+    let keys = columns.iter().map(|id| index::column_key(table, *id)).collect();
+    let index = Index {
+        include: column_ids(table, &constraint.including, "named in key")?,
+        unique: true,
+        nulls_not_distinct: constraint.nulls_not_distinct,
+        constraint: Some(0),
+        ..index::unbuilt(&constraint.conname, keys)
+    };
+    index::add(cx, table, index, primary, contents).await
+}
+
+/// `ADD CONSTRAINT … USING INDEX`.
+async fn adopt_index(
+    cx: &mut Context,
+    table: &mut Relation,
+    constraint: &Constraint,
+    primary: bool,
+) -> Result<()> {
+    let name = &constraint.indexname;
+    let Some(at) = table_of(table)?.indexes.iter().position(|index| index.name == *name) else {
+        bail!(UNDEFINED_OBJECT, "index \"{name}\" does not exist");
+    };
+    let mut index = table_of(table)?.indexes[at].clone();
+    if index.constraint.is_some() {
+        let message = "is already associated with a constraint";
+        bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" {message}");
+    }
+    let ascending = index.keys.iter().all(|key| !key.descending && !key.nulls_first);
+    if !(is_key(&index) && ascending) {
+        bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a valid, unique index on plain columns");
+    }
+    if !constraint.conname.is_empty() && constraint.conname != *name {
+        cx.require_free(table.schema, &constraint.conname)?;
+        index.name = constraint.conname.clone();
+    }
+    index.constraint = Some(cx.catalog.allocate(1)?);
+    if !primary {
+        table_mut(table)?.indexes[at] = index;
+        return Ok(());
+    }
+    let old = table.clone();
+    table_mut(table)?.indexes.remove(at);
+    index::set_primary_key(table, index)?;
+    rewrite::rewrite(cx, &old, table, None).await
+}
+
+/// Whether no two rows can agree on this index's columns.
+fn is_key(index: &Index) -> bool {
+    index.unique && index.valid && index.predicate.is_none() && index.key_columns().is_some()
+}
+
+fn column_ids(table: &Relation, names: &[Node], role: &str) -> Result<Vec<ColumnId>> {
+    let id = |name| {
+        let id = table.column_id(name);
+        id.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" {role} does not exist"))
+    };
+    strings(names).into_iter().map(id).collect()
+}
+
+async fn add_foreign_key(
+    cx: &mut Context,
+    table: &mut Relation,
+    constraint: &Constraint,
+    contents: Contents,
+) -> Result<()> {
+    refuse(constraint.fk_with_period || constraint.pk_with_period, "PERIOD")?;
+    refuse(!constraint.fk_del_set_cols.is_empty(), "ON DELETE SET with a column list")?;
+    refuse(!constraint.is_enforced, "NOT ENFORCED")?;
+    let parent = cx.find_relation(Name::of(required(&constraint.pktable)?)?)?;
+    refuse_system_relation(&parent)?;
+    if parent.table().is_none() {
+        bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);
+    }
+    cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
+    cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
+
+    let role = "referenced in foreign key constraint";
+    let columns = column_ids(table, &constraint.fk_attrs, role)?;
+    let (parent_index, parent_columns) =
+        referenced_key(&parent, column_ids(&parent, &constraint.pk_attrs, role)?)?;
+    if columns.len() != parent_columns.len() {
+        let message = "number of referencing and referenced columns for foreign key disagree";
+        bail!(INVALID_FOREIGN_KEY, "{message}");
+    }
+    let key = ForeignKey {
+        oid: cx.catalog.allocate(1)?,
+        name: name_or(cx, &constraint.conname, table, &columns, "fkey"),
+        child: table.oid,
+        columns,
+        parent: parent.oid,
+        parent_columns,
+        parent_index: parent_index.oid,
+        on_delete: action(&constraint.fk_del_action),
+        on_update: action(&constraint.fk_upd_action),
+        match_full: constraint.fk_matchtype == "f",
+        deferrable: constraint.deferrable,
+        initially_deferred: constraint.initdeferred,
+        validated: contents == Contents::Empty || !constraint.skip_validation,
+        comment: None,
+    };
+    check_key_types(&key, table, &parent)?;
+    if contents == Contents::Unknown && key.validated {
+        validate_foreign_key(cx, table, &parent, &key).await?;
+    }
+    table_mut(table)?.foreign_keys.push(key);
+    Ok(())
+}
+
+/// The parent's key on `columns`, or its primary key if there are none.
+fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, Vec<ColumnId>)> {
+    let name = &parent.name;
+    if columns.is_empty() {
+        let Some(key) = &table_of(parent)?.primary_key else {
+            bail!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{name}\"");
+        };
+        return Ok((key, key.key_columns().unwrap_or_default()));
+    }
+    let covers = |index: &&Index| {
+        let keys = index.key_columns().unwrap_or_default();
+        is_key(index) && keys.len() == columns.len() && keys.iter().all(|id| columns.contains(id))
+    };
+    let Some(index) = parent.indexes().find(covers) else {
+        bail!(
+            INVALID_FOREIGN_KEY,
+            "there is no unique constraint matching given keys for referenced table \"{name}\""
+        );
+    };
+    Ok((index, columns))
+}
+
+/// A child's values are looked up in the parent's index as they are, so the two types must have
+/// the same key encoding.
+pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relation) -> Result<()> {
+    let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar | Type::Name);
+    for (column, referenced) in key.columns.iter().zip(&key.parent_columns) {
+        let (column, referenced) = (&child.columns[*column], &parent.columns[*referenced]);
+        let (a, b) = (&column.ty, &referenced.ty);
+        if a == b || a.is_integer() && b.is_integer() || is_text(a) && is_text(b) {
+            continue;
+        }
+        if a.category() == b.category() && !matches!(a.category(), Category::Enum | Category::User) {
+            return Err(SqlError::unsupported(format_args!("a foreign key from {a} to {b}")));
+        }
+        let error =
+            error!(DATATYPE_MISMATCH, "foreign key constraint \"{}\" cannot be implemented", key.name);
+        return Err(error.with_detail(format!(
+            "Key columns \"{}\" and \"{}\" are of incompatible types: {a} and {b}.",
+            column.name, referenced.name
+        )));
+    }
+    Ok(())
+}
+
+fn action(code: &str) -> ReferentialAction {
+    match code {
+        "r" => ReferentialAction::Restrict,
+        "c" => ReferentialAction::Cascade,
+        "n" => ReferentialAction::SetNull,
+        "d" => ReferentialAction::SetDefault,
+        _ => ReferentialAction::NoAction,
+    }
+}
+
+pub(super) fn undefined(table: &Relation, name: &str) -> SqlError {
+    error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name)
+}
+
+/// `VALIDATE CONSTRAINT`. Writes may go on meanwhile, since they are checked already.
+pub(super) async fn validate(cx: &mut Context, relation: &mut Relation, name: &str) -> Result<()> {
+    let before = relation.clone();
+    let table = table_mut(relation)?;
+    if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
+        if !std::mem::replace(&mut check.validated, true) {
+            validate_check(cx, &before, check).await?;
+        }
+    } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
+        if !std::mem::replace(&mut key.validated, true) {
+            cx.lock_object(key.parent, LockMode::RowShare).await?;
+            let parent = cx.draft(key.parent)?;
+            validate_foreign_key(cx, &before, &parent, key).await?;
+        }
+    } else if table.constraint_names().any(|known| known == name) {
+        bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key or check constraint");
+    } else {
+        return Err(undefined(&before, name));
+    }
+    Ok(())
+}

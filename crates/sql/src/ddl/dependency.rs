@@ -1,0 +1,207 @@
+//! What depends on what. Nothing is stored for this: it is read off the objects themselves, so it
+//! cannot fall out of step with them.
+
+use ledgerline_value::Type;
+
+use crate::catalog::{Catalog, ColumnId, Function, Namer, Object, Oid, Relation, StoredSql};
+
+/// Anything that DDL can name. A part of a table comes with the table's oid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Item {
+    Database,
+    Role(Oid),
+    Schema(Oid),
+    Enum(Oid),
+    Function(Oid),
+    Relation(Oid),
+    Column(Oid, ColumnId),
+    Default(Oid, ColumnId),
+    /// With the key constraint that it enforces, if any.
+    Index(Oid, Oid),
+    Check(Oid, Oid),
+    ForeignKey(Oid, Oid),
+    Trigger(Oid, Oid),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Link {
+    /// Goes without a word when what it depends on goes.
+    Automatic,
+    /// Goes only with `CASCADE`.
+    Normal,
+}
+
+/// One item that depends on another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edge {
+    pub dependent: Item,
+    pub on: Item,
+    pub link: Link,
+}
+
+impl Item {
+    /// The relation that it is, or is a part of.
+    pub fn relation(self) -> Option<Oid> {
+        use Item::*;
+        match self {
+            Relation(oid) | Column(oid, _) | Default(oid, _) => Some(oid),
+            Index(oid, _) | Check(oid, _) | ForeignKey(oid, _) | Trigger(oid, _) => Some(oid),
+            _ => None,
+        }
+    }
+
+    /// As in PostgreSQL's messages: "constraint c on table t".
+    pub fn describe(self, namer: &Namer) -> String {
+        self.try_describe(namer).unwrap_or_else(|| format!("{self:?}"))
+    }
+
+    fn try_describe(self, namer: &Namer) -> Option<String> {
+        let catalog = &namer.catalog;
+        let relation = self.relation().and_then(|oid| catalog.relation(oid));
+        let whole = relation.map(|r| format!("{} {}", r.noun(), namer.relation(r)));
+        let table = relation.and_then(|relation| relation.table());
+        Some(match self {
+            Item::Database => format!("database {}", catalog.database().name),
+            Item::Role(oid) => format!("role {}", catalog.role(oid)?.name),
+            Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),
+            Item::Enum(oid) => format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1)),
+            Item::Function(oid) => {
+                format!("function {}", namer.function_with_types(catalog.function(oid)?))
+            }
+            Item::Relation(_) => whole?,
+            Item::Column(_, id) => format!("column {} of {}", relation?.columns[id].name, whole?),
+            Item::Default(oid, id) => {
+                format!("default value for {}", Item::Column(oid, id).describe(namer))
+            }
+            Item::Index(_, oid) => match catalog.index(oid)?.1 {
+                key if key.constraint.is_some() => format!("constraint {} on {}", key.name, whole?),
+                _ => format!("index {}", namer.class(oid)?),
+            },
+            Item::Check(_, oid) => {
+                format!("constraint {} on {}", table?.checks.iter().find(|c| c.oid == oid)?.name, whole?)
+            }
+            Item::ForeignKey(_, oid) => {
+                let key = table?.foreign_keys.iter().find(|key| key.oid == oid)?;
+                format!("constraint {} on {}", key.name, whole?)
+            }
+            Item::Trigger(_, oid) => {
+                format!("trigger {} on {}", table?.triggers.iter().find(|t| t.oid == oid)?.name, whole?)
+            }
+        })
+    }
+}
+
+/// What depends directly on `item`.
+pub(super) fn dependents(catalog: &Catalog, item: Item) -> Vec<(Item, Link)> {
+    let edges = edges(catalog).into_iter().filter(|edge| edge.on == item);
+    edges.map(|edge| (edge.dependent, edge.link)).collect()
+}
+
+/// Every dependency among users' objects, but for that of a table's parts on the table itself.
+pub(crate) fn edges(catalog: &Catalog) -> Vec<Edge> {
+    let mut graph = Graph { catalog, edges: Vec::new() };
+    for ty in catalog.enum_types() {
+        graph.add(Item::Enum(ty.oid), Item::Schema(ty.schema), Link::Normal);
+    }
+    catalog.functions().for_each(|function| graph.function(function));
+    catalog.user_relations().for_each(|relation| graph.relation(relation));
+    graph.edges
+}
+
+struct Graph<'a> {
+    catalog: &'a Catalog,
+    edges: Vec<Edge>,
+}
+
+impl Graph<'_> {
+    fn add(&mut self, dependent: Item, on: Item, link: Link) {
+        self.edges.push(Edge { dependent, on, link });
+    }
+
+    fn object(&mut self, dependent: Item, oid: Oid) {
+        let on = match self.catalog.object(oid) {
+            Some(Object::Function(_)) => Item::Function(oid),
+            Some(Object::Enum(_)) => Item::Enum(oid),
+            Some(_) => Item::Relation(oid),
+            None => match self.catalog.index(oid) {
+                Some((table, _)) => Item::Index(table.oid, oid),
+                None => return,
+            },
+        };
+        self.add(dependent, on, Link::Normal);
+    }
+
+    fn ty(&mut self, dependent: Item, ty: &Type) {
+        if let Some(definition) = self.catalog.type_definition(ty.oid()) {
+            self.object(dependent, definition.oid());
+        }
+    }
+
+    fn sql(&mut self, dependent: Item, sql: &StoredSql) {
+        sql.uses.iter().for_each(|oid| self.object(dependent, *oid));
+    }
+
+    fn columns(&mut self, dependent: Item, table: Oid, columns: &[ColumnId], link: Link) {
+        columns.iter().for_each(|id| self.add(dependent, Item::Column(table, *id), link));
+    }
+
+    fn function(&mut self, function: &Function) {
+        let item = Item::Function(function.oid);
+        self.add(item, Item::Schema(function.schema), Link::Normal);
+        self.ty(item, &function.returns);
+        for parameter in &function.parameters {
+            self.ty(item, &parameter.ty);
+            parameter.default.iter().for_each(|default| self.sql(item, default));
+        }
+    }
+
+    fn relation(&mut self, relation: &Relation) {
+        let (oid, item) = (relation.oid, Item::Relation(relation.oid));
+        self.add(item, Item::Schema(relation.schema), Link::Normal);
+        if let Some((table, id)) = relation.sequence().and_then(|sequence| sequence.owned_by) {
+            self.add(item, Item::Column(table, id), Link::Automatic);
+        }
+        if let Some(view) = relation.view() {
+            self.sql(item, &view.query);
+            relation.columns.iter().for_each(|column| self.ty(item, &column.ty));
+            for source in &view.sources {
+                self.columns(item, source.relation, &source.read, Link::Normal);
+            }
+        }
+        let Some(table) = relation.table() else { return };
+        for (id, column) in relation.live_columns() {
+            self.ty(Item::Column(oid, id), &column.ty);
+            if let Some(default) = &column.default {
+                let whole = column.generated || column.identity.is_some();
+                let item = if whole { Item::Column(oid, id) } else { Item::Default(oid, id) };
+                self.sql(item, default);
+                self.columns(item, oid, &default.columns, Link::Normal);
+            }
+        }
+        for index in table.all_indexes() {
+            let item = Item::Index(oid, index.oid);
+            let read: Vec<_> = (0..relation.columns.len()).filter(|id| index.reads(*id)).collect();
+            self.columns(item, oid, &read, Link::Automatic);
+            index.expressions().for_each(|expression| self.sql(item, expression));
+        }
+        for check in &table.checks {
+            let item = Item::Check(oid, check.oid);
+            self.columns(item, oid, &check.expression.columns, Link::Automatic);
+            self.sql(item, &check.expression);
+        }
+        for key in &table.foreign_keys {
+            let item = Item::ForeignKey(oid, key.oid);
+            self.columns(item, oid, &key.columns, Link::Automatic);
+            self.add(item, Item::Index(key.parent, key.parent_index), Link::Normal);
+        }
+        for trigger in &table.triggers {
+            let item = Item::Trigger(oid, trigger.oid);
+            self.object(item, trigger.function);
+            self.columns(item, oid, &trigger.update_columns, Link::Normal);
+            if let Some(when) = &trigger.when {
+                self.sql(item, when);
+                self.columns(item, oid, &when.columns, Link::Normal);
+            }
+        }
+    }
+}

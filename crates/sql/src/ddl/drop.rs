@@ -1,0 +1,269 @@
+//! `DROP` and `TRUNCATE`.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, SqlError, Type, bail, error, state};
+use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
+
+use super::access::{refuse_system_relation, table_mut, table_of};
+use super::dependency::{Edge, Item, Link, edges};
+use super::syntax::{Name, each, parts, required};
+use super::{rewrite, sequence, target};
+use crate::catalog::{Column, Oid, Privileges, Relation};
+use crate::session::Severity;
+use crate::{Context, EngineResult};
+
+pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
+    let kind = statement.remove_type();
+    let mut targets = Vec::new();
+    for object in &statement.objects {
+        let mut found = target::find(cx, kind, object);
+        if let Err(error) = &mut found
+            && error.state == state::UNDEFINED_TABLE
+            && kind != ObjectType::ObjectTrigger
+        {
+            let (noun, name) = (target::keywords(kind).to_lowercase(), parts(object).pop());
+            error.message = format!("{noun} \"{}\" does not exist", name.unwrap_or_default());
+        }
+        let Some(item) = cx.or_skip(statement.missing_ok, found)? else { continue };
+        check_droppable(cx, kind, item)?;
+        if !owns_schema_of(cx, item) {
+            target::claim(cx, item, LockMode::AccessExclusive).await?;
+        }
+        targets.push(item);
+    }
+    items(cx, targets, statement.behavior() == DropBehavior::DropCascade).await
+}
+
+fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
+    let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)) else {
+        return Ok(());
+    };
+    refuse_system_relation(relation)?;
+    let name = &relation.name;
+    match item {
+        Item::Index(_, oid) => {
+            let index = required(&cx.catalog.index(oid))?.1;
+            let index_name = &index.name;
+            if kind != ObjectType::ObjectIndex {
+                bail!(WRONG_OBJECT_TYPE, "\"{index_name}\" is not a table");
+            }
+            if index.constraint.is_some() {
+                bail!(
+                    DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop index {index_name} because constraint {index_name} on table {name} requires it"
+                );
+            }
+        }
+        Item::Relation(_) if target::relation_kind(relation) != kind => {
+            bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table")
+        }
+        Item::Relation(_) if cx.catalog.is_identity_sequence(relation) => bail!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop sequence {name} because an identity column requires it"
+        ),
+        _ => {}
+    }
+    Ok(())
+}
+
+/// A schema's owner may drop what others have put there.
+fn owns_schema_of(cx: &Context, item: Item) -> bool {
+    let catalog = &cx.catalog;
+    let schema = match item {
+        Item::Relation(oid) | Item::Index(oid, _) => catalog.relation(oid).map(|r| r.schema),
+        Item::Function(oid) => catalog.function(oid).map(|function| function.schema),
+        Item::Enum(oid) => catalog.enum_type(oid).map(|ty| ty.schema),
+        _ => None,
+    };
+    let schema = schema.and_then(|schema| catalog.schema(schema));
+    schema.is_some_and(|schema| catalog.acts_as(cx.path.role, schema.owner))
+}
+
+/// Whether `item` is among `doomed`, or is a part of something that is.
+fn goes(doomed: &[Item], item: Item) -> bool {
+    doomed.contains(&item)
+        || item.relation().is_some_and(|oid| doomed.contains(&Item::Relation(oid)))
+        || matches!(item, Item::Default(oid, id) if doomed.contains(&Item::Column(oid, id)))
+}
+
+/// Adds all that depends on `doomed`, and returns the links that it takes `CASCADE` to follow.
+/// Automatic links go first, so that what would go anyway is not held against the statement.
+fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
+    let mut cascaded = Vec::new();
+    loop {
+        let broken = |link| {
+            edges.iter().find(|edge| {
+                edge.link == link && goes(doomed, edge.on) && !goes(doomed, edge.dependent)
+            })
+        };
+        let Some(edge) = broken(Link::Automatic).or_else(|| broken(Link::Normal)) else {
+            return cascaded;
+        };
+        doomed.push(edge.dependent);
+        cascaded.extend((edge.link == Link::Normal).then_some(*edge));
+    }
+}
+
+/// Drops items that the current role has the right to drop, with what depends on them.
+pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -> Result<()> {
+    let mut doomed = targets.clone();
+    let cascaded = add_dependents(&edges(&cx.catalog), &mut doomed);
+    if !cascaded.is_empty() {
+        report(cx, &targets, &cascaded, cascade)?;
+    }
+    for item in &doomed {
+        let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned() else {
+            continue;
+        };
+        cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
+        // A parent's writers read the child to enforce the key, with plans that name its trees.
+        for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
+            if goes(&doomed, Item::ForeignKey(relation.oid, key.oid)) {
+                cx.lock_object(key.parent, LockMode::AccessExclusive).await?;
+            }
+        }
+    }
+    // Losing its primary key rewrites a table, which is done when its other parts are gone and
+    // while its columns and their types are still there.
+    let catalog = cx.catalog.clone();
+    doomed.sort_by_key(|item| match *item {
+        Item::Index(table, oid) => {
+            let first = catalog.relation(table).and_then(|table| table.table()?.primary_key.as_ref());
+            u8::from(first.is_some_and(|key| key.oid == oid))
+        }
+        Item::Default(..) | Item::Check(..) | Item::ForeignKey(..) | Item::Trigger(..) => 0,
+        _ => 2,
+    });
+    for item in &doomed {
+        let whole = item.relation().map(Item::Relation);
+        if whole.is_none_or(|whole| whole == *item || !doomed.contains(&whole)) {
+            remove(cx, *item).await?;
+        }
+    }
+    Ok(())
+}
+
+fn report(cx: &mut Context, targets: &[Item], cascaded: &[Edge], cascade: bool) -> Result<()> {
+    let namer = cx.namer();
+    let whole = |item: Item| {
+        let whole = item.relation().map(Item::Relation);
+        whole.filter(|whole| targets.contains(whole)).unwrap_or(item).describe(&namer)
+    };
+    let lines = cascaded.iter().map(|edge| match cascade {
+        true => format!("drop cascades to {}", edge.dependent.describe(&namer)),
+        false => format!("{} depends on {}", edge.dependent.describe(&namer), whole(edge.on)),
+    });
+    let lines = lines.collect::<Vec<_>>().join("\n");
+    if !cascade {
+        let message = match targets {
+            [one] => format!("cannot drop {} because other objects depend on it", whole(*one)),
+            _ => "cannot drop desired object(s) because other objects depend on them".into(),
+        };
+        return Err(SqlError::new(state::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_detail(lines)
+            .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+    }
+    let notice = match cascaded.len() {
+        1 => error!(SUCCESSFUL_COMPLETION, "{lines}"),
+        n => error!(SUCCESSFUL_COMPLETION, "drop cascades to {n} other objects").with_detail(lines),
+    };
+    cx.session.notice(Severity::Notice, notice);
+    Ok(())
+}
+
+async fn remove(cx: &mut Context, item: Item) -> Result<()> {
+    match item {
+        Item::Database | Item::Role(_) => Err(SqlError::unsupported("dropping a database")),
+        Item::Schema(oid) => {
+            super::grant::forget_defaults(cx, |default| default.schema == Some(oid)).await?;
+            cx.erase(oid).await
+        }
+        Item::Enum(oid) | Item::Function(oid) => cx.erase(oid).await,
+        Item::Relation(oid) => {
+            // A statement may name a relation twice.
+            let Some(relation) = cx.catalog.relation(oid).cloned() else { return Ok(()) };
+            rewrite::drop_trees(cx, &relation).await?;
+            if let Some(sequence) = relation.sequence() {
+                cx.txn.drop_counter(sequence.counter).await.sql()?;
+            }
+            cx.erase(oid).await
+        }
+        part => {
+            let mut table = cx.draft(*required(&part.relation())?)?;
+            remove_part(cx, &mut table, part).await?;
+            cx.save(table).await
+        }
+    }
+}
+
+async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> Result<()> {
+    match part {
+        Item::Default(_, id) => relation.columns[id].default = None,
+        Item::Column(_, id) => {
+            let name = format!("........pg.dropped.{}........", id + 1);
+            // Stored values can be skipped without their type, which may be dropped next.
+            relation.columns[id] = Column { dropped: true, ..Column::new(name, Type::Unknown, -1) };
+        }
+        Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
+        Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),
+        Item::Trigger(_, oid) => table_mut(relation)?.triggers.retain(|trigger| trigger.oid != oid),
+        Item::Index(_, oid) => {
+            let old = relation.clone();
+            let table = table_mut(relation)?;
+            if let Some(at) = table.indexes.iter().position(|index| index.oid == oid) {
+                cx.txn.drop_tree(table.indexes.remove(at).tree).await.sql()?;
+            } else if table.primary_key.take_if(|key| key.oid == oid).is_some() {
+                rewrite::rewrite(cx, &old, relation, None).await?;
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Gives each table new, empty trees. The old ones' pages come back after the commit.
+pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
+    let mut tables: Vec<Oid> = Vec::new();
+    for name in each!(statement.relations, RangeVar) {
+        let oid = cx.find_relation(Name::of(name)?)?.oid;
+        tables.extend((!tables.contains(&oid)).then_some(oid));
+    }
+    let mut next = 0;
+    while let Some(&oid) = tables.get(next) {
+        next += 1;
+        let mut table = cx.draft(oid)?;
+        refuse_system_relation(&table)?;
+        table_of(&table)?;
+        cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
+        let children: Vec<Oid> = cx.catalog.references_to(oid).iter().map(|key| key.child).collect();
+        for child in children {
+            if !tables.contains(&child) {
+                add_child(cx, &table, &cx.draft(child)?, statement.behavior())?;
+                tables.push(child);
+            }
+        }
+        cx.lock_object(oid, LockMode::AccessExclusive).await?;
+        rewrite::drop_trees(cx, &table).await?;
+        rewrite::renew_trees(cx, &mut table).await?;
+        cx.save(table).await?;
+        if statement.restart_seqs {
+            let owned: Vec<_> = cx.catalog.sequences_of(oid).cloned().collect();
+            for sequence in owned {
+                cx.require_owner(&*sequence)?;
+                sequence::restart(cx, sequence.oid).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn add_child(cx: &mut Context, parent: &Relation, child: &Relation, how: DropBehavior) -> Result<()> {
+    let (parent, child) = (&parent.name, &child.name);
+    if how == DropBehavior::DropCascade {
+        cx.tell(format!("truncate cascades to table \"{child}\""));
+        return Ok(());
+    }
+    Err(error!(FEATURE_NOT_SUPPORTED, "cannot truncate a table referenced in a foreign key constraint")
+        .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+        .with_hint(format!("Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE.")))
+}

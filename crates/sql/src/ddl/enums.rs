@@ -1,0 +1,114 @@
+//! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::builtin::quote_literal;
+use ledgerline_value::{Result, bail, error};
+use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType};
+
+use super::access::MAX_NAME_BYTES;
+use super::dependency::{Item, dependents};
+use super::syntax::{Name, refuse, required, strings};
+use super::target;
+use crate::Context;
+use crate::catalog::{EnumLabel, EnumType, Oid, Relation};
+
+/// The distance between new labels' ranks. Each label put between two others halves it.
+const RANK_GAP: i64 = 1 << 24;
+
+pub(super) fn check_new_name(cx: &Context, schema: Oid, name: &str) -> Result<()> {
+    if cx.require_free(schema, name).is_err() {
+        bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
+    }
+    Ok(())
+}
+
+fn check_new_label(ty: &EnumType, label: &str) -> Result<()> {
+    if label.len() > MAX_NAME_BYTES {
+        bail!(INVALID_NAME, "invalid enum label \"{label}\"");
+    }
+    if ty.labels.iter().any(|known| known.name == label) {
+        bail!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists");
+    }
+    Ok(())
+}
+
+pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Result<()> {
+    let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
+    let schema = cx.creation_schema(schema)?;
+    check_new_name(cx, schema, name)?;
+    let oid = cx.catalog.allocate(2)?;
+    let mut ty = EnumType {
+        oid,
+        array_oid: oid + 1,
+        schema,
+        name: name.to_owned(),
+        owner: cx.path.role,
+        acl: None,
+        comment: None,
+        labels: Vec::new(),
+    };
+    for label in strings(&statement.vals) {
+        check_new_label(&ty, label)?;
+        let at = ty.labels.len();
+        insert(cx, &mut ty, at, label)?;
+    }
+    cx.save(ty).await
+}
+
+fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result<()> {
+    let below = at.checked_sub(1).map(|below| ty.labels[below].rank);
+    let rank = match (below, ty.labels.get(at).map(|above| above.rank)) {
+        (Some(below), Some(above)) if above - below < 2 => {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "no room is left for a label at this place in the enum")
+        }
+        (Some(below), Some(above)) => below.midpoint(above),
+        (Some(below), None) => below + RANK_GAP,
+        (None, above) => above.map_or(0, |above| above - RANK_GAP),
+    };
+    ty.labels.insert(at, EnumLabel { oid: cx.catalog.allocate(1)?, name: label.to_owned(), rank });
+    Ok(())
+}
+
+pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
+    let name = Name::from_parts(&strings(&statement.type_name))?;
+    let item = target::enum_type(cx, name, ObjectType::ObjectType)?;
+    target::claim(cx, item, LockMode::AccessExclusive).await?;
+    let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;
+    let mut ty = EnumType::clone(required(&found)?);
+    let label = &statement.new_val;
+    if cx.or_skip(statement.skip_if_new_val_exists, check_new_label(&ty, label))?.is_none() {
+        return Ok(());
+    }
+    let position = |label: &str| {
+        let at = ty.labels.iter().position(|known| known.name == label);
+        at.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "\"{label}\" is not an existing enum label"))
+    };
+    if !statement.old_val.is_empty() {
+        let at = position(&statement.old_val)?;
+        let spelt_out = is_spelt_out(cx, item, &statement.old_val);
+        refuse(spelt_out, "renaming an enum label that a default, constraint, index or view names")?;
+        ty.labels[at].name = label.clone();
+    } else {
+        let at = match statement.new_val_neighbor.as_str() {
+            "" => ty.labels.len(),
+            neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
+        };
+        insert(cx, &mut ty, at, label)?;
+    }
+    cx.save(ty).await
+}
+
+/// Stored SQL holds labels as strings, and only the binder could tell which strings are labels.
+/// So this looks for the string wherever the type could be in play.
+fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
+    let literal = quote_literal(label);
+    let users = dependents(&cx.catalog, ty);
+    let in_relation = |relation: &Relation| {
+        let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
+        relation.view().is_some_and(|view| view.query.sql.contains(&literal))
+            || uses_type && relation.clone().expressions_mut().iter().any(|e| e.sql.contains(&literal))
+    };
+    let mut defaults = cx.catalog.functions().flat_map(|f| &f.parameters).flat_map(|p| &p.default);
+    cx.catalog.user_relations().any(|relation| in_relation(relation))
+        || defaults.any(|default| default.sql.contains(&literal))
+}

@@ -1,0 +1,221 @@
+//! `CREATE FUNCTION`, `CREATE PROCEDURE` and `ALTER FUNCTION`.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Category, Result, SqlError, Type, Volatility, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    AlterFunctionStmt, CreateFunctionStmt, DefElem, FunctionParameter, FunctionParameterMode, Node,
+};
+
+use super::dependency::Item;
+use super::syntax::{
+    Name, apply_setting, argument, each, flag_option, options, refuse, required, strings,
+    text_option,
+};
+use super::{stored, target};
+use crate::Context;
+use crate::catalog::{Column, Function, Language, ObjectClass, Parameter, ParameterMode};
+
+/// PostgreSQL's limit.
+const MAX_PARAMETERS: usize = 100;
+
+pub(super) async fn create(cx: &mut Context, statement: &CreateFunctionStmt) -> Result<()> {
+    let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
+    let schema = cx.creation_schema(schema)?;
+    let options = options(&statement.options)?;
+    let (language, body) = language_and_body(statement, &options)?;
+    let parameters = each!(statement.parameters, FunctionParameter).map(|p| parameter(cx, p));
+    let mut function = Function {
+        oid: 0,
+        schema,
+        name: name.to_owned(),
+        owner: cx.path.role,
+        acl: cx.catalog.initial_acl(cx.path.role, schema, ObjectClass::Function),
+        comment: None,
+        is_procedure: statement.is_procedure,
+        parameters: parameters.collect::<Result<_>>()?,
+        returns: Type::Void,
+        returns_set: statement.return_type.as_ref().is_some_and(|returns| returns.setof),
+        language,
+        body,
+        volatility: Volatility::Volatile,
+        strict: false,
+        security_definer: false,
+        settings: Vec::new(),
+    };
+    check_parameters(&function)?;
+    function.returns = return_type(cx, statement, &function)?;
+    for option in options.iter().filter(|option| !matches!(&*option.defname, "as" | "language")) {
+        apply_option(&mut function, option)?;
+    }
+    match namesake(cx, &function) {
+        None => function.oid = cx.catalog.allocate(1)?,
+        Some(_) if !statement.replace => return Err(duplicate(&function)),
+        Some(old) => {
+            cx.require_owner(&*old)?;
+            check_replacement(&old, &function)?;
+            let Function { oid, owner, acl, comment, .. } = Function::clone(&old);
+            function = Function { oid, owner, acl, comment, ..function };
+        }
+    }
+    // Saved first, since its body may call it.
+    cx.save(function.clone()).await?;
+    if cx.session.settings.is_on("check_function_bodies") {
+        crate::routine::validate(cx, &function)?;
+    }
+    Ok(())
+}
+
+/// The function in the catalog that has the same schema, name and input types.
+pub(super) fn namesake(cx: &Context, function: &Function) -> Option<Arc<Function>> {
+    let mut overloads = cx.catalog.functions_in(function.schema, &function.name);
+    overloads.find(|other| other.input_types() == function.input_types()).cloned()
+}
+
+pub(super) fn duplicate(function: &Function) -> SqlError {
+    let name = &function.name;
+    error!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types")
+}
+
+fn language_and_body(statement: &CreateFunctionStmt, options: &[&DefElem]) -> Result<(Language, String)> {
+    let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
+    let language = match find("language").and_then(text_option).map(|name| name.to_lowercase()) {
+        Some(name) if name == "sql" => Language::Sql,
+        Some(name) if name == "plpgsql" => Language::PlPgSql,
+        Some(name) => return Err(SqlError::unsupported(format_args!("language \"{name}\""))),
+        None if statement.sql_body.is_some() => Language::Sql,
+        None => bail!(INVALID_FUNCTION_DEFINITION, "no language specified"),
+    };
+    // Such a body is bound when it is created, and would need the upkeep of a view.
+    refuse(statement.sql_body.is_some(), "a function body that is not a string")?;
+    match find("as").and_then(argument) {
+        Some(NodeEnum::List(list)) if list.items.len() == 1 => {
+            Ok((language, strings(&list.items).concat()))
+        }
+        _ => bail!(INVALID_FUNCTION_DEFINITION, "no function body specified"),
+    }
+}
+
+fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
+    let mode = match given.mode() {
+        FunctionParameterMode::FuncParamOut => ParameterMode::Out,
+        FunctionParameterMode::FuncParamInout => ParameterMode::InOut,
+        FunctionParameterMode::FuncParamTable => ParameterMode::Table,
+        FunctionParameterMode::FuncParamVariadic => return Err(SqlError::unsupported("VARIADIC")),
+        _ => ParameterMode::In,
+    };
+    let (ty, _) = cx.catalog.resolve_type(&cx.path, required(&given.arg_type)?)?;
+    if ty.element().unwrap_or(&ty).category() == Category::Pseudo || ty == Type::Unknown {
+        return Err(SqlError::unsupported(format_args!("a parameter of type {ty}")));
+    }
+    let as_column = Column::new(&given.name, ty.clone(), -1);
+    let default = |node: &Node| -> Result<_> {
+        let null = || crate::catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
+        Ok(stored::default(cx, node, &as_column)?.unwrap_or_else(null))
+    };
+    let default = given.defexpr.as_deref().map(default).transpose()?;
+    Ok(Parameter { name: given.name.clone(), ty, mode, default })
+}
+
+fn check_parameters(function: &Function) -> Result<()> {
+    if function.parameters.len() > MAX_PARAMETERS {
+        bail!(TOO_MANY_ARGUMENTS, "functions cannot have more than {MAX_PARAMETERS} arguments");
+    }
+    for side in [function.inputs().collect::<Vec<_>>(), function.outputs().collect()] {
+        for (at, Parameter { name, .. }) in side.iter().enumerate() {
+            if !name.is_empty() && side[..at].iter().any(|earlier| earlier.name == *name) {
+                bail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{name}\" used more than once");
+            }
+        }
+    }
+    if function.outputs().any(|p| p.mode != ParameterMode::InOut && p.default.is_some()) {
+        bail!(INVALID_FUNCTION_DEFINITION, "only input parameters can have default values");
+    }
+    if !function.inputs().map(|input| input.default.is_some()).is_sorted() {
+        bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "input parameters after one with a default value must also have defaults"
+        );
+    }
+    Ok(())
+}
+
+fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function) -> Result<Type> {
+    let implied = match function.outputs().collect::<Vec<_>>()[..] {
+        [] => None,
+        [only] if !function.is_procedure => Some(only.ty.clone()),
+        _ => Some(Type::Record),
+    };
+    let declared = statement.return_type.as_ref().map(|name| cx.catalog.resolve_type(&cx.path, name));
+    let ty = match (declared.transpose()?, implied) {
+        (Some((declared, _)), Some(implied)) if declared != implied => bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "function result type must be {implied} because of OUT parameters"
+        ),
+        (Some((ty, _)), _) | (None, Some(ty)) => ty,
+        (None, None) if function.is_procedure => Type::Void,
+        (None, None) => bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified"),
+    };
+    refuse(ty.is_polymorphic() || ty == Type::Any, "a polymorphic function")?;
+    if ty == Type::Trigger && function.language == Language::Sql {
+        bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
+    }
+    if ty == Type::Trigger && !function.parameters.is_empty() {
+        bail!(INVALID_FUNCTION_DEFINITION, "trigger functions cannot have declared arguments");
+    }
+    Ok(ty)
+}
+
+fn apply_option(function: &mut Function, option: &DefElem) -> Result<()> {
+    match (option.defname.as_str(), argument(option)) {
+        ("security", _) => function.security_definer = flag_option(option),
+        ("set", Some(NodeEnum::VariableSetStmt(set))) => apply_setting(&mut function.settings, set)?,
+        _ if function.is_procedure => {
+            bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition")
+        }
+        ("strict", _) => function.strict = flag_option(option),
+        ("volatility", _) => {
+            function.volatility = match text_option(option).as_deref() {
+                Some("immutable") => Volatility::Immutable,
+                Some("stable") => Volatility::Stable,
+                _ => Volatility::Volatile,
+            }
+        }
+        // Advice to PostgreSQL's planner, which can change no answer.
+        ("cost" | "rows" | "parallel" | "leakproof", _) => {}
+        (other, _) => return Err(SqlError::unsupported(format_args!("function option {other}"))),
+    }
+    Ok(())
+}
+
+/// Views and expressions that call the old function must still make sense.
+fn check_replacement(old: &Function, new: &Function) -> Result<()> {
+    if old.is_procedure != new.is_procedure {
+        bail!(WRONG_OBJECT_TYPE, "cannot change routine kind");
+    }
+    if old.result_type() != new.result_type() || old.returns_set != new.returns_set {
+        bail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
+    }
+    for (old, new) in old.inputs().zip(new.inputs()) {
+        if !old.name.is_empty() && old.name != new.name {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"{}\"", old.name);
+        }
+        if old.default.is_some() && new.default.is_none() {
+            bail!(INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Result<()> {
+    let Item::Function(oid) = target::routine(cx, statement.objtype(), required(&statement.func)?)? else {
+        return Err(SqlError::internal("a routine that is not a function"));
+    };
+    let mut function = Function::clone(required(&cx.catalog.function(oid))?);
+    cx.require_owner(&function)?;
+    for option in options(&statement.actions)? {
+        apply_option(&mut function, option)?;
+    }
+    cx.save(function).await
+}

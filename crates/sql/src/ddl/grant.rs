@@ -1,0 +1,184 @@
+//! `GRANT` and `REVOKE` on objects, and `ALTER DEFAULT PRIVILEGES`.
+
+use ledgerline_value::{Result, SqlError, SqlState, bail};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType};
+
+use super::access::{refuse_system_relation, refuse_system_schema};
+use super::owner::object_of;
+use super::syntax::{argument, each, options, refuse, required, strings};
+use super::target;
+use crate::Context;
+use crate::catalog::{
+    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, denied,
+};
+
+/// What a statement does to each access list.
+struct Change {
+    is_grant: bool,
+    grantees: Vec<Oid>,
+    /// `None` for `ALL`.
+    privileges: Option<Privileges>,
+}
+
+impl Change {
+    fn of(cx: &Context, statement: &GrantStmt) -> Result<Change> {
+        refuse(statement.grant_option, "GRANT OPTION")?;
+        if let Some(grantor) = &statement.grantor {
+            refuse(cx.specified_role(grantor)? != cx.path.role, "GRANTED BY another role")?;
+        }
+        let mut privileges = None;
+        for named in each!(statement.privileges, AccessPriv) {
+            refuse(!named.cols.is_empty(), "a privilege on columns")?;
+            let Some(privilege) = Privileges::from_keyword(&named.priv_name) else {
+                bail!(SYNTAX_ERROR, "unrecognized privilege type \"{}\"", named.priv_name);
+            };
+            privileges = Some(privilege.with(privileges.unwrap_or_default()));
+        }
+        let grantees = each!(statement.grantees, RoleSpec).map(|spec| cx.grantee(spec));
+        Ok(Change { is_grant: statement.is_grant, grantees: grantees.collect::<Result<_>>()?, privileges })
+    }
+
+    fn apply(&self, grants: &mut Vec<Grant>, possible: Privileges, noun: &str) -> Result<()> {
+        let privileges = self.privileges.unwrap_or(possible);
+        if let Some(keyword) = privileges.without(possible).keywords().next() {
+            return Err(invalid_grant(format!("invalid privilege type {keyword} for {noun}")));
+        }
+        for &grantee in &self.grantees {
+            if self.is_grant {
+                Grant { grantee, privileges }.add_to(grants);
+            } else if let Some(grant) = grants.iter_mut().find(|grant| grant.grantee == grantee) {
+                grant.privileges = grant.privileges.without(privileges);
+            }
+        }
+        grants.retain(|grant| grant.privileges != Privileges::NONE);
+        Ok(())
+    }
+}
+
+/// 0LP01, `invalid_grant_operation`.
+pub(super) fn invalid_grant(message: String) -> SqlError {
+    SqlError::new(SqlState::parse("0LP01").expect("a well-formed code"), message)
+}
+
+pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()> {
+    let change = Change::of(cx, statement)?;
+    for mut object in objects(cx, statement)? {
+        match &object {
+            Object::Relation(relation) => refuse_system_relation(relation)?,
+            Object::Schema(schema) => refuse_system_schema(schema)?,
+            Object::Enum(_) => return Err(SqlError::unsupported("a privilege on a type")),
+            _ => {}
+        }
+        let secured = *required(&object.secured())?;
+        let (noun, name) = secured.noun_and_name();
+        if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
+            if cx.catalog.privileges(cx.path.role, secured) == Privileges::NONE {
+                return Err(denied(secured));
+            }
+            let verb = if change.is_grant { "were granted" } else { "could be revoked" };
+            cx.warn(format!("no privileges {verb} for \"{name}\""));
+            continue;
+        }
+        let mut grants = secured.grants();
+        change.apply(&mut grants, secured.all_privileges(), noun)?;
+        if let Some((_, acl)) = object.owner_and_acl_mut() {
+            *acl = Some(grants);
+        }
+        cx.save(object).await?;
+    }
+    Ok(())
+}
+
+fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
+    let kind = statement.objtype();
+    if statement.targtype() != GrantTargetType::AclTargetAllInSchema {
+        let object = |name| object_of(&cx.catalog, target::find(cx, kind, name)?);
+        return statement.objects.iter().map(object).collect();
+    }
+    let schemas = strings(&statement.objects).into_iter().map(|name| Ok(cx.find_schema(name)?.oid));
+    let schemas = schemas.collect::<Result<Vec<Oid>>>()?;
+    let wanted = |object: &&Object| {
+        let of_kind = match (object, kind) {
+            (Object::Relation(relation), ObjectType::ObjectTable) => relation.sequence().is_none(),
+            (Object::Relation(relation), ObjectType::ObjectSequence) => relation.sequence().is_some(),
+            (Object::Function(function), ObjectType::ObjectFunction) => !function.is_procedure,
+            (Object::Function(function), ObjectType::ObjectProcedure) => function.is_procedure,
+            (Object::Function(_), ObjectType::ObjectRoutine) => true,
+            _ => false,
+        };
+        of_kind && object.schema().is_some_and(|schema| schemas.contains(&schema))
+    };
+    Ok(cx.catalog.objects().filter(wanted).cloned().collect())
+}
+
+/// Takes these roles off every access list.
+pub(super) async fn revoke_everything(cx: &mut Context, roles: &[Oid]) -> Result<()> {
+    let listed = |grant: &Grant| roles.contains(&grant.grantee);
+    for object in cx.catalog.clone().objects() {
+        let mut object = object.clone();
+        if object.secured().is_some_and(|object| object.acl().iter().flatten().any(listed))
+            && let Some((_, Some(grants))) = object.owner_and_acl_mut()
+        {
+            grants.retain(|grant| !listed(grant));
+            cx.save(object).await?;
+        }
+    }
+    let mut database = Database::clone(cx.catalog.database());
+    for defaults in &mut database.default_grants {
+        defaults.grants.retain(|grant| !listed(grant));
+    }
+    cx.save(database).await?;
+    forget_defaults(cx, |defaults| roles.contains(&defaults.role)).await
+}
+
+pub(super) async fn forget_defaults(
+    cx: &mut Context,
+    unwanted: impl Fn(&DefaultGrants) -> bool,
+) -> Result<()> {
+    let mut database = Database::clone(cx.catalog.database());
+    database.default_grants.retain(|defaults| !unwanted(defaults) && !defaults.changes_nothing());
+    cx.save(database).await
+}
+
+pub(super) async fn alter_defaults(
+    cx: &mut Context,
+    statement: &AlterDefaultPrivilegesStmt,
+) -> Result<()> {
+    let action = required(&statement.action)?;
+    let change = Change::of(cx, action)?;
+    let class = match action.objtype() {
+        ObjectType::ObjectTable => ObjectClass::Table,
+        ObjectType::ObjectSequence => ObjectClass::Sequence,
+        ObjectType::ObjectFunction | ObjectType::ObjectRoutine => ObjectClass::Function,
+        _ => return Err(SqlError::unsupported("default privileges on this kind of object")),
+    };
+    let (mut roles, mut schemas) = (vec![cx.path.role], vec![None]);
+    for option in options(&statement.options)? {
+        let Some(NodeEnum::List(list)) = argument(option) else { continue };
+        if option.defname == "schemas" {
+            let schema = |name| Ok(Some(cx.find_schema(name)?.oid));
+            schemas = strings(&list.items).into_iter().map(schema).collect::<Result<_>>()?;
+        } else {
+            let role = |spec| cx.specified_role(spec);
+            roles = each!(list.items, RoleSpec).map(role).collect::<Result<_>>()?;
+        }
+    }
+    let mut database = Database::clone(cx.catalog.database());
+    for role in roles {
+        if !cx.catalog.is_member_of(cx.path.role, role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", cx.catalog.role_name(role));
+        }
+        for &schema in &schemas {
+            let all = &mut database.default_grants;
+            let known = all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));
+            let mut defaults = match known {
+                Some(at) => all.remove(at),
+                None => DefaultGrants::new(cx.catalog.allocate(1)?, role, schema, class),
+            };
+            change.apply(&mut defaults.grants, class.all_privileges(), "this kind of object")?;
+            all.extend((!defaults.changes_nothing()).then_some(defaults));
+        }
+    }
+    cx.save(database).await
+}

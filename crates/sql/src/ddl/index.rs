@@ -1,0 +1,228 @@
+//! `CREATE INDEX`, and the indexes behind keys.
+
+use ledgerline_engine::{LockMode, TreeId};
+use ledgerline_value::{Result, SqlError, Type, Volatility, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
+
+use super::access::{table_mut, table_of};
+use super::constraint::Contents;
+use super::syntax::{Name, each, options, refuse, required, strings};
+use super::table::check_collation;
+use super::{concurrently, rewrite, stored};
+use crate::catalog::{ColumnId, Index, IndexKey, KeySource, Relation};
+use crate::parse::parse_expression;
+use crate::{Context, EngineResult, Scalar, build_index};
+
+/// PostgreSQL's limit.
+const MAX_KEYS: usize = 32;
+
+/// An index that has no oid or tree until [`add`] gives it them, and no name if `name` is empty.
+pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
+    Index {
+        oid: 0,
+        name: name.to_owned(),
+        tree: TreeId(0),
+        keys,
+        include: Vec::new(),
+        unique: false,
+        nulls_not_distinct: false,
+        valid: true,
+        predicate: None,
+        constraint: None,
+        comment: None,
+        constraint_comment: None,
+    }
+}
+
+pub(super) fn column_key(table: &Relation, id: ColumnId) -> IndexKey {
+    plain_key(KeySource::Column(id), table.columns[id].ty.clone())
+}
+
+fn plain_key(source: KeySource, ty: Type) -> IndexKey {
+    IndexKey { source, ty, descending: false, nulls_first: false, operator_class: None }
+}
+
+/// `fillfactor` and `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
+pub(super) fn check_placement(tablespace: &str, storage: &[Node]) -> Result<()> {
+    refuse(!matches!(tablespace, "" | "pg_default"), "TABLESPACE")?;
+    for name in options(storage)?.iter().map(|option| option.defname.as_str()) {
+        if !matches!(name, "fillfactor" | "deduplicate_items") {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()> {
+    if statement.access_method != "btree" {
+        return Err(SqlError::unsupported(format_args!("index method {}", statement.access_method)));
+    }
+    check_placement(&statement.table_space, &statement.options)?;
+    let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
+    let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
+    cx.claim(&found, mode).await?;
+    table_of(&found)?;
+    let mut table = Relation::clone(&found);
+
+    let keys = each!(statement.index_params, IndexElem).map(|element| key(cx, &table, element));
+    let mut index = unbuilt(&statement.idxname, keys.collect::<Result<_>>()?);
+    index.unique = statement.unique;
+    index.nulls_not_distinct = statement.nulls_not_distinct;
+    index.valid = !statement.concurrent;
+    for element in each!(statement.index_including_params, IndexElem) {
+        refuse(element.expr.is_some(), "an expression in INCLUDE")?;
+        index.include.push(column(&table, &element.name)?);
+    }
+    if let Some(node) = &statement.where_clause {
+        let (scalar, predicate) = stored::condition(cx, node, &table, "index predicate", "WHERE")?;
+        require_immutable(&scalar, "predicate")?;
+        index.predicate = Some(predicate);
+    }
+    if cx.or_skip(statement.if_not_exists, cx.require_free(table.schema, &index.name))?.is_none() {
+        return Ok(());
+    }
+
+    let contents = if statement.concurrent { Contents::Empty } else { Contents::Unknown };
+    add(cx, &mut table, index, false, contents).await?;
+    if statement.concurrent {
+        concurrently::build(cx, required(&table_of(&table)?.indexes.last())?.oid).await?;
+    }
+    Ok(())
+}
+
+fn column(table: &Relation, name: &str) -> Result<ColumnId> {
+    table.column_id(name).ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+}
+
+fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
+    if scalar.volatility != Volatility::Immutable {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in index {part} must be marked IMMUTABLE");
+    }
+    Ok(())
+}
+
+fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> {
+    check_collation(&element.collation)?;
+    refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
+    let key = match element.expr.as_deref() {
+        None => column_key(table, column(table, &element.name)?),
+        Some(node) => expression_key(cx, table, node)?,
+    };
+    let operator_class = match strings(&element.opclass).last() {
+        None => None,
+        Some(class) if class.strip_suffix("_ops") == Some(&key.ty.name()) => None,
+        Some(&class @ ("text_pattern_ops" | "varchar_pattern_ops" | "bpchar_pattern_ops")) => {
+            if !matches!(key.ty, Type::Text | Type::Varchar | Type::BpChar) {
+                let ty = &key.ty;
+                bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
+            }
+            Some(class.to_owned())
+        }
+        Some(class) => return Err(SqlError::unsupported(format_args!("operator class {class}"))),
+    };
+    let descending = element.ordering() == SortByDir::SortbyDesc;
+    let nulls_first = match element.nulls_ordering() {
+        SortByNulls::SortbyNullsFirst => true,
+        SortByNulls::SortbyNullsLast => false,
+        _ => descending,
+    };
+    Ok(IndexKey { descending, nulls_first, operator_class, ..key })
+}
+
+pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Result<IndexKey> {
+    let scalar = Scalar::compile_for_table(cx, node, Some(table), "index expression")?;
+    require_immutable(&scalar, "expression")?;
+    if let (Some(NodeEnum::ColumnRef(_)), [id]) = (&node.node, &scalar.columns[..]) {
+        return Ok(column_key(table, *id));
+    }
+    let expression = stored::expression(cx, node, &scalar)?;
+    Ok(plain_key(KeySource::Expression(expression), scalar.ty))
+}
+
+pub(super) fn check_ordered(index: &Index) -> Result<()> {
+    match index.keys.iter().find(|key| !key.ty.is_ordered() || key.ty == Type::Unknown) {
+        Some(IndexKey { ty, .. }) => bail!(
+            UNDEFINED_OBJECT,
+            "data type {ty} has no default operator class for access method \"btree\""
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Names and numbers an index, fills it, and saves the table with it. A primary key is the order
+/// of the rows, so adding one rewrites the table.
+pub(super) async fn add(
+    cx: &mut Context,
+    table: &mut Relation,
+    mut index: Index,
+    primary: bool,
+    contents: Contents,
+) -> Result<()> {
+    check_ordered(&index)?;
+    if index.keys.len() + index.include.len() > MAX_KEYS {
+        bail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_KEYS} columns in an index");
+    }
+    if index.name.is_empty() {
+        index.name = default_name(cx, table, &index, primary);
+    }
+    index.oid = cx.catalog.allocate(2)?;
+    index.constraint = index.constraint.map(|_| index.oid + 1);
+    let name = index.name.clone();
+    if primary {
+        let old = table.clone();
+        set_primary_key(table, index)?;
+        cx.require_free(table.schema, &name)?;
+        if contents == Contents::Unknown {
+            cx.lock_object(table.oid, LockMode::AccessExclusive).await?;
+            rewrite::rewrite(cx, &old, table, None).await?;
+        }
+    } else {
+        cx.require_free(table.schema, &name)?;
+        index.tree = cx.txn.create_tree().await.sql()?;
+        table_mut(table)?.indexes.push(index.clone());
+        if contents == Contents::Unknown {
+            build_index(cx, table, &index).await?;
+        }
+    }
+    cx.save(table.clone()).await
+}
+
+pub(super) fn set_primary_key(relation: &mut Relation, key: Index) -> Result<()> {
+    if table_of(relation)?.primary_key.is_some() {
+        let name = &relation.name;
+        bail!(INVALID_TABLE_DEFINITION, "multiple primary keys for table \"{name}\" are not allowed");
+    }
+    for id in key.key_columns().unwrap_or_default() {
+        relation.columns[id].not_null = true;
+    }
+    let table = table_mut(relation)?;
+    table.primary_key = Some(Index { tree: table.tree, ..key });
+    Ok(())
+}
+
+fn default_name(cx: &Context, table: &Relation, index: &Index, primary: bool) -> String {
+    if primary {
+        return cx.choose_name(table, &[], "pkey");
+    }
+    let names = column_names(table, index);
+    let names: Vec<&str> = names.iter().map(String::as_str).collect();
+    cx.choose_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
+}
+
+/// What PostgreSQL calls the columns of an index.
+pub(crate) fn column_names(table: &Relation, index: &Index) -> Vec<String> {
+    let keys = index.keys.iter().map(|key| match &key.source {
+        KeySource::Column(id) => table.columns[*id].name.clone(),
+        KeySource::Expression(expression) => match parse_expression(&expression.sql).map(|n| n.node) {
+            Ok(Some(NodeEnum::FuncCall(call))) => strings(&call.funcname).pop().unwrap_or("").into(),
+            _ => "expr".into(),
+        },
+    });
+    let mut names: Vec<String> = Vec::new();
+    for name in keys.chain(index.include.iter().map(|id| table.columns[*id].name.clone())) {
+        let numbered = (1..).map(|number| format!("{name}{number}"));
+        names.extend([name.clone()].into_iter().chain(numbered).find(|name| !names.contains(name)));
+    }
+    names
+}

@@ -1,0 +1,118 @@
+//! `ALTER … OWNER TO`, `REASSIGN OWNED` and `DROP OWNED`.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, bail};
+use pg_query::protobuf::{AlterOwnerStmt, DropBehavior, DropOwnedStmt, Node, ReassignOwnedStmt};
+
+use super::dependency::Item;
+use super::syntax::{each, refuse, required};
+use super::{drop, grant, target};
+use crate::Context;
+use crate::catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
+
+pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
+    let item = target::find(cx, statement.object_type(), required(&statement.object)?)?;
+    target::claim(cx, item, LockMode::AccessExclusive).await?;
+    change(cx, item, cx.specified_role(required(&statement.newowner)?)?).await
+}
+
+/// Gives away an item that the current role owns.
+pub(super) async fn change(cx: &mut Context, item: Item, role: Oid) -> Result<()> {
+    let catalog = cx.catalog.clone();
+    let object = object_of(&catalog, item)?;
+    if object.secured().is_some_and(|object| object.owner() == role) {
+        return Ok(());
+    }
+    if !catalog.is_member_of(cx.path.role, role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", catalog.role_name(role));
+    }
+    // Otherwise a gift could put an object where its new owner may have none.
+    if let Some(schema) = object.schema().and_then(|schema| catalog.schema(schema))
+        && !catalog.is_superuser(cx.path.role)
+    {
+        catalog.require(role, &**schema, Privileges::CREATE)?;
+    }
+    if let Object::Relation(relation) = &object {
+        let owned = relation.sequence().is_some_and(|sequence| sequence.owned_by.is_some());
+        refuse(owned, "changing the owner of a sequence that is linked to a table")?;
+        for sequence in catalog.sequences_of(relation.oid) {
+            set_owner(cx, Object::Relation(sequence.clone()), role).await?;
+        }
+    }
+    set_owner(cx, object, role).await
+}
+
+pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
+    let oid = match item {
+        Item::Database => crate::catalog::DATABASE,
+        Item::Schema(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Relation(oid) => oid,
+        _ => bail!(WRONG_OBJECT_TYPE, "an index has no owner or privileges of its own"),
+    };
+    Ok(Object::clone(required(&catalog.object(oid))?))
+}
+
+pub(super) fn item_of(object: &Object) -> Item {
+    match object {
+        Object::Database(_) => Item::Database,
+        Object::Schema(schema) => Item::Schema(schema.oid),
+        Object::Relation(relation) => Item::Relation(relation.oid),
+        Object::Function(function) => Item::Function(function.oid),
+        Object::Enum(ty) => Item::Enum(ty.oid),
+        Object::Role(role) => Item::Role(role.oid),
+    }
+}
+
+async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()> {
+    if let Some((owner, acl)) = object.owner_and_acl_mut() {
+        give(owner, acl, role);
+    }
+    cx.save(object).await
+}
+
+/// The new owner takes the old one's place in the access list too.
+pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
+    if let Some(grants) = acl {
+        for Grant { grantee, privileges } in std::mem::take(grants) {
+            let grantee = if grantee == *owner { role } else { grantee };
+            Grant { grantee, privileges }.add_to(grants);
+        }
+    }
+    *owner = role;
+}
+
+/// The listed roles, which the current role must be able to act as.
+fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
+    let role = |spec| match cx.specified_role(spec)? {
+        BOOTSTRAP_SUPERUSER => bail!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "the first superuser's objects are required by the database system"
+        ),
+        role if cx.catalog.acts_as(cx.path.role, role) => Ok(role),
+        _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign or drop objects"),
+    };
+    each!(list, RoleSpec).map(role).collect()
+}
+
+fn owned_by(catalog: &Catalog, roles: &[Oid]) -> Vec<Object> {
+    let owned = |object: &&Object| object.secured().is_some_and(|o| roles.contains(&o.owner()));
+    catalog.objects().filter(owned).cloned().collect()
+}
+
+pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) -> Result<()> {
+    let role = cx.specified_role(required(&statement.newrole)?)?;
+    if !cx.catalog.acts_as(cx.path.role, role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
+    }
+    for object in owned_by(&cx.catalog, &controlled_roles(cx, &statement.roles)?) {
+        set_owner(cx, object, role).await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> Result<()> {
+    let roles = controlled_roles(cx, &statement.roles)?;
+    let mut items: Vec<Item> = owned_by(&cx.catalog, &roles).iter().map(item_of).collect();
+    items.retain(|item| *item != Item::Database);
+    drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
+    grant::revoke_everything(cx, &roles).await
+}

@@ -1,0 +1,230 @@
+//! `CREATE ROLE`, `ALTER ROLE`, `DROP ROLE`, and granting one role to another.
+
+use ledgerline_value::{Result, SqlError, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, GrantRoleStmt,
+    RoleStmtType,
+};
+
+use super::grant::invalid_grant;
+use super::owner::item_of;
+use super::syntax::{
+    apply_setting, argument, each, flag_option, integer_option, options, refuse, required,
+    text_option,
+};
+use crate::Context;
+use crate::catalog::{BOOTSTRAP_SUPERUSER, Membership, Oid, Role, ScramVerifier};
+
+fn draft(cx: &Context, oid: Oid) -> Result<Role> {
+    Ok(Role::clone(required(&cx.catalog.role(oid))?))
+}
+
+/// A superuser controls every role; a role with `CREATEROLE` controls those that are not superusers.
+fn controls(cx: &Context, superuser: bool) -> bool {
+    let current = cx.catalog.role(cx.path.role);
+    current.is_some_and(|current| current.superuser || current.create_role && !superuser)
+}
+
+pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
+    if !controls(cx, cx.catalog.is_superuser(role)) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change role \"{}\"", cx.catalog.role_name(role));
+    }
+    Ok(())
+}
+
+pub(super) fn check_new_name(cx: &Context, name: &str) -> Result<()> {
+    if name.starts_with("pg_") || matches!(name, "public" | "none") {
+        bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
+    }
+    if cx.catalog.role_named(name).is_some() {
+        bail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
+    }
+    Ok(())
+}
+
+pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Result<()> {
+    if !controls(cx, false) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create role");
+    }
+    check_new_name(cx, &statement.role)?;
+    let mut role = Role::new(cx.catalog.allocate(1)?, &statement.role);
+    role.login = statement.stmt_type() == RoleStmtType::RolestmtUser;
+    configure(cx, role, &options(&statement.options)?, true).await
+}
+
+pub(super) async fn alter(cx: &mut Context, statement: &AlterRoleStmt) -> Result<()> {
+    let oid = cx.specified_role(required(&statement.role)?)?;
+    let options = options(&statement.options)?;
+    if oid != cx.path.role || options.iter().any(|option| option.defname != "password") {
+        require_control(cx, oid)?;
+    }
+    configure(cx, draft(cx, oid)?, &options, statement.action >= 0).await
+}
+
+/// Applies options to a role and saves it. Listed members are added if `adding`, or else removed.
+async fn configure(cx: &mut Context, mut role: Role, options: &[&DefElem], adding: bool) -> Result<()> {
+    let mut lists = Vec::new();
+    for option in options {
+        match option.defname.as_str() {
+            "superuser" => role.superuser = flag_option(option),
+            "inherit" => role.inherit = flag_option(option),
+            "createrole" => role.create_role = flag_option(option),
+            "createdb" => role.create_db = flag_option(option),
+            "canlogin" => role.login = flag_option(option),
+            "password" => role.verifier = verifier(text_option(option))?,
+            "isreplication" => refuse(flag_option(option), "REPLICATION")?,
+            "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
+            "connectionlimit" => refuse(integer_option(option)? != Some(-1), "CONNECTION LIMIT")?,
+            "validUntil" => refuse(text_option(option).as_deref() != Some("infinity"), "VALID UNTIL")?,
+            "addroleto" | "rolemembers" | "adminmembers" => lists.push(option),
+            other => return Err(SqlError::unsupported(format_args!("role option {other}"))),
+        }
+    }
+    if role.superuser && !cx.catalog.is_superuser(cx.path.role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to create or alter superusers");
+    }
+    if role.oid == BOOTSTRAP_SUPERUSER && !role.superuser {
+        bail!(FEATURE_NOT_SUPPORTED, "the bootstrap user must remain a superuser");
+    }
+    let oid = role.oid;
+    cx.save(role).await?;
+    for option in lists {
+        let Some(NodeEnum::List(list)) = argument(option) else { continue };
+        for spec in each!(list.items, RoleSpec) {
+            let other = cx.specified_role(spec)?;
+            match option.defname.as_str() {
+                "addroleto" => add_member(cx, other, oid, false).await?,
+                name if adding => add_member(cx, oid, other, name == "adminmembers").await?,
+                _ => remove_member(cx, oid, other, false).await?,
+            }
+        }
+    }
+    Ok(())
+}
+
+fn verifier(password: Option<String>) -> Result<Option<ScramVerifier>> {
+    let Some(password) = password.filter(|password| !password.is_empty()) else { return Ok(None) };
+    let digest = password.strip_prefix("md5").filter(|digest| digest.len() == 32);
+    refuse(digest.is_some_and(|d| d.bytes().all(|b| b.is_ascii_hexdigit())), "an MD5 password")?;
+    let hashed = || ScramVerifier::from_password(&password, rand::random());
+    Ok(Some(ScramVerifier::parse(&password).unwrap_or_else(hashed)))
+}
+
+pub(super) async fn alter_settings(cx: &mut Context, statement: &AlterRoleSetStmt) -> Result<()> {
+    let Some(spec) = &statement.role else { return Err(SqlError::unsupported("ALTER ROLE ALL")) };
+    let database = &statement.database;
+    if !database.is_empty() && *database != cx.catalog.database().name {
+        bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
+    }
+    let mut role = draft(cx, cx.specified_role(spec)?)?;
+    if role.oid != cx.path.role {
+        require_control(cx, role.oid)?;
+    }
+    apply_setting(&mut role.settings, required(&statement.setstmt)?)?;
+    cx.save(role).await
+}
+
+pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<()> {
+    for spec in each!(statement.roles, RoleSpec) {
+        let Some(oid) = cx.or_skip(statement.missing_ok, cx.specified_role(spec))? else { continue };
+        require_control(cx, oid)?;
+        if [cx.path.role, cx.session.settings.session_role, cx.session.login_role].contains(&oid) {
+            bail!(OBJECT_IN_USE, "current user cannot be dropped");
+        }
+        check_unused(cx, oid)?;
+        for other in cx.catalog.clone().roles() {
+            if other.member_of.iter().any(|membership| membership.role == oid) {
+                let mut other = Role::clone(other);
+                other.member_of.retain(|membership| membership.role != oid);
+                cx.save(other).await?;
+            }
+        }
+        cx.erase(oid).await?;
+    }
+    Ok(())
+}
+
+fn check_unused(cx: &Context, role: Oid) -> Result<()> {
+    let namer = cx.namer();
+    let mut uses = Vec::new();
+    for object in cx.catalog.objects() {
+        let Some(secured) = object.secured() else { continue };
+        if secured.owner() == role {
+            uses.push(format!("owner of {}", item_of(object).describe(&namer)));
+        } else if secured.acl().iter().flatten().any(|grant| grant.grantee == role) {
+            uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
+        }
+    }
+    let mut defaults = cx.catalog.database().default_grants.iter();
+    if defaults.any(|d| d.role == role || d.grants.iter().any(|grant| grant.grantee == role)) {
+        uses.push("default privileges on new objects".into());
+    }
+    if uses.is_empty() {
+        return Ok(());
+    }
+    let name = cx.catalog.role_name(role);
+    let message = "cannot be dropped because some objects depend on it";
+    Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" {message}").with_detail(uses.join("\n")))
+}
+
+pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {
+    let mut admin = false;
+    for option in options(&statement.opt)? {
+        refuse(option.defname != "admin", "this option of GRANT")?;
+        // `REVOKE ADMIN OPTION FOR` is parsed as setting the option to false.
+        admin = flag_option(option) || !statement.is_grant;
+    }
+    for granted in each!(statement.granted_roles, AccessPriv) {
+        let role = cx.find_role(&granted.priv_name)?;
+        for spec in each!(statement.grantee_roles, RoleSpec) {
+            let member = cx.specified_role(spec)?;
+            match statement.is_grant {
+                true => add_member(cx, role, member, admin).await?,
+                false => remove_member(cx, role, member, admin).await?,
+            }
+        }
+    }
+    Ok(())
+}
+
+fn require_admin(cx: &Context, role: Oid) -> Result<()> {
+    let catalog = &cx.catalog;
+    let superuser = catalog.is_superuser(role);
+    // Membership of a role that is itself a member of a superuser would be a way to become one.
+    let leads_to_superuser =
+        catalog.roles().any(|other| other.superuser && catalog.reaches(role, other.oid, false));
+    let is_admin = catalog.roles().any(|holder| {
+        holder.member_of.iter().any(|membership| membership.role == role && membership.admin)
+            && catalog.reaches(cx.path.role, holder.oid, false)
+    });
+    if controls(cx, leads_to_superuser) || is_admin && !superuser {
+        return Ok(());
+    }
+    bail!(INSUFFICIENT_PRIVILEGE, "must have admin option on role \"{}\"", catalog.role_name(role))
+}
+
+async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Result<()> {
+    require_admin(cx, role)?;
+    let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
+    if cx.catalog.reaches(role, member.oid, false) {
+        return Err(invalid_grant(format!("role \"{name}\" is a member of role \"{}\"", member.name)));
+    }
+    match member.member_of.iter_mut().find(|membership| membership.role == role) {
+        Some(membership) if admin && !membership.admin => membership.admin = true,
+        Some(_) => cx.tell(format!("role \"{}\" is already a member of role \"{name}\"", member.name)),
+        None => member.member_of.push(Membership { role, grantor: cx.path.role, admin }),
+    }
+    cx.save(member).await
+}
+
+async fn remove_member(cx: &mut Context, role: Oid, member: Oid, only_admin: bool) -> Result<()> {
+    require_admin(cx, role)?;
+    let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
+    match member.member_of.iter().position(|membership| membership.role == role) {
+        Some(at) if only_admin => member.member_of[at].admin = false,
+        Some(at) => _ = member.member_of.remove(at),
+        None => cx.warn(format!("role \"{}\" is not a member of role \"{name}\"", member.name)),
+    }
+    cx.save(member).await
+}

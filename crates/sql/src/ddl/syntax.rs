@@ -1,0 +1,156 @@
+//! Taking the parser's nodes apart.
+
+use ledgerline_value::{Result, SqlError, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{DefElem, Node, RangeVar, a_const};
+
+use crate::catalog::DATABASE_NAME;
+
+/// Iterates over the nodes of one kind in a list.
+macro_rules! each {
+    ($list:expr, $kind:ident) => {
+        $list.iter().filter_map(|item| match &item.node {
+            Some(pg_query::NodeEnum::$kind(inner)) => Some(inner),
+            _ => None,
+        })
+    };
+}
+pub(super) use each;
+
+/// A part that the grammar always fills in.
+pub(super) fn required<T>(part: &Option<T>) -> Result<&T> {
+    part.as_ref().ok_or_else(|| SqlError::internal("a statement lacks a part that it must have"))
+}
+
+/// Fails with 0A000 if `feature` is `used`.
+pub(super) fn refuse(used: bool, feature: &str) -> Result<()> {
+    if used { Err(SqlError::unsupported(feature)) } else { Ok(()) }
+}
+
+pub(super) fn strings(list: &[Node]) -> Vec<&str> {
+    each!(list, String).map(|string| string.sval.as_str()).collect()
+}
+
+/// The dotted parts of a name, whichever way the grammar wrapped it.
+pub(super) fn parts(node: &Node) -> Vec<&str> {
+    match &node.node {
+        Some(NodeEnum::List(list)) => strings(&list.items),
+        Some(NodeEnum::TypeName(name)) => strings(&name.names),
+        Some(NodeEnum::String(string)) => vec![&string.sval],
+        Some(NodeEnum::RangeVar(name)) => range_parts(name),
+        _ => Vec::new(),
+    }
+}
+
+fn range_parts(name: &RangeVar) -> Vec<&str> {
+    let parts = [&name.catalogname, &name.schemaname, &name.relname];
+    parts.into_iter().filter(|part| !part.is_empty()).map(String::as_str).collect()
+}
+
+/// The name of something that lives in a schema.
+#[derive(Clone, Copy)]
+pub(super) struct Name<'a> {
+    /// Empty if the name is unqualified.
+    pub schema: &'a str,
+    pub name: &'a str,
+}
+
+impl<'a> Name<'a> {
+    pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
+        match *parts {
+            [name] => Ok(Name { schema: "", name }),
+            [schema, name] | [DATABASE_NAME, schema, name] => Ok(Name { schema, name }),
+            [_, _, _] => Err(SqlError::unsupported("a reference to another database")),
+            _ => bail!(SYNTAX_ERROR, "improper qualified name: {}", parts.join(".")),
+        }
+    }
+
+    pub fn of(relation: &'a RangeVar) -> Result<Name<'a>> {
+        Name::from_parts(&range_parts(relation))
+    }
+
+    /// Splits `schema.table.member`.
+    pub fn with_member(parts: &[&'a str]) -> Result<(Name<'a>, &'a str)> {
+        match parts {
+            [table @ .., member] if !table.is_empty() => Ok((Name::from_parts(table)?, member)),
+            _ => bail!(SYNTAX_ERROR, "column name must be qualified"),
+        }
+    }
+}
+
+/// The `name = value` options of a statement. Each may be given once.
+pub(super) fn options(list: &[Node]) -> Result<Vec<&DefElem>> {
+    let mut options: Vec<&DefElem> = Vec::new();
+    for option in each!(list, DefElem) {
+        if option.defname != "set" && options.iter().any(|seen| seen.defname == option.defname) {
+            return Err(error!(SYNTAX_ERROR, "conflicting or redundant options").at(option.location));
+        }
+        options.push(option);
+    }
+    Ok(options)
+}
+
+pub(super) fn argument(option: &DefElem) -> Option<&NodeEnum> {
+    option.arg.as_ref()?.node.as_ref()
+}
+
+/// A constant or a bare word, as text.
+pub(super) fn literal(node: &NodeEnum) -> Option<String> {
+    match node {
+        NodeEnum::String(string) => Some(string.sval.clone()),
+        NodeEnum::Integer(integer) => Some(integer.ival.to_string()),
+        NodeEnum::Float(float) => Some(float.fval.clone()),
+        NodeEnum::Boolean(boolean) => Some(boolean.boolval.to_string()),
+        NodeEnum::TypeName(name) => Some(strings(&name.names).join(".")),
+        NodeEnum::AConst(constant) => match constant.val.as_ref()? {
+            a_const::Val::Sval(string) => Some(string.sval.clone()),
+            a_const::Val::Ival(integer) => Some(integer.ival.to_string()),
+            a_const::Val::Fval(float) => Some(float.fval.clone()),
+            a_const::Val::Boolval(boolean) => Some(boolean.boolval.to_string()),
+            a_const::Val::Bsval(_) => None,
+        },
+        _ => None,
+    }
+}
+
+pub(super) fn text_option(option: &DefElem) -> Option<String> {
+    argument(option).and_then(literal)
+}
+
+/// An option with no value is true.
+pub(super) fn flag_option(option: &DefElem) -> bool {
+    text_option(option).is_none_or(|text| matches!(text.as_str(), "true" | "on" | "1"))
+}
+
+pub(super) fn integer_option(option: &DefElem) -> Result<Option<i64>> {
+    let parse = |text: String| {
+        text.parse().map_err(|_| {
+            error!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type bigint")
+        })
+    };
+    text_option(option).map(parse).transpose()
+}
+
+/// The setting and its value in `SET name = value`; no value for `RESET`, and no name for all.
+pub(super) fn setting(set: &pg_query::protobuf::VariableSetStmt) -> Result<(&str, Option<String>)> {
+    use ledgerline_value::builtin::quote_ident;
+    use pg_query::protobuf::VariableSetKind::*;
+    refuse(matches!(set.kind(), VarSetCurrent | VarSetMulti), "this form of SET")?;
+    let values = set.args.iter().filter_map(|value| literal(value.node.as_ref()?));
+    let values: Vec<String> = match set.name.as_str() {
+        "search_path" => values.map(|schema| quote_ident(&schema)).collect(),
+        _ => values.collect(),
+    };
+    Ok((&set.name, (set.kind() == VarSetValue).then(|| values.join(", "))))
+}
+
+/// Applies `SET` or `RESET` to a function's or a role's list.
+pub(super) fn apply_setting(
+    settings: &mut Vec<(String, String)>,
+    set: &pg_query::protobuf::VariableSetStmt,
+) -> Result<()> {
+    let (name, value) = setting(set)?;
+    settings.retain(|(known, _)| !name.is_empty() && !known.eq_ignore_ascii_case(name));
+    settings.extend(value.map(|value| (name.to_owned(), value)));
+    Ok(())
+}

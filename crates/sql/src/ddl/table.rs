@@ -1,0 +1,406 @@
+//! `CREATE TABLE`, with or without `AS`, and the definition of a column.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Category, Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    ColumnDef, ConstrType, Constraint, CreateStmt, IntoClause, Node, RangeVar, TableLikeClause,
+    TypeName,
+};
+
+use super::access::table_mut;
+use super::constraint::{self, Contents};
+use super::syntax::{Name, each, options, refuse, required, strings, text_option};
+use super::{index, sequence, stored};
+use crate::catalog::{
+    Check, Column, ColumnId, Identity, Index, Oid, Privileges, Relation, RelationKind, Table,
+};
+use crate::{Context, EngineResult, Outcome, Plan, Rows, TableWriter, compile, execute};
+
+/// PostgreSQL's limit, dropped columns included.
+const MAX_COLUMNS: usize = 1600;
+
+pub(super) fn new_relation(
+    cx: &mut Context,
+    schema: Oid,
+    name: &str,
+    columns: Vec<Column>,
+    kind: RelationKind,
+) -> Result<Relation> {
+    let oid = cx.catalog.allocate(Relation::OIDS)?;
+    let acl = cx.catalog.initial_acl(cx.path.role, schema, kind.object_class());
+    let (name, owner) = (name.to_owned(), cx.path.role);
+    Ok(Relation { oid, schema, name, owner, acl, comment: None, columns, kind })
+}
+
+/// An empty table that is not saved yet; `None` if `if_not_exists` applies.
+async fn new_table(
+    cx: &mut Context,
+    target: &RangeVar,
+    if_not_exists: bool,
+    storage: &[Node],
+) -> Result<Option<Relation>> {
+    refuse(target.relpersistence == "t", "a temporary table")?;
+    refuse(target.relpersistence == "u", "an unlogged table")?;
+    let name = Name::of(target)?;
+    let schema = cx.creation_schema(name.schema)?;
+    if cx.or_skip(if_not_exists, cx.require_free(schema, name.name))?.is_none() {
+        return Ok(None);
+    }
+    let options = storage_options(storage)?;
+    let table = Table { options, ..Table::new(cx.txn.create_tree().await.sql()?) };
+    new_relation(cx, schema, name.name, Vec::new(), RelationKind::Table(table)).map(Some)
+}
+
+pub(super) fn storage_options(list: &[Node]) -> Result<Vec<String>> {
+    let mut kept = Vec::new();
+    for option in options(list)? {
+        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        match name.as_str() {
+            "oids" => refuse(value != "false", "WITH OIDS")?,
+            "fillfactor" | "parallel_workers" => kept.push(format!("{name}={value}")),
+            _ if name.starts_with("autovacuum_") => kept.push(format!("{name}={value}")),
+            _ => return Err(SqlError::unsupported(format_args!("storage parameter \"{name}\""))),
+        }
+    }
+    Ok(kept)
+}
+
+pub(super) fn refuse_placement(tablespace: &str, access_method: &str) -> Result<()> {
+    refuse(!matches!(tablespace, "" | "pg_default"), "TABLESPACE")?;
+    refuse(!matches!(access_method, "" | "heap"), "a table access method")
+}
+
+pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<()> {
+    refuse(statement.partspec.is_some() || statement.partbound.is_some(), "partitioning")?;
+    refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
+    refuse(statement.of_typename.is_some(), "a typed table")?;
+    refuse_placement(&statement.tablespacename, &statement.access_method)?;
+    let target = required(&statement.relation)?;
+    let Some(mut table) = new_table(cx, target, statement.if_not_exists, &statement.options).await?
+    else {
+        return Ok(());
+    };
+    if statement.oncommit() != pg_query::protobuf::OnCommitAction::OncommitNoop {
+        bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+    }
+
+    // All columns come first, since a constraint or a generated column may name a later one.
+    let mut definitions = Vec::new();
+    let mut models = Vec::new();
+    for element in &statement.table_elts {
+        match &element.node {
+            Some(NodeEnum::ColumnDef(definition)) => {
+                definitions.push((declare_column(cx, &mut table, definition)?, definition));
+            }
+            Some(NodeEnum::TableLikeClause(like)) => models.push(copy_columns(cx, &mut table, like)?),
+            _ => {}
+        }
+    }
+    cx.save(table.clone()).await?;
+    let mut constraints = Vec::new();
+    for (id, definition) in definitions {
+        constraints.extend(complete_column(cx, &mut table, id, definition).await?);
+    }
+    constraints.extend(each!(statement.table_elts, Constraint).map(|c| Constraint::clone(c)));
+    for (model, what) in models {
+        copy_constraints(cx, &mut table, &model, what).await?;
+    }
+    constraint::add_all(cx, &mut table, constraints, Contents::Empty).await?;
+    cx.save(table).await
+}
+
+/// The type of a column, and whether it was spelt as a serial.
+pub(super) fn column_type(cx: &Context, column: &str, name: &TypeName) -> Result<(Type, i32, bool)> {
+    let serial = match strings(&name.names)[..] {
+        ["smallserial" | "serial2"] => Some(Type::Int2),
+        ["serial" | "serial4"] => Some(Type::Int4),
+        ["bigserial" | "serial8"] => Some(Type::Int8),
+        _ => None,
+    };
+    if let Some(ty) = serial {
+        refuse(!name.array_bounds.is_empty(), "an array of serial")?;
+        return Ok((ty, -1, true));
+    }
+    if name.setof {
+        bail!(INVALID_TABLE_DEFINITION, "column \"{column}\" cannot be declared SETOF");
+    }
+    let (ty, typmod) = cx.catalog.resolve_type(&cx.path, name)?;
+    check_storable(column, &ty)?;
+    Ok((ty, typmod, false))
+}
+
+fn check_storable(column: &str, ty: &Type) -> Result<()> {
+    let element = ty.element().unwrap_or(ty);
+    refuse(element.category() == Category::Composite, "a column of a composite type")?;
+    refuse(element.is_reg(), "a column of an object identifier type")?;
+    if matches!(element.category(), Category::Pseudo | Category::Unknown) {
+        bail!(INVALID_TABLE_DEFINITION, "column \"{column}\" has pseudo-type {ty}");
+    }
+    Ok(())
+}
+
+/// Text sorts by its bytes, so only the collations that do the same can be asked for.
+pub(super) fn check_collation(name: &[Node]) -> Result<()> {
+    match strings(name).last() {
+        None | Some(&("C" | "POSIX" | "default" | "ucs_basic")) => Ok(()),
+        Some(other) => Err(SqlError::unsupported(format_args!("collation \"{other}\""))),
+    }
+}
+
+pub(super) fn check_column_name(name: &str) -> Result<()> {
+    if matches!(name, "tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid") {
+        bail!(DUPLICATE_COLUMN, "column name \"{name}\" conflicts with a system column name");
+    }
+    Ok(())
+}
+
+fn push_column(columns: &mut Vec<Column>, column: Column) -> Result<ColumnId> {
+    if columns.iter().any(|other| !other.dropped && other.name == column.name) {
+        bail!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", column.name);
+    }
+    if columns.len() == MAX_COLUMNS {
+        bail!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns");
+    }
+    columns.push(column);
+    Ok(columns.len() - 1)
+}
+
+/// Adds a column with just its name and type.
+pub(super) fn declare_column(
+    cx: &Context,
+    table: &mut Relation,
+    definition: &ColumnDef,
+) -> Result<ColumnId> {
+    refuse(!definition.compression.is_empty(), "COMPRESSION")?;
+    refuse(!definition.storage_name.is_empty(), "STORAGE")?;
+    definition.coll_clause.iter().try_for_each(|clause| check_collation(&clause.collname))?;
+    let name = &definition.colname;
+    check_column_name(name)?;
+    let (ty, typmod, _) = column_type(cx, name, required(&definition.type_name)?)?;
+    let generated = each!(definition.constraints, Constraint)
+        .any(|constraint| constraint.contype() == ConstrType::ConstrGenerated);
+    push_column(&mut table.columns, Column { generated, ..Column::new(name, ty, typmod) })
+}
+
+/// Gives a declared column its default and its nullability. Returns its other constraints, as they
+/// would be written for the table.
+pub(super) async fn complete_column(
+    cx: &mut Context,
+    table: &mut Relation,
+    id: ColumnId,
+    definition: &ColumnDef,
+) -> Result<Vec<Constraint>> {
+    use ConstrType::*;
+    let name = &definition.colname;
+    let place = format!("column \"{name}\" of table \"{}\"", table.name);
+    let (_, _, serial) = column_type(cx, name, required(&definition.type_name)?)?;
+    if serial {
+        sequence::attach(cx, table, id, None, &[]).await?;
+    }
+    let mut has_default = serial;
+    let mut nullable = false;
+    let mut others: Vec<Constraint> = Vec::new();
+    let this_column = vec![Node {
+        node: Some(NodeEnum::String(pg_query::protobuf::String { sval: name.clone() })),
+    }];
+    for constraint in each!(definition.constraints, Constraint) {
+        let kind = constraint.contype();
+        if matches!(kind, ConstrDefault | ConstrIdentity | ConstrGenerated)
+            && std::mem::replace(&mut has_default, true)
+        {
+            bail!(SYNTAX_ERROR, "multiple default values specified for {place}");
+        }
+        let constraint = Constraint::clone(constraint);
+        match kind {
+            ConstrNull => nullable = true,
+            ConstrNotnull => table.columns[id].not_null = true,
+            ConstrDefault => {
+                let node = required(&constraint.raw_expr)?;
+                table.columns[id].default = stored::default(cx, node, &table.columns[id])?;
+            }
+            ConstrGenerated => {
+                refuse(constraint.generated_kind != "s", "a virtual generated column")?;
+                let node = required(&constraint.raw_expr)?;
+                let expression = stored::generation(cx, node, table, &table.columns[id])?;
+                table.columns[id].default = Some(expression);
+            }
+            ConstrIdentity => {
+                let identity = identity_kind(&constraint);
+                sequence::attach(cx, table, id, Some(identity), &constraint.options).await?;
+            }
+            ConstrPrimary | ConstrUnique => {
+                others.push(Constraint { keys: this_column.clone(), ..constraint });
+            }
+            ConstrForeign => others.push(Constraint { fk_attrs: this_column.clone(), ..constraint }),
+            ConstrCheck | ConstrExclusion => others.push(constraint),
+            attribute => set_timing(others.last_mut(), attribute)?,
+        }
+    }
+    if nullable && table.columns[id].not_null {
+        bail!(SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for {place}");
+    }
+    Ok(others)
+}
+
+pub(super) fn identity_kind(constraint: &Constraint) -> Identity {
+    if constraint.generated_when == "a" { Identity::Always } else { Identity::ByDefault }
+}
+
+/// On a column, `DEFERRABLE` and its kin are parsed as constraints of their own.
+fn set_timing(constraint: Option<&mut Constraint>, attribute: ConstrType) -> Result<()> {
+    use ConstrType::*;
+    let Some(constraint) = constraint.filter(|constraint| constraint.contype() != ConstrCheck) else {
+        bail!(SYNTAX_ERROR, "misplaced DEFERRABLE clause");
+    };
+    match attribute {
+        ConstrAttrDeferrable => constraint.deferrable = true,
+        ConstrAttrDeferred => (constraint.deferrable, constraint.initdeferred) = (true, true),
+        ConstrAttrNotDeferrable | ConstrAttrImmediate => {}
+        _ => return Err(SqlError::unsupported("ENFORCED")),
+    }
+    Ok(())
+}
+
+/// The bits of `LIKE … INCLUDING`, from PostgreSQL's `TableLikeOption`.
+mod including {
+    pub const COMMENTS: u32 = 1;
+    pub const CONSTRAINTS: u32 = 1 << 2;
+    pub const DEFAULTS: u32 = 1 << 3;
+    pub const GENERATED: u32 = 1 << 4;
+    pub const IDENTITY: u32 = 1 << 5;
+    pub const INDEXES: u32 = 1 << 6;
+}
+
+fn copy_columns(
+    cx: &Context,
+    table: &mut Relation,
+    like: &TableLikeClause,
+) -> Result<(Arc<Relation>, u32)> {
+    let model = cx.find_relation(Name::of(required(&like.relation)?)?)?;
+    cx.catalog.require(cx.path.role, &*model, Privileges::SELECT)?;
+    let includes = |what: u32| like.options & what != 0;
+    for (_, column) in model.live_columns() {
+        check_storable(&column.name, &column.ty)?;
+        let generated = column.generated && includes(including::GENERATED);
+        let plain = !column.generated && column.identity.is_none();
+        let keeps_default = generated || plain && includes(including::DEFAULTS);
+        let copy = Column {
+            generated,
+            identity: None,
+            default: column.default.clone().filter(|_| keeps_default),
+            comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),
+            ..column.clone()
+        };
+        push_column(&mut table.columns, copy)?;
+    }
+    Ok((model, like.options))
+}
+
+async fn copy_constraints(
+    cx: &mut Context,
+    table: &mut Relation,
+    model: &Relation,
+    what: u32,
+) -> Result<()> {
+    let includes = |part: u32| what & part != 0;
+    let ids: Vec<ColumnId> =
+        model.columns.iter().map(|column| table.column_id(&column.name).unwrap_or(0)).collect();
+    let mut model = model.clone();
+    for expression in model.expressions_mut() {
+        expression.columns.iter_mut().for_each(|id| *id = ids[*id]);
+    }
+    for (id, column) in model.live_columns() {
+        if table.columns[ids[id]].generated {
+            table.columns[ids[id]].default = column.default.clone();
+        }
+        if column.identity.is_some() && includes(including::IDENTITY) {
+            sequence::attach_like(cx, table, ids[id], (model.oid, id), column.identity).await?;
+        }
+    }
+    let Some(source) = model.table() else { return Ok(()) };
+    for check in source.checks.iter().filter(|_| includes(including::CONSTRAINTS)) {
+        let check = Check { oid: cx.catalog.allocate(1)?, validated: true, ..check.clone() };
+        table_mut(table)?.checks.push(check);
+    }
+    for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {
+        let mut copy = Index { name: String::new(), valid: true, ..original.clone() };
+        copy.include.iter_mut().for_each(|id| *id = ids[*id]);
+        for key in &mut copy.keys {
+            if let Some(id) = key.column() {
+                key.source = crate::catalog::KeySource::Column(ids[id]);
+            }
+        }
+        let primary = source.primary_key.as_ref() == Some(original);
+        index::add(cx, table, copy, primary, Contents::Empty).await?;
+    }
+    Ok(())
+}
+
+/// The columns of a view or a table that is made from a query.
+pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column>> {
+    let outputs = required(&plan.columns)?;
+    if names.len() > outputs.len() {
+        bail!(SYNTAX_ERROR, "too many column names were specified");
+    }
+    let mut columns = Vec::new();
+    for (position, output) in outputs.iter().enumerate() {
+        let name = names.get(position).copied().unwrap_or(&output.name);
+        let element = output.ty.element().unwrap_or(&output.ty);
+        if !element.is_reg() {
+            check_storable(name, &output.ty)?;
+        }
+        push_column(&mut columns, Column::new(name, output.ty.clone(), output.typmod))?;
+    }
+    Ok(columns)
+}
+
+/// `CREATE TABLE … AS` and `SELECT … INTO`. Returns the number of rows, if any were asked for.
+pub(super) async fn create_as(
+    cx: &mut Context,
+    into: &IntoClause,
+    query: &NodeEnum,
+    if_not_exists: bool,
+) -> Result<Option<u64>> {
+    refuse_placement(&into.table_space_name, &into.access_method)?;
+    refuse(!matches!(query, NodeEnum::SelectStmt(_)), "CREATE TABLE AS EXECUTE")?;
+    let target = required(&into.rel)?;
+    let Some(mut table) = new_table(cx, target, if_not_exists, &into.options).await? else {
+        return Ok(None);
+    };
+    // Saving the oids first keeps the catalog still from the query's planning to its end.
+    cx.save(crate::catalog::Database::clone(cx.catalog.database())).await?;
+    let plan = Arc::new(compile(cx, query, &[], None)?);
+    refuse(!plan.param_types.is_empty(), "a parameter in CREATE TABLE AS")?;
+    table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
+    table.columns.iter().try_for_each(|column| check_storable(&column.name, &column.ty))?;
+    let count = if into.skip_data { None } else { Some(fill(cx, &table, &plan).await?) };
+    cx.require_free(table.schema, &table.name)?;
+    cx.save(table).await?;
+    Ok(count)
+}
+
+async fn fill(cx: &mut Context, table: &Relation, plan: &Arc<Plan>) -> Result<u64> {
+    let columns: Vec<ColumnId> = (0..table.columns.len()).collect();
+    let mut writer = TableWriter::for_rewrite(cx, table, &columns).await?;
+    let mut rows = Rows::default();
+    let mut portal = match execute(cx, plan, &[], &mut rows, usize::MAX).await? {
+        Outcome::Done(_) => None,
+        Outcome::More(portal) => Some(portal),
+        Outcome::Stale => return Err(error!(INTERNAL_ERROR, "the catalog changed under its lock")),
+    };
+    let mut count = 0;
+    loop {
+        for row in 0..rows.len() {
+            writer.insert(cx, rows.row(row)).await?;
+        }
+        count += rows.len() as u64;
+        let Some(open) = &mut portal else { break };
+        if open.fetch(cx, &mut rows, usize::MAX).await?.is_some() {
+            portal = None;
+        }
+    }
+    writer.finish(cx).await?;
+    Ok(count)
+}

@@ -1,0 +1,107 @@
+//! `CREATE TRIGGER`.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, Type, bail};
+use pg_query::TriggerType;
+use pg_query::protobuf::{CreateTrigStmt, Node};
+
+use super::access::{column_of, refuse_system_relation, table_mut, table_of};
+use super::stored;
+use super::syntax::{Name, refuse, required, strings};
+use crate::catalog::mentions::{self, Kind};
+use crate::catalog::{Privileges, Relation, StoredSql, Trigger};
+use crate::parse::Mode;
+use crate::{Context, Scalar, Variable, Variables};
+
+pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Result<()> {
+    let has = |bits: i32, kind: TriggerType| bits & kind as i32 != 0;
+    refuse(statement.isconstraint, "a constraint trigger")?;
+    refuse(!statement.transition_rels.is_empty(), "REFERENCING")?;
+    refuse(has(statement.timing, TriggerType::Instead), "an INSTEAD OF trigger")?;
+    refuse(has(statement.events, TriggerType::Truncate), "a TRUNCATE trigger")?;
+    let mut table = Relation::clone(&*cx.find_relation(Name::of(required(&statement.relation)?)?)?);
+    refuse_system_relation(&table)?;
+    refuse(table.view().is_some(), "a trigger on a view")?;
+    table_of(&table)?;
+    cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
+    cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
+
+    let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
+    let overloads = cx.catalog.find_functions(&cx.path, schema, name)?;
+    let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()).cloned() else {
+        bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
+    };
+    cx.catalog.require(cx.path.role, &*function, Privileges::EXECUTE)?;
+    if function.returns != Type::Trigger {
+        bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
+    }
+    let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
+    let mut trigger = Trigger {
+        oid: cx.catalog.allocate(1)?,
+        name: statement.trigname.clone(),
+        function: function.oid,
+        arguments: strings(&statement.args).into_iter().map(str::to_owned).collect(),
+        before: has(statement.timing, TriggerType::Before),
+        for_each_row: statement.row,
+        on_insert: has(statement.events, TriggerType::Insert),
+        on_update: has(statement.events, TriggerType::Update),
+        on_delete: has(statement.events, TriggerType::Delete),
+        update_columns: columns.collect::<Result<_>>()?,
+        when: None,
+        enabled: true,
+        comment: None,
+    };
+    if let Some(node) = &statement.when_clause {
+        trigger.when = Some(condition(cx, node, &table, &trigger)?);
+    }
+
+    let table_name = table.name.clone();
+    let triggers = &mut table_mut(&mut table)?.triggers;
+    match triggers.binary_search_by(|other| other.name.cmp(&trigger.name)) {
+        Err(at) => triggers.insert(at, trigger),
+        Ok(at) if statement.replace => {
+            let Trigger { oid, comment, .. } = triggers[at].clone();
+            triggers[at] = Trigger { oid, comment, ..trigger };
+        }
+        Ok(_) => bail!(
+            DUPLICATE_OBJECT,
+            "trigger \"{}\" for relation \"{table_name}\" already exists",
+            trigger.name
+        ),
+    }
+    cx.save(table).await
+}
+
+/// `old` and `new`, of one row type.
+struct Versions(Type);
+
+impl Variables for Versions {
+    fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {
+        let slot = ["old", "new"].iter().position(|known| *known == name && label.is_none())?;
+        Some(Variable { slot, ty: self.0.clone() })
+    }
+}
+
+fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> Result<StoredSql> {
+    let Some(scalar) = Scalar::compile(cx, node, &[], Some(&Versions(table.row_type())))? else {
+        bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in trigger WHEN condition");
+    };
+    let mut when = stored::trigger_condition(cx, node, &scalar)?;
+    stored::boolean(cx, scalar, "WHEN")?;
+    for mention in mentions::find(&when.sql, Mode::Expression)? {
+        if mention.kind != Kind::Column {
+            continue;
+        }
+        let problem = match mention.parts[0].as_str() {
+            _ if !trigger.for_each_row => "statement trigger's WHEN condition cannot reference column",
+            "old" if trigger.on_insert => "INSERT trigger's WHEN condition cannot reference OLD",
+            "new" if trigger.on_delete => "DELETE trigger's WHEN condition cannot reference NEW",
+            _ => {
+                when.columns.extend(mention.parts.get(1).and_then(|name| table.column_id(name)));
+                continue;
+            }
+        };
+        bail!(INVALID_OBJECT_DEFINITION, "{problem} values");
+    }
+    Ok(when)
+}

@@ -1,0 +1,224 @@
+//! `CREATE VIEW`, and keeping a view's meaning fixed while the tables under it change.
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::{Result, bail};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{SelectStmt, ViewCheckOption, ViewStmt};
+
+use super::stored::{self, deparse};
+use super::syntax::{Name, each, refuse, required, strings};
+use super::table::{columns_of_query, new_relation};
+use crate::catalog::mentions::{self, Kind, Mention};
+use crate::catalog::{Catalog, Column, Namer, Oid, Relation, RelationKind, View, ViewSource};
+use crate::parse::{Mode, parse};
+use crate::{Context, compile};
+
+pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
+    let target = required(&statement.view)?;
+    refuse(target.relpersistence != "p", "a temporary view")?;
+    refuse(!statement.options.is_empty(), "a view with options")?;
+    refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
+    let name = Name::of(target)?;
+    let schema = cx.creation_schema(name.schema)?;
+
+    let query = required(&required(&statement.query)?.node)?;
+    let NodeEnum::SelectStmt(select) = query else { bail!(SYNTAX_ERROR, "a view must be a SELECT") };
+    refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
+    refuse(modifies_data(select), "a data-modifying statement in a view's WITH")?;
+    let plan = compile(cx, query, &[], None)?;
+    if !plan.param_types.is_empty() {
+        bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    let aliases = strings(&statement.aliases);
+    let columns = columns_of_query(&plan, &aliases)?;
+    let sql = if aliases.is_empty() { deparse(query)? } else { with_names(query, &columns)? };
+    let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
+    let sources = sources(&cx.catalog, &query.sql)?;
+    let kind = RelationKind::View(View { original: query.sql.clone(), query, sources });
+
+    match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
+        Some(oid) => replace(cx, oid, name.name, columns, kind).await,
+        None => {
+            cx.require_free(schema, name.name)?;
+            let view = new_relation(cx, schema, name.name, columns, kind)?;
+            cx.save(view).await
+        }
+    }
+}
+
+fn modifies_data(select: &SelectStmt) -> bool {
+    select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr)).any(|cte| {
+        !matches!(cte.ctequery.as_ref().and_then(|q| q.node.as_ref()), Some(NodeEnum::SelectStmt(_)))
+    })
+}
+
+async fn replace(
+    cx: &mut Context,
+    oid: Oid,
+    name: &str,
+    mut columns: Vec<Column>,
+    kind: RelationKind,
+) -> Result<()> {
+    let Some(old) = cx.catalog.relation(oid).filter(|old| old.view().is_some()).cloned() else {
+        bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view");
+    };
+    cx.claim(&old, LockMode::AccessExclusive).await?;
+    if columns.len() < old.columns.len() {
+        bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (old, new) in old.columns.iter().zip(&mut columns) {
+        let (name, ty) = (&old.name, old.ty.with_typmod(old.typmod));
+        if old.name != new.name {
+            let new = &new.name;
+            bail!(INVALID_TABLE_DEFINITION, "cannot change name of view column \"{name}\" to \"{new}\"");
+        }
+        if (&old.ty, old.typmod) != (&new.ty, new.typmod) {
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change data type of view column \"{name}\" from {ty} to {}",
+                new.ty.with_typmod(new.typmod)
+            );
+        }
+        new.comment = old.comment.clone();
+    }
+    let new = Relation { columns, kind, ..Relation::clone(&old) };
+    refuse(reads_view(&cx.catalog, &new, oid), "a view that refers to itself")?;
+    let before = cx.catalog.clone();
+    cx.save(new).await?;
+    stored::follow_changes(cx, &before).await
+}
+
+fn reads_view(catalog: &Catalog, relation: &Relation, view: Oid) -> bool {
+    let mut reached: Vec<&Relation> = vec![relation];
+    let mut next = 0;
+    while let Some(relation) = reached.get(next) {
+        next += 1;
+        for source in relation.view().into_iter().flat_map(|view| &view.sources) {
+            if source.relation == view {
+                return true;
+            }
+            if reached.iter().all(|seen| seen.oid != source.relation) {
+                reached.extend(catalog.relation(source.relation).map(|source| &**source));
+            }
+        }
+    }
+    false
+}
+
+/// The query's text, changed so that its outputs have the columns' names. A dump needs that.
+fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
+    let mut renamed = query.clone();
+    if let NodeEnum::SelectStmt(select) = &mut renamed
+        && select.target_list.len() == columns.len()
+        // These clauses may refer to an output by its old name.
+        && select.sort_clause.is_empty()
+        && select.group_clause.is_empty()
+        && select.distinct_clause.is_empty()
+        && !deparse(query)?.contains('*')
+    {
+        for (target, column) in select.target_list.iter_mut().zip(columns) {
+            if let Some(NodeEnum::ResTarget(target)) = &mut target.node {
+                target.name = column.name.clone();
+            }
+        }
+        return deparse(&renamed);
+    }
+    let names: Vec<_> = columns.iter().map(|column| quote_ident(&column.name)).collect();
+    Ok(format!("SELECT * FROM ({}) AS view({})", deparse(query)?, names.join(", ")))
+}
+
+/// Call after changing the name of one of a view's own columns.
+pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
+    if let RelationKind::View(view) = &mut relation.kind {
+        for sql in [&mut view.original, &mut view.query.sql] {
+            *sql = with_names(&required(&parse(sql)?.pop())?.node, &relation.columns)?;
+        }
+    }
+    Ok(())
+}
+
+/// What each relation that a qualified query names looks like now.
+fn sources(catalog: &Catalog, sql: &str) -> Result<Vec<ViewSource>> {
+    let mentions = mentions::find(sql, Mode::Statements)?;
+    let mut sources: Vec<ViewSource> = Vec::new();
+    for mention in mentions.iter().filter(|m| matches!(m.kind, Kind::Relation { .. })) {
+        let path = Default::default();
+        let schema = catalog.schema_named(mention.qualifier()).map(|schema| schema.oid);
+        let relation = match schema.and_then(|schema| catalog.class_in(schema, mention.name())) {
+            Some(oid) => required(&catalog.relation(oid)).copied()?,
+            None => catalog.resolve_relation(&path, "", mention.name())?,
+        };
+        let columns = relation.live_columns();
+        let read = columns.filter(|(_, column)| may_read(&mentions, mention, &column.name));
+        let read = read.map(|(id, _)| id);
+        match sources.iter_mut().find(|source| source.relation == relation.oid) {
+            Some(source) => source.read.extend(read),
+            None => sources.push(ViewSource {
+                relation: relation.oid,
+                schema: mention.qualifier().to_owned(),
+                name: relation.name.clone(),
+                columns: relation.live_columns().map(|(id, c)| (id, c.name.clone())).collect(),
+                read: read.collect(),
+            }),
+        }
+    }
+    Ok(sources)
+}
+
+/// Whether any column reference could reach a column of this name in `source`. It goes by
+/// spelling alone, and so errs towards yes.
+fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> bool {
+    let Kind::Relation { alias, renames_columns } = &source.kind else { return false };
+    let alias = alias.as_deref().unwrap_or(source.name());
+    let is_other_table = |qualifier: &str| {
+        mentions.iter().any(|other| match &other.kind {
+            Kind::Relation { alias, .. } => alias.as_deref().unwrap_or(other.name()) == qualifier,
+            _ => false,
+        })
+    };
+    *renames_columns
+        || mentions.iter().filter(|mention| mention.kind == Kind::Column).any(|mention| {
+            let (qualifier, name) = (mention.qualifier(), mention.name());
+            let whole_row = qualifier.is_empty() && name == alias;
+            let reaches = qualifier == alias || !is_other_table(qualifier);
+            whole_row || reaches && (name == column || name == "*")
+        })
+}
+
+/// Derives the view's query again. A source that is no longer as the view first saw it is
+/// replaced by a subquery that has its old name and its old columns.
+pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Result<()> {
+    view.original = mentions::rewrite(&view.original, Mode::Statements, |mention| {
+        if matches!(mention.kind, Kind::Relation { .. }) {
+            return Ok(None);
+        }
+        Ok(mentions::translate(mention, &view.query.uses, from, to)?.map(|(_, name)| name))
+    })?;
+    let all = mentions::find(&view.original, Mode::Statements)?;
+    view.query.sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
+        let Kind::Relation { alias, .. } = &mention.kind else { return Ok(None) };
+        let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
+        let source = *required(&view.sources.iter().find(named))?;
+        let now = *required(&to.catalog.relation(source.relation))?;
+        let noticed = now.live_columns().any(|(id, column)| {
+            let old = source.columns.iter().find(|(old, _)| *old == id);
+            old.is_none_or(|(_, old)| *old != column.name)
+                && (source.read.contains(&id) || may_read(&all, mention, &column.name))
+        });
+        let mut text = to.relation(now);
+        if noticed {
+            let kept = source.columns.iter().filter(|(id, _)| !now.columns[*id].dropped);
+            let outputs = kept.map(|(id, old)| match &now.columns[*id].name {
+                new if new == old => quote_ident(old),
+                new => format!("{} AS {}", quote_ident(new), quote_ident(old)),
+            });
+            text = format!("(SELECT {} FROM {text})", outputs.collect::<Vec<_>>().join(", "));
+        }
+        if alias.is_none() && (noticed || now.name != source.name) {
+            text = format!("{text} {}", quote_ident(&source.name));
+        }
+        Ok(Some(text))
+    })?;
+    Ok(())
+}
