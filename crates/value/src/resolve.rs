@@ -1,5 +1,6 @@
-#![allow(unused)]
-use crate::{Result, Type};
+//! Choosing among overloads, by the rules in the "Type Conversion" chapter of PostgreSQL's manual.
+
+use crate::{Cast, Category, Coercion, Result, SqlError, Type, bail, error};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signature {
@@ -15,6 +16,18 @@ impl Signature {
     pub fn new(params: impl Into<Vec<Type>>, returns: Type) -> Signature {
         Signature { params: params.into(), returns, variadic: false, defaults: 0 }
     }
+
+    fn takes(&self, count: usize) -> bool {
+        count + self.defaults >= self.params.len() && (self.variadic || count <= self.params.len())
+    }
+
+    fn param(&self, index: usize) -> &Type {
+        &self.params[index.min(self.params.len() - 1)]
+    }
+
+    fn pairs<'a>(&'a self, args: &'a [Type]) -> impl Iterator<Item = (&'a Type, &'a Type)> {
+        args.iter().enumerate().map(|(index, arg)| (arg, self.param(index)))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -25,6 +38,8 @@ pub struct Resolved<T> {
     pub returns: Type,
 }
 
+type Candidates<'a, T> = Vec<(T, &'a Signature)>;
+
 /// Chooses as PostgreSQL does, or fails with 42883 or 42725. Of two candidates with the same
 /// parameters the earlier wins, so give them in search-path order.
 pub fn resolve_function<'a, T>(
@@ -32,7 +47,16 @@ pub fn resolve_function<'a, T>(
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
     args: &[Type],
 ) -> Result<Resolved<T>> {
-    todo!()
+    let mut candidates = narrow(distinct(candidates, args.len()), args, args);
+    if let (Some(chosen), true) = (candidates.pop(), candidates.is_empty()) {
+        return instantiate(chosen, args);
+    }
+    let call =
+        format!("{name}({})", args.iter().map(Type::to_string).collect::<Vec<_>>().join(", "));
+    Err(match candidates.len() {
+        0 => no_match("function", format!("function {call} does not exist")),
+        _ => ambiguous("function", format!("function {call} is not unique")),
+    })
 }
 
 /// `args` has one type for a prefix operator, and two otherwise.
@@ -41,10 +65,212 @@ pub fn resolve_operator<'a, T>(
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
     args: &[Type],
 ) -> Result<Resolved<T>> {
-    todo!()
+    let candidates = distinct(candidates, args.len());
+    let mut candidates = match args {
+        [known, Type::Unknown] | [Type::Unknown, known] => {
+            narrow(candidates, args, &[known.clone(), known.clone()])
+        }
+        _ => narrow(candidates, args, args),
+    };
+    if let (Some(chosen), true) = (candidates.pop(), candidates.is_empty()) {
+        return instantiate(chosen, args);
+    }
+    let mut words: Vec<String> = args.iter().map(Type::to_string).collect();
+    words.insert(args.len() / 2, name.into());
+    Err(match candidates.len() {
+        0 => no_match("operator", format!("operator does not exist: {}", words.join(" "))),
+        _ => ambiguous("operator", format!("operator is not unique: {}", words.join(" "))),
+    })
+}
+
+fn no_match(what: &str, message: String) -> SqlError {
+    error!(UNDEFINED_FUNCTION, "{message}").with_hint(format!(
+        "No {what} matches the given name and argument types. You might need to add explicit type casts."
+    ))
+}
+
+fn ambiguous(what: &str, message: String) -> SqlError {
+    error!(AMBIGUOUS_FUNCTION, "{message}").with_hint(format!(
+        "Could not choose a best candidate {what}. You might need to add explicit type casts."
+    ))
+}
+
+/// The candidates that take `count` arguments and are not hidden by another.
+fn distinct<'a, T>(
+    candidates: impl IntoIterator<Item = (T, &'a Signature)>,
+    count: usize,
+) -> Candidates<'a, T> {
+    let mut kept: Candidates<T> = Vec::new();
+    for (target, new) in candidates.into_iter().filter(|(_, signature)| signature.takes(count)) {
+        let same = |old: &Signature| (0..count).all(|index| old.param(index) == new.param(index));
+        match kept.iter_mut().find(|(_, old)| same(old)) {
+            Some(old) if old.1.variadic && !new.variadic => *old = (target, new),
+            Some((_, old)) if old.params == new.params || new.variadic => {}
+            _ => kept.push((target, new)),
+        }
+    }
+    kept
+}
+
+/// The best candidates: one, unless the call is impossible or ambiguous.
+fn narrow<'a, T>(
+    mut candidates: Candidates<'a, T>,
+    args: &[Type],
+    exact: &[Type],
+) -> Candidates<'a, T> {
+    let is_exact = |signature: &Signature| signature.pairs(exact).all(|(arg, param)| arg == param);
+    if candidates.iter().any(|(_, signature)| is_exact(signature)) {
+        candidates.retain(|(_, signature)| is_exact(signature));
+        return candidates;
+    }
+    candidates.retain(|(_, signature)| accepts(signature, args));
+    keep_most(&mut candidates, args, |arg, param| arg == param);
+    keep_most(&mut candidates, args, |arg, param| {
+        arg == param || (param.is_preferred() && param.category() == arg.category())
+    });
+    if candidates.len() > 1 {
+        guess_unknowns(&mut candidates, args);
+    }
+    let mut known = args.iter().filter(|arg| **arg != Type::Unknown);
+    if let Some(only) = known.next().filter(|first| known.all(|arg| arg == *first)) {
+        let assumed = vec![only.clone(); args.len()];
+        if candidates.iter().filter(|(_, signature)| accepts(signature, &assumed)).count() == 1 {
+            candidates.retain(|(_, signature)| accepts(signature, &assumed));
+        }
+    }
+    candidates
+}
+
+fn keep_most<T>(candidates: &mut Candidates<T>, args: &[Type], good: fn(&Type, &Type) -> bool) {
+    let score = |signature: &Signature| {
+        signature.pairs(args).filter(|(arg, param)| good(arg, param)).count()
+    };
+    let best = candidates.iter().map(|(_, signature)| score(signature)).max();
+    candidates.retain(|(_, signature)| Some(score(signature)) == best);
+}
+
+/// A literal is taken for a string if any candidate allows that, else for the one category that
+/// all of them want; and within that, for the preferred type.
+fn guess_unknowns<T>(candidates: &mut Candidates<T>, args: &[Type]) {
+    let mut guesses = Vec::new();
+    for index in (0..args.len()).filter(|&index| args[index] == Type::Unknown) {
+        let params = || candidates.iter().map(|(_, signature)| signature.param(index));
+        let first = candidates[0].1.param(index).category();
+        let category = match params().any(|param| param.category() == Category::String) {
+            true => Category::String,
+            false if params().all(|param| param.category() == first) => first,
+            false => return,
+        };
+        let preferred = params().any(|param| param.category() == category && param.is_preferred());
+        guesses.push((index, category, preferred));
+    }
+    let fits = |signature: &Signature| {
+        guesses.iter().all(|&(index, category, preferred)| {
+            let param = signature.param(index);
+            param.category() == category && (param.is_preferred() || !preferred)
+        })
+    };
+    if candidates.iter().any(|(_, signature)| fits(signature)) {
+        candidates.retain(|(_, signature)| fits(signature));
+    }
+}
+
+fn casts_implicitly(from: &Type, to: &Type) -> bool {
+    Cast::find(from, to, Coercion::Implicit).is_some()
+}
+
+fn accepts(signature: &Signature, args: &[Type]) -> bool {
+    signature.pairs(args).all(|(arg, param)| param.is_polymorphic() || casts_implicitly(arg, param))
+        && Bindings::deduce(signature, args).is_some()
+}
+
+/// What the two families of polymorphic types stand for in one call.
+struct Bindings {
+    element: Option<Type>,
+    compatible: Type,
+}
+
+impl Bindings {
+    fn deduce(signature: &Signature, args: &[Type]) -> Option<Bindings> {
+        let mut element: Option<&Type> = None;
+        let mut compatible = Vec::new();
+        for (arg, param) in signature.pairs(args).filter(|(arg, _)| **arg != Type::Unknown) {
+            match param {
+                Type::AnyCompatible => compatible.push(arg.clone()),
+                Type::AnyCompatibleArray => compatible.push(arg.element()?.clone()),
+                _ if param.is_polymorphic() => {
+                    let found = if *param == Type::AnyArray { arg.element()? } else { arg };
+                    if *element.get_or_insert(found) != found {
+                        return None;
+                    }
+                }
+                _ => {}
+            }
+        }
+        let has = |param| signature.params.contains(&param);
+        if has(Type::AnyEnum) && !matches!(element, Some(Type::Enum(_)))
+            || has(Type::AnyNonArray) && element.is_some_and(|ty| ty.element().is_some())
+        {
+            return None;
+        }
+        Some(Bindings { element: element.cloned(), compatible: common_type("", &compatible).ok()? })
+    }
+
+    fn substitute(&self, ty: &Type) -> Result<Type> {
+        let base = match ty {
+            Type::AnyCompatible | Type::AnyCompatibleArray => self.compatible.clone(),
+            _ if ty.is_polymorphic() => self.element.clone().ok_or_else(|| {
+                error!(
+                    DATATYPE_MISMATCH,
+                    "could not determine polymorphic type because input has type unknown"
+                )
+            })?,
+            _ => return Ok(ty.clone()),
+        };
+        match ty {
+            Type::AnyArray | Type::AnyCompatibleArray if base.array_oid() == 0 => {
+                bail!(UNDEFINED_OBJECT, "could not find array type for data type {base}")
+            }
+            Type::AnyArray | Type::AnyCompatibleArray => Ok(base.array()),
+            _ => Ok(base),
+        }
+    }
+}
+
+fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result<Resolved<T>> {
+    let bindings = Bindings::deduce(signature, args)
+        .ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
+    let args = signature.pairs(args).map(|pair| match pair {
+        (Type::Unknown, Type::Any) => Ok(Type::Text),
+        (arg, Type::Any) | (arg @ Type::Composite(_), Type::Record) => Ok(arg.clone()),
+        (_, param) => bindings.substitute(param),
+    });
+    Ok(Resolved {
+        target,
+        args: args.collect::<Result<_>>()?,
+        returns: bindings.substitute(&signature.returns)?,
+    })
 }
 
 /// The type of a `UNION`, `CASE`, `COALESCE`, `VALUES` or `ARRAY`, which `construct` names.
 pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
-    todo!()
+    let known = || types.iter().filter(|ty| **ty != Type::Unknown);
+    let mut chosen = known().next().unwrap_or(&Type::Text);
+    if known().all(|ty| ty == chosen) {
+        return Ok(chosen.clone());
+    } else if known().all(|ty| ty.oid() == Type::Record.oid()) {
+        return Ok(Type::Record);
+    }
+    for ty in known() {
+        if ty.category() != chosen.category() {
+            bail!(DATATYPE_MISMATCH, "{construct} types {chosen} and {ty} cannot be matched");
+        }
+        if !chosen.is_preferred() && casts_implicitly(chosen, ty) && !casts_implicitly(ty, chosen) {
+            chosen = ty;
+        }
+    }
+    if let Some(ty) = known().find(|ty| !casts_implicitly(ty, chosen)) {
+        bail!(CANNOT_COERCE, "{construct} could not convert type {ty} to {chosen}");
+    }
+    Ok(chosen.clone())
 }

@@ -3,8 +3,36 @@
 //! Look candidates up by name here, then choose one with [`crate::resolve_function`] or
 //! [`crate::resolve_operator`].
 
+mod args;
+mod array;
+mod bytes;
+mod compare;
+mod decimal;
+mod float;
+mod format;
+mod integer;
+mod json_build;
+mod json_read;
+mod number_format;
+mod pattern;
+mod regex;
+mod registry;
+mod series;
+mod text;
+mod time;
+mod time_fields;
+mod time_format;
+
 use std::cmp::Ordering;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+
+pub(crate) use args::Args;
+pub(crate) use float::{add_floats, check_logarithm, check_power, check_root, narrow_float};
+pub use format::{quote_ident, quote_literal};
+pub use integer::IntOp;
+pub(crate) use integer::{division_by_zero, out_of_range};
+pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
+pub(crate) use registry::Registry;
 
 use crate::{Aggregate, Context, Field, Resolved, Result, Signature, Type, Value};
 
@@ -80,23 +108,45 @@ impl Comparison {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IntOp;
-impl IntOp {
-    /// Fails on overflow of the operator's result type, and on division by zero.
-    pub fn apply(self, _left: i64, _right: i64) -> Result<i64> {
-        todo!()
+static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let mut registry = Registry::default();
+    for register in [
+        compare::register,
+        integer::register,
+        float::register,
+        decimal::register,
+        text::register,
+        bytes::register,
+        format::register,
+        pattern::register,
+        time::register,
+        time_fields::register,
+        time_format::register,
+        number_format::register,
+        json_read::register,
+        json_build::register,
+        array::register,
+        series::register,
+        crate::aggregate::register,
+    ] {
+        register(&mut registry);
     }
-}
+    registry
+});
 
 /// Every overload of a function, set-returning function or aggregate; empty if there is none.
-pub fn functions(_name: &str) -> &'static [Builtin] {
-    todo!()
+pub fn functions(name: &str) -> &'static [Builtin] {
+    REGISTRY.get(name)
 }
 
 /// Every overload of an operator. A prefix operator has one parameter. `LIKE` is `~~`, and so on.
-pub fn operators(_name: &str) -> &'static [Builtin] {
-    todo!()
+pub fn operators(name: &str) -> &'static [Builtin] {
+    REGISTRY.get(name)
+}
+
+/// Every operator and function, in no particular order.
+pub fn all() -> impl Iterator<Item = &'static Builtin> {
+    REGISTRY.all()
 }
 
 /// Chooses among [`functions`] alone.
@@ -107,12 +157,4 @@ pub fn function(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>>
 /// Chooses among [`operators`] alone.
 pub fn operator(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>> {
     crate::resolve_operator(name, operators(name).iter().map(|f| (f, &f.signature)), args)
-}
-
-/// Quotes an identifier if it needs it.
-pub fn quote_ident(_name: &str) -> String {
-    todo!()
-}
-pub fn quote_literal(_text: &str) -> String {
-    todo!()
 }

@@ -1,32 +1,90 @@
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Interval {
-    pub months: i32,
-    pub days: i32,
-    pub micros: i64,
-}
-impl Interval {
-    pub fn span(self) -> i128 {
-        todo!()
-    }
-}
-#[derive(Clone, Debug)]
-pub struct TimeZone;
-impl TimeZone {
-    pub const UTC: TimeZone = TimeZone;
-    /// What `SET TIME ZONE` accepts. Displays as `SHOW` should give it.
-    pub fn parse(_name: &str) -> crate::Result<TimeZone> {
-        todo!()
-    }
-}
-impl std::fmt::Display for TimeZone {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("UTC")
-    }
-}
+//! Dates, times and intervals, over PostgreSQL's range: 4714 BC to 294276 AD.
+//!
+//! `jiff` supplies the time zone rules. Its own dates stop at year 9999, so the calendar is here.
+
+mod calendar;
+mod interval;
+mod interval_text;
+mod parse;
+mod show;
+mod unit;
+mod zone;
+
+pub(crate) use calendar::{Civil, Clock, MONTHS, WEEKDAYS};
+pub use interval::Interval;
+pub(crate) use interval::{IntervalFields, interval_overflow};
+pub(crate) use interval_text::parse_interval;
+pub(crate) use parse::parse;
+pub(crate) use show::{Offset, Shown};
+pub(crate) use unit::Unit;
+pub use zone::TimeZone;
+
+use crate::{Result, SqlError, bail, error};
+
+pub(crate) const MICROS_PER_SECOND: i64 = 1_000_000;
+pub(crate) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
+pub(crate) const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
+pub(crate) const MICROS_PER_DAY: i64 = 24 * MICROS_PER_HOUR;
+
+/// 1970-01-01 as a timestamp.
+pub(crate) const UNIX_EPOCH: i64 = -10_957 * MICROS_PER_DAY;
+/// Julian day 0, as a date.
+pub(crate) const FIRST_DAY: i64 = -2_451_545;
+const LAST_DATE: i64 = 2_145_031_948;
+const END_OF_TIMESTAMPS: i64 = 106_751_983 * MICROS_PER_DAY;
+
 /// The system's time, as in [`crate::Value::TimestampTz`].
 pub fn now() -> i64 {
-    0
+    from_unix_micros(jiff::Timestamp::now().as_microsecond())
 }
+
 pub fn from_unix_micros(micros: i64) -> i64 {
-    micros - 946_684_800_000_000
+    micros + UNIX_EPOCH
+}
+
+pub(crate) fn is_finite(timestamp: i64) -> bool {
+    timestamp != i64::MIN && timestamp != i64::MAX
+}
+
+pub(crate) fn is_finite_date(days: i32) -> bool {
+    days != i32::MIN && days != i32::MAX
+}
+
+pub(crate) fn check_date(days: i64) -> Result<i32> {
+    if !(FIRST_DAY..=LAST_DATE).contains(&days) {
+        bail!(DATETIME_FIELD_OVERFLOW, "date out of range");
+    }
+    Ok(days as i32)
+}
+
+pub(crate) fn check_timestamp(micros: i128) -> Result<i64> {
+    let range = FIRST_DAY * MICROS_PER_DAY..END_OF_TIMESTAMPS;
+    i64::try_from(micros)
+        .ok()
+        .filter(|micros| range.contains(micros))
+        .ok_or_else(timestamp_overflow)
+}
+
+pub(crate) fn timestamp_overflow() -> SqlError {
+    error!(DATETIME_FIELD_OVERFLOW, "timestamp out of range")
+}
+
+pub(crate) fn timestamp_at(days: i64, micros: i64) -> Result<i64> {
+    check_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros))
+}
+
+pub(crate) fn midnight(days: i32) -> Result<i64> {
+    match days {
+        i32::MIN => Ok(i64::MIN),
+        i32::MAX => Ok(i64::MAX),
+        _ => timestamp_at(days.into(), 0),
+    }
+}
+
+pub(crate) fn date_of(timestamp: i64) -> i32 {
+    match timestamp {
+        i64::MIN => i32::MIN,
+        i64::MAX => i32::MAX,
+        _ => timestamp.div_euclid(MICROS_PER_DAY) as i32,
+    }
 }

@@ -1,0 +1,98 @@
+//! Variance and standard deviation: exact for exact inputs, by Youngs and Cramer for floats.
+
+use crate::builtin::add_floats;
+use crate::{Numeric, Result, Value, bail};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Statistic {
+    /// Of floats only.
+    Mean,
+    Spread {
+        sample: bool,
+        root: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Moments {
+    statistic: Statistic,
+    sums: Sums,
+}
+
+#[derive(Clone, Debug)]
+enum Sums {
+    None,
+    Exact {
+        sum: Numeric,
+        squares: Numeric,
+    },
+    /// `deviations` sums the squared distances from the mean.
+    Float {
+        sum: f64,
+        deviations: f64,
+    },
+}
+
+impl Moments {
+    pub fn new(statistic: Statistic) -> Moments {
+        Moments { statistic, sums: Sums::None }
+    }
+
+    /// `rows` counts this value too.
+    pub fn add(&mut self, value: &Value, rows: i64) -> Result<()> {
+        let exact = match value {
+            Value::Int(number) => Some(Numeric::from(*number)),
+            Value::Numeric(number) => Some(number.clone()),
+            _ => None,
+        };
+        self.sums = match (&self.sums, exact, value.as_float()) {
+            (Sums::None, Some(x), _) => Sums::Exact { squares: x.mul(&x)?, sum: x },
+            (Sums::Exact { sum, squares }, Some(x), _) => {
+                Sums::Exact { sum: sum.add(&x)?, squares: squares.add(&x.mul(&x)?)? }
+            }
+            (Sums::None, _, Some(x)) => {
+                Sums::Float { sum: x + 0.0, deviations: if x.is_finite() { 0.0 } else { f64::NAN } }
+            }
+            (&Sums::Float { sum, deviations }, _, Some(x)) => {
+                let (sum, n) = (add_floats(sum, x)?, rows as f64);
+                let deviations = deviations + (x * n - sum).powi(2) / (n * (n - 1.0));
+                if deviations.is_infinite() && sum.is_finite() {
+                    bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+                }
+                Sums::Float { sum, deviations: if sum.is_finite() { deviations } else { f64::NAN } }
+            }
+            _ => return Err(value.mistyped()),
+        };
+        Ok(())
+    }
+
+    pub fn finish(&self, rows: i64) -> Result<Value> {
+        let (sample, root) = match (self.statistic, &self.sums) {
+            (Statistic::Spread { sample, root }, _) if rows > i64::from(sample) => (sample, root),
+            (Statistic::Mean, Sums::Float { sum, .. }) => return Ok((sum / rows as f64).into()),
+            _ => return Ok(Value::Null),
+        };
+        let freedom = rows - i64::from(sample);
+        Ok(match &self.sums {
+            Sums::None => Value::Null,
+            Sums::Float { deviations, .. } => {
+                let variance = deviations / freedom as f64;
+                Value::Float8(if root { variance.sqrt() } else { variance })
+            }
+            Sums::Exact { sum, squares } => {
+                let spread = squares.mul(&rows.into())?.sub(&sum.mul(sum)?)?;
+                if spread.signum() <= 0 {
+                    return Ok(Numeric::ZERO.into());
+                }
+                let variance =
+                    spread.div(&Numeric::scaled(i128::from(rows) * i128::from(freedom), 0))?;
+                match variance.scale() {
+                    Some(scale) if root => {
+                        variance.round(2 * scale + 8)?.sqrt()?.round(scale)?.into()
+                    }
+                    _ => variance.into(),
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! Functions on `bytea`: slicing, encodings and digests; and random UUIDs.
+
+use std::ops::Range;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use md5::{Digest, Md5};
+
+use super::text::{overlaid_range, wanted_range};
+use super::{Args, Registry};
+use crate::value::check_size;
+use crate::{Result, SqlError, Value, bail, error, wire};
+
+const BASE64_LINE_BYTES: usize = 57;
+
+pub(super) fn register(r: &mut Registry) {
+    r.scalar("||(bytea, bytea) bytea", |_, a| concat(&[a.bytes(0)?, a.bytes(1)?]));
+    r.scalar("length,octet_length(bytea) int4", |_, a| Ok((a.bytes(0)?.len() as i64).into()));
+    r.scalar("bit_length(bytea) int4", |_, a| Ok((8 * a.bytes(0)?.len() as i64).into()));
+    r.scalar("substr,substring(bytea, int4, int4?) bytea", |_, a| {
+        concat(&[slice(a.bytes(0)?, wanted_range(a)?)])
+    });
+    r.scalar("overlay(bytea, bytea, int4, int4?) bytea", |_, a| {
+        let (bytes, replaced) = (a.bytes(0)?, overlaid_range(a, a.bytes(1)?.len() as i64)?);
+        concat(&[
+            slice(bytes, 0..replaced.start),
+            a.bytes(1)?,
+            slice(bytes, replaced.end..i64::MAX),
+        ])
+    });
+    r.scalar("position(bytea, bytea) int4", |_, a| {
+        let (bytes, wanted) = (a.bytes(0)?, a.bytes(1)?);
+        Ok((0..=bytes.len())
+            .find(|&at| bytes[at..].starts_with(wanted))
+            .map_or(0, |at| at as i64 + 1)
+            .into())
+    });
+    r.scalar("get_byte(bytea, int4) int4", |_, a| Ok(i64::from(a.bytes(0)?[index(a)?]).into()));
+    r.scalar("set_byte(bytea, int4, int4) bytea", |_, a| {
+        let (bytes, at) = (a.bytes(0)?, index(a)?);
+        concat(&[&bytes[..at], &[a.int(2)? as u8], &bytes[at + 1..]])
+    });
+
+    r.scalar("encode(bytea, text) text", |_, a| encode(a.bytes(0)?, a.str(1)?));
+    r.scalar("decode(text, text) bytea", |_, a| concat(&[&decode(a.str(0)?, a.str(1)?)?]));
+    r.scalar("convert_to(text, name) bytea", |_, a| {
+        only_utf8(a.str(1)?).and(concat(&[a.str(0)?.as_bytes()]))
+    })
+    .stable();
+    r.scalar("convert_from(bytea, name) text", |_, a| {
+        only_utf8(a.str(1)?).and(wire::check_text(a.bytes(0)?).map(Value::from))
+    })
+    .stable();
+
+    r.scalar("md5(text) text", |_, a| Ok(wire::hex(&Md5::digest(a.str(0)?)).into()));
+    r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&Md5::digest(a.bytes(0)?)).into()));
+    r.scalar("sha224(bytea) bytea", |_, a| concat(&[&sha2::Sha224::digest(a.bytes(0)?)]));
+    r.scalar("sha256(bytea) bytea", |_, a| concat(&[&sha2::Sha256::digest(a.bytes(0)?)]));
+    r.scalar("sha384(bytea) bytea", |_, a| concat(&[&sha2::Sha384::digest(a.bytes(0)?)]));
+    r.scalar("sha512(bytea) bytea", |_, a| concat(&[&sha2::Sha512::digest(a.bytes(0)?)]));
+
+    r.scalar("gen_random_uuid() uuid", |cx, _| {
+        let mut bytes = (cx.entropy)().to_be_bytes();
+        // Version 4, variant 1.
+        bytes[6] = bytes[6] & 0x0f | 0x40;
+        bytes[8] = bytes[8] & 0x3f | 0x80;
+        Ok(Value::Uuid(bytes))
+    })
+    .volatile();
+}
+
+fn concat(parts: &[&[u8]]) -> Result<Value> {
+    check_size(parts.iter().map(|part| part.len()).sum())?;
+    Ok(Value::Bytea(parts.concat().into()))
+}
+
+fn slice(bytes: &[u8], range: Range<i64>) -> &[u8] {
+    let clamp = |at: i64| at.clamp(0, bytes.len() as i64) as usize;
+    &bytes[clamp(range.start)..clamp(range.end)]
+}
+
+fn index(args: &[Value]) -> Result<usize> {
+    let (length, index) = (args.bytes(0)?.len() as i64, args.int(1)?);
+    if !(0..length).contains(&index) {
+        bail!(ARRAY_SUBSCRIPT_ERROR, "index {index} out of valid range, 0..{}", length - 1);
+    }
+    Ok(index as usize)
+}
+
+fn encode(bytes: &[u8], encoding: &str) -> Result<Value> {
+    let mut text = String::new();
+    match encoding.to_ascii_lowercase().as_str() {
+        "hex" => text = wire::hex(bytes),
+        "base64" => bytes.chunks(BASE64_LINE_BYTES).for_each(|line| {
+            STANDARD.encode_string(line, &mut text);
+            text.extend((line.len() == BASE64_LINE_BYTES).then_some('\n'));
+        }),
+        "escape" => bytes.iter().for_each(|&byte| match byte {
+            b'\\' => text.push_str("\\\\"),
+            1..0x80 => text.push(byte.into()),
+            _ => text.push_str(&format!("\\{byte:03o}")),
+        }),
+        _ => return Err(unknown_encoding(encoding)),
+    }
+    check_size(text.len()).map(|()| text.into())
+}
+
+fn decode(text: &str, encoding: &str) -> Result<Vec<u8>> {
+    use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
+    const LENIENT: GeneralPurpose = GeneralPurpose::new(
+        &base64::alphabet::STANDARD,
+        GeneralPurposeConfig::new().with_decode_allow_trailing_bits(true),
+    );
+    match encoding.to_ascii_lowercase().as_str() {
+        "hex" => wire::parse_hex(text),
+        "escape" => wire::parse_bytea_escapes(text),
+        "base64" => LENIENT
+            .decode(text.replace([' ', '\t', '\n', '\r'], ""))
+            .map_err(|_| error!(INVALID_PARAMETER_VALUE, "invalid base64 sequence")),
+        _ => Err(unknown_encoding(encoding)),
+    }
+}
+
+fn unknown_encoding(encoding: &str) -> SqlError {
+    error!(INVALID_PARAMETER_VALUE, "unrecognized encoding: \"{encoding}\"")
+}
+
+fn only_utf8(encoding: &str) -> Result<()> {
+    match encoding.replace(['-', '_'], "").to_ascii_lowercase().as_str() {
+        "utf8" | "unicode" => Ok(()),
+        _ => Err(SqlError::unsupported(format_args!("encoding \"{encoding}\""))),
+    }
+}

@@ -1,0 +1,159 @@
+//! Taking `json` and `jsonb` apart.
+
+use std::sync::{Arc, LazyLock};
+
+use super::series::rows;
+use super::{Args, Registry, Rows};
+use crate::json::Raw;
+use crate::{Field, Jsonb, Result, Text, Type, Value, bail};
+
+/// One value within a document of either type.
+#[derive(Clone, Copy)]
+enum Node<'a> {
+    Json(Raw<'a>),
+    Jsonb(&'a Jsonb),
+}
+
+impl<'a> Node<'a> {
+    fn root(args: &'a [Value]) -> Result<Node<'a>> {
+        match &args[0] {
+            Value::Jsonb(json) => Ok(Node::Jsonb(json)),
+            _ => args.str(0).map(|text| Node::Json(Raw::new(text))),
+        }
+    }
+
+    fn kind(self) -> &'static str {
+        match self {
+            Node::Json(raw) => raw.kind(),
+            Node::Jsonb(json) => json.kind(),
+        }
+    }
+
+    /// By key or by index. A `jsonb` scalar is stored as an array of one, and indexes like one.
+    fn child(self, selector: &Value) -> Result<Option<Node<'a>>> {
+        let key = selector.as_str().unwrap_or("");
+        Ok(match (self, selector) {
+            (Node::Jsonb(json), Value::Int(0 | -1)) if json.is_scalar() => Some(self),
+            (Node::Jsonb(json), Value::Int(index)) => json.item(*index).map(Node::Jsonb),
+            (Node::Jsonb(json), _) => json.field(key).map(Node::Jsonb),
+            (Node::Json(raw), Value::Int(index)) => raw.item(*index)?.map(Node::Json),
+            (Node::Json(raw), _) => raw.field(key)?.map(Node::Json),
+        })
+    }
+
+    fn descend(self, path: &[Value]) -> Result<Option<Node<'a>>> {
+        path.iter().try_fold(Some(self), |node, step| match (node, step.as_str()) {
+            (Some(Node::Json(raw)), Some(step)) => Ok(raw.step(step)?.map(Node::Json)),
+            (Some(Node::Jsonb(json)), Some(step)) => Ok(json.step(step).map(Node::Jsonb)),
+            _ => Ok(None),
+        })
+    }
+
+    /// Fails unless this is of the `wanted` kind. An array's keys are empty.
+    fn members(self, wanted: &str) -> Result<Vec<(Text, Node<'a>)>> {
+        Ok(match self {
+            _ if self.kind() != wanted => {
+                bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "expected a JSON {wanted}, but found a JSON {}",
+                    self.kind()
+                )
+            }
+            Node::Json(raw) => {
+                raw.members()?.into_iter().map(|(key, raw)| (key, Node::Json(raw))).collect()
+            }
+            Node::Jsonb(Jsonb::Object(pairs)) => {
+                pairs.iter().map(|(key, json)| (key.clone(), Node::Jsonb(json))).collect()
+            }
+            Node::Jsonb(Jsonb::Array(items)) => {
+                items.iter().map(|json| (Text::default(), Node::Jsonb(json))).collect()
+            }
+            Node::Jsonb(_) => Vec::new(),
+        })
+    }
+}
+
+/// A node as a value of its own type, or as text.
+fn output<const AS_TEXT: bool>(node: Option<Node>) -> Result<Value> {
+    Ok(match node {
+        None => Value::Null,
+        Some(Node::Json(raw)) if AS_TEXT => raw.to_text()?.into(),
+        Some(Node::Json(raw)) => Value::Json(raw.0.into()),
+        Some(Node::Jsonb(json)) => match json {
+            _ if !AS_TEXT => json.clone().into(),
+            Jsonb::Null => Value::Null,
+            Jsonb::String(text) => text.clone().into(),
+            _ => json.to_string().into(),
+        },
+    })
+}
+
+pub(super) fn register(r: &mut Registry) {
+    for ty in ["json", "jsonb"] {
+        register_extraction::<false>(r, ty);
+        register_extraction::<true>(r, ty);
+        r.scalar(format!("{ty}_typeof({ty}) text"), |_, a| Ok(Node::root(a)?.kind().into()));
+        r.scalar(format!("{ty}_array_length({ty}) int4"), |_, a| {
+            Ok((Node::root(a)?.members("array")?.len() as i64).into())
+        });
+        r.set(format!("{ty}_object_keys({ty}) text"), |_, a| {
+            Ok(rows(
+                Node::root(a)?.members("object")?.into_iter().map(|(key, _)| key.into()).collect(),
+            ))
+        });
+    }
+    r.scalar("@>(jsonb, jsonb) bool", |_, a| Ok(a.jsonb(0)?.contains(a.jsonb(1)?).into()));
+    r.scalar("<@(jsonb, jsonb) bool", |_, a| Ok(a.jsonb(1)?.contains(a.jsonb(0)?).into()));
+    r.scalar("?,jsonb_exists(jsonb, text) bool", |_, a| Ok(a.jsonb(0)?.has(a.str(1)?).into()));
+    r.scalar("?|,jsonb_exists_any(jsonb, text[]) bool", |_, a| {
+        Ok(presence(a)?.any(|has| has).into())
+    });
+    r.scalar("?&,jsonb_exists_all(jsonb, text[]) bool", |_, a| {
+        Ok(presence(a)?.all(|has| has).into())
+    });
+    r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(format!("{:#}", a.jsonb(0)?).into()));
+}
+
+fn register_extraction<const AS_TEXT: bool>(r: &mut Registry, ty: &str) {
+    let (arrow, suffix, result) = if AS_TEXT { (">>", "_text", "text") } else { (">", "", ty) };
+    for selector in ["text", "int4"] {
+        r.scalar(format!("-{arrow}({ty}, {selector}) {result}"), |_, a| {
+            output::<AS_TEXT>(Node::root(a)?.child(&a[1])?)
+        });
+    }
+    r.scalar(format!("#{arrow}({ty}, text[]) {result}"), |_, a| {
+        output::<AS_TEXT>(Node::root(a)?.descend(a.array(1)?.items())?)
+    });
+    r.scalar(format!("{ty}_extract_path{suffix}({ty}, text...) {result}"), |_, a| {
+        output::<AS_TEXT>(Node::root(a)?.descend(&a[1..])?)
+    });
+    r.set(format!("{ty}_array_elements{suffix}({ty}) value:{result}"), |_, a| {
+        let items = Node::root(a)?
+            .members("array")?
+            .into_iter()
+            .map(|(_, node)| output::<AS_TEXT>(Some(node)));
+        items.collect::<Result<_>>().map(rows)
+    });
+    r.set(format!("{ty}_each{suffix}({ty}) key:text value:{result}"), |_, a| {
+        each::<AS_TEXT>(Node::root(a)?)
+    });
+}
+
+fn each<const AS_TEXT: bool>(object: Node) -> Result<Rows> {
+    static SHAPES: LazyLock<[Arc<[Field]>; 3]> = LazyLock::new(|| {
+        let field = |name: &str, ty| Field { name: name.into(), ty };
+        [Type::Text, Type::Json, Type::Jsonb]
+            .map(|ty| [field("key", Type::Text), field("value", ty)].into())
+    });
+    let fields =
+        &SHAPES[if AS_TEXT { 0 } else { 1 + usize::from(matches!(object, Node::Jsonb(_))) }];
+    let pair = |(key, node): (Text, _)| {
+        Ok(Value::record(fields.clone(), vec![key.into(), output::<AS_TEXT>(Some(node))?]))
+    };
+    object.members("object")?.into_iter().map(pair).collect::<Result<_>>().map(rows)
+}
+
+fn presence(args: &[Value]) -> Result<impl Iterator<Item = bool>> {
+    let json = args.jsonb(0)?;
+    Ok(args.array(1)?.items().iter().filter_map(Value::as_str).map(|key| json.has(key)))
+}

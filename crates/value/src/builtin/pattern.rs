@@ -1,0 +1,223 @@
+//! `LIKE`, `SIMILAR TO` and the functions on regular expressions.
+
+use std::rc::Rc;
+
+use regex::{Captures, Regex};
+
+use super::array::collect;
+use super::regex::{Flags, compile};
+use super::series::rows;
+use super::{Args, Registry};
+use crate::value::check_size;
+use crate::{Result, Value, bail, error};
+
+pub(super) fn register(r: &mut Registry) {
+    for ty in ["text", "name", "bpchar"] {
+        let operands = format!("({ty}, text) bool");
+        r.scalar(format!("~~{operands}"), |_, a| Ok(like(a, false)?.into()));
+        r.scalar(format!("!~~{operands}"), |_, a| Ok((!like(a, false)?).into()));
+        r.scalar(format!("~~*{operands}"), |_, a| Ok(like(a, true)?.into()));
+        r.scalar(format!("!~~*{operands}"), |_, a| Ok((!like(a, true)?).into()));
+        r.scalar(format!("~{operands}"), |_, a| Ok(is_match(a, "")?.into()));
+        r.scalar(format!("!~{operands}"), |_, a| Ok((!is_match(a, "")?).into()));
+        r.scalar(format!("~*{operands}"), |_, a| Ok(is_match(a, "i")?.into()));
+        r.scalar(format!("!~*{operands}"), |_, a| Ok((!is_match(a, "i")?).into()));
+    }
+    r.scalar("like_escape(text, text) text", |_, a| {
+        Ok(like_escape(a.str(0)?, escape_char(a.str(1)?)?).into())
+    });
+    r.scalar("similar_to_escape(text, text?) text", |_, a| {
+        similar_to_regex(a.str(0)?, escape_char(a.optional_str(1).unwrap_or("\\"))?)
+            .map(Value::from)
+    });
+
+    r.scalar("substring(text, text) text", |_, a| first_group(a.str(0)?, a.str(1)?));
+    r.scalar("substring(text, text, text) text", |_, a| {
+        first_group(a.str(0)?, &similar_to_regex(a.str(1)?, escape_char(a.str(2)?)?)?)
+    });
+    r.scalar("regexp_like(text, text, text?) bool", |_, a| Ok(once(a)?.is_match(a.str(0)?).into()));
+    r.scalar("regexp_count(text, text) int4", |_, a| {
+        Ok((matches(&*once(a)?, a.str(0)?).count() as i64).into())
+    });
+    r.scalar("regexp_match(text, text, text?) text[]", |_, a| {
+        Ok(once(a)?.captures(a.str(0)?).map(groups).into())
+    });
+    r.set("regexp_matches(text, text, text?) text[]", |_, a| {
+        let (regex, limit) = repeated(a, 2)?;
+        collect(matches(&regex, a.str(0)?).take(limit).map(groups)).map(rows)
+    });
+    r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a));
+    r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| split(a).map(Value::array));
+    r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a).map(rows));
+}
+
+/// On a mismatch only the latest `%` need take more, so this neither recurses nor allocates.
+fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
+    let (mut text, mut pattern) = (args.str(0)?.chars(), args.str(1)?.chars());
+    let mut retry = None;
+    loop {
+        let matched = match pattern.next() {
+            Some('%') if pattern.as_str().is_empty() => return Ok(true),
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some(wanted) => {
+                let Some(found) = text.next() else { return Ok(false) };
+                let literal = if wanted == '\\' { pattern.next() } else { Some(wanted) };
+                let literal = literal.ok_or_else(|| {
+                    error!(
+                        INVALID_ESCAPE_SEQUENCE,
+                        "LIKE pattern must not end with escape character"
+                    )
+                })?;
+                wanted == '_'
+                    || literal == found
+                    || (ignore_case && literal.eq_ignore_ascii_case(&found))
+            }
+            None if text.as_str().is_empty() => return Ok(true),
+            None => false,
+        };
+        if !matched {
+            let Some((from, after_percent)) = &mut retry else { return Ok(false) };
+            from.next();
+            (text, pattern) = (from.clone(), after_percent.clone());
+        }
+    }
+}
+
+fn escape_char(text: &str) -> Result<Option<char>> {
+    if text.chars().count() > 1 {
+        bail!(INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+    }
+    Ok(text.chars().next())
+}
+
+/// Rewrites a pattern to escape with a backslash.
+fn like_escape(pattern: &str, escape: Option<char>) -> String {
+    let (mut out, mut escaped) = (String::new(), false);
+    for c in pattern.chars() {
+        let escapes = !escaped && Some(c) == escape;
+        match c {
+            _ if escapes => out.push('\\'),
+            '\\' if !escaped => out.push_str("\\\\"),
+            _ => out.push(c),
+        }
+        escaped = escapes;
+    }
+    out
+}
+
+/// An escaped `"` starts or ends the part that `substring` returns.
+fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
+    let mut out = String::from("^(?:");
+    let (mut chars, mut in_class, mut markers) =
+        (pattern.chars(), false, ["){1,1}?(", "){1,1}(?:"].into_iter());
+    while let Some(c) = chars.next() {
+        match c {
+            _ if Some(c) == escape => match chars.next() {
+                Some('"') if !in_class => out.push_str(markers.next().ok_or_else(|| {
+                    error!(
+                        INVALID_USE_OF_ESCAPE_CHARACTER,
+                        "a pattern may have only two escape-double-quote separators"
+                    )
+                })?),
+                next => out.extend(next.into_iter().flat_map(|next| ['\\', next])),
+            },
+            '\\' => out.push_str("\\\\"),
+            _ if in_class || c == '[' => {
+                in_class = c != ']';
+                out.push(c);
+            }
+            // What comes before the returned part takes as little as it can.
+            '%' if markers.len() == 2
+                && escape.is_some_and(|e| chars.as_str().contains(&format!("{e}\""))) =>
+            {
+                out.push_str(".*?");
+            }
+            '%' => out.push_str(".*"),
+            '_' => out.push('.'),
+            '(' => out.push_str("(?:"),
+            '.' | '^' | '$' => out.extend(['\\', c]),
+            _ => out.push(c),
+        }
+    }
+    Ok(out + ")$")
+}
+
+fn is_match(args: &[Value], flags: &str) -> Result<bool> {
+    Ok(compile(args.str(1)?, Flags::parse(flags)?)?.is_match(args.str(0)?))
+}
+
+/// The second argument compiled, and how many matches the flags ask for.
+fn repeated(args: &[Value], flags_at: usize) -> Result<(Rc<Regex>, usize)> {
+    let flags = Flags::parse(args.optional_str(flags_at).unwrap_or(""))?;
+    Ok((compile(args.str(1)?, flags)?, if flags.global { usize::MAX } else { 1 }))
+}
+
+fn once(args: &[Value]) -> Result<Rc<Regex>> {
+    match repeated(args, 2)? {
+        (regex, 1) => Ok(regex),
+        _ => bail!(INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option"),
+    }
+}
+
+/// Unlike the library's own iterator, this allows an empty match just after another.
+fn matches<'a>(regex: &Regex, text: &'a str) -> impl Iterator<Item = Captures<'a>> {
+    let mut from = Some(0);
+    std::iter::from_fn(move || {
+        let captures = regex.captures_at(text, from?)?;
+        let whole = captures.get(0)?;
+        from = match whole.is_empty() {
+            true => text[whole.end()..].chars().next().map(|c| whole.end() + c.len_utf8()),
+            false => Some(whole.end()),
+        };
+        Some(captures)
+    })
+}
+
+fn groups(captures: Captures) -> Value {
+    let groups = captures.iter().skip(usize::from(captures.len() > 1));
+    Value::array(groups.map(|group| group.map(|group| group.as_str()).into()))
+}
+
+fn first_group(text: &str, pattern: &str) -> Result<Value> {
+    let captures = compile(pattern, Flags::default())?.captures(text);
+    Ok(captures
+        .and_then(|all| all.get(usize::from(all.len() > 1)))
+        .map(|group| group.as_str())
+        .into())
+}
+
+fn replace(args: &[Value]) -> Result<Value> {
+    let (text, replacement, (regex, limit)) = (args.str(0)?, args.str(2)?, repeated(args, 3)?);
+    let (mut out, mut copied) = (String::new(), 0);
+    for captures in matches(&regex, text).take(limit) {
+        let whole = captures.get(0).map_or(0..0, |whole| whole.range());
+        out.push_str(&text[copied..whole.start]);
+        copied = whole.end;
+        let mut chars = replacement.chars().peekable();
+        while let Some(c) = chars.next() {
+            match chars.next_if(|next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+                None | Some('\\') => out.push(c),
+                Some(group) => {
+                    let group = captures.get(group.to_digit(10).unwrap_or(0) as usize);
+                    out.push_str(group.map_or("", |group| group.as_str()));
+                }
+            }
+            check_size(out.len())?;
+        }
+    }
+    Ok((out + &text[copied..]).into())
+}
+
+/// Empty matches split nothing at either end, or just after another match.
+fn split(args: &[Value]) -> Result<Vec<Value>> {
+    let (text, regex) = (args.str(0)?, once(args)?);
+    let separators = regex.find_iter(text).map(|found| found.range());
+    let separators = separators.filter(|found| found.start < text.len() && found.end > 0);
+    let mut start = 0;
+    collect(separators.chain(std::iter::once(text.len()..text.len())).map(|separator| {
+        text[std::mem::replace(&mut start, separator.end)..separator.start].into()
+    }))
+}

@@ -1,0 +1,218 @@
+//! PostgreSQL's regular expressions, translated for the `regex` crate, which runs in linear time
+//! whatever the pattern. What it cannot do (back references, look-around) is refused.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::iter::Peekable;
+use std::rc::Rc;
+use std::str::Chars;
+
+use regex::{Regex, RegexBuilder};
+
+use crate::{Result, SqlError, bail, error};
+
+const CACHED_PER_THREAD: usize = 32;
+const MAX_COMPILED_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Flags {
+    pub global: bool,
+    ignore_case: bool,
+    by_line: bool,
+    literal: bool,
+}
+
+impl Flags {
+    pub fn parse(letters: &str) -> Result<Flags> {
+        let mut flags = Flags::default();
+        for letter in letters.chars() {
+            match letter {
+                'g' => flags.global = true,
+                'i' | 'c' => flags.ignore_case = letter == 'i',
+                'n' | 'm' | 's' => flags.by_line = letter != 's',
+                'q' => flags.literal = true,
+                't' => {}
+                'b' | 'e' | 'p' | 'w' | 'x' => {
+                    return Err(refused(&format!("option \"{letter}\"")));
+                }
+                _ => bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "invalid regular expression option: \"{letter}\""
+                ),
+            }
+        }
+        Ok(flags)
+    }
+}
+
+pub(super) fn compile(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
+    thread_local! {
+        static CACHE: RefCell<VecDeque<(String, Flags, Rc<Regex>)>> = RefCell::default();
+    }
+    CACHE.with_borrow_mut(|cache| {
+        if let Some((.., regex)) = cache.iter().find(|entry| entry.0 == pattern && entry.1 == flags)
+        {
+            return Ok(regex.clone());
+        }
+        let regex = Rc::new(build(pattern, flags)?);
+        cache.truncate(CACHED_PER_THREAD - 1);
+        cache.push_front((pattern.into(), flags, regex.clone()));
+        Ok(regex)
+    })
+}
+
+fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
+    if let Some(rest) = pattern.strip_prefix("(?i)") {
+        (pattern, flags.ignore_case) = (rest, true);
+    }
+    let mut translator =
+        Translator { input: pattern.chars().peekable(), out: String::new(), flags };
+    translator.run()?;
+    RegexBuilder::new(&translator.out)
+        .multi_line(flags.by_line)
+        .dot_matches_new_line(!flags.by_line)
+        .size_limit(MAX_COMPILED_BYTES)
+        .build()
+        .map_err(|_| invalid())
+}
+
+struct Translator<'a> {
+    input: Peekable<Chars<'a>>,
+    out: String,
+    flags: Flags,
+}
+
+impl Translator<'_> {
+    fn run(&mut self) -> Result<()> {
+        let mut repeatable = false;
+        while let Some(c) = self.input.next() {
+            let is_bound = c == '{' && self.input.peek().is_some_and(char::is_ascii_digit);
+            let is_repeat = !self.flags.literal && (is_bound || matches!(c, '*' | '+' | '?'));
+            match c {
+                _ if self.flags.literal => self.literal(c),
+                _ if is_repeat && !repeatable => return Err(invalid()),
+                _ if is_repeat => {
+                    self.out.push(c);
+                    while is_bound && !self.out.ends_with('}') {
+                        self.out.push(self.input.next().ok_or_else(invalid)?);
+                    }
+                    self.out.extend(self.input.next_if_eq(&'?'));
+                }
+                '(' if self.input.next_if_eq(&'?').is_some() => match self.input.next() {
+                    Some(':') => self.out.push_str("(?:"),
+                    _ => return Err(refused("look-around or embedded options")),
+                },
+                '(' | ')' | '|' | '^' | '$' | '.' => self.out.push(c),
+                '[' => self.class()?,
+                '\\' => {
+                    if let Some(c) = self.escape()? {
+                        self.literal(c);
+                    }
+                }
+                _ => self.literal(c),
+            }
+            repeatable = !is_repeat && !matches!(c, '(' | '|' | '^' | '$');
+        }
+        Ok(())
+    }
+
+    fn literal(&mut self, c: char) {
+        self.out.push('[');
+        self.range(c, c);
+        self.out.push(']');
+    }
+
+    /// Case is folded here, since the C locale knows only ASCII's.
+    fn range(&mut self, from: char, to: char) {
+        let mut push =
+            |from: u32, to: u32| self.out.push_str(&format!("\\x{{{from:x}}}-\\x{{{to:x}}}"));
+        push(from.into(), to.into());
+        if self.flags.ignore_case {
+            for letter in (from..=to.min('z')).filter(char::is_ascii_alphabetic).map(u32::from) {
+                push(letter ^ 0x20, letter ^ 0x20);
+            }
+        }
+    }
+
+    /// Gives the character that an escape stands for, or writes out its class or constraint.
+    fn escape(&mut self) -> Result<Option<char>> {
+        let c = self.input.next().ok_or_else(invalid)?;
+        let special = match c {
+            'd' => "[[:digit:]]",
+            'D' => "[[:^digit:]]",
+            's' => "[[:space:]]",
+            'S' => "[[:^space:]]",
+            'w' => "[[:word:]]",
+            'W' => "[[:^word:]]",
+            'A' => "\\A",
+            'Z' => "\\z",
+            'y' => "(?-u:\\b)",
+            'm' => "(?-u:\\b{start})",
+            'M' => "(?-u:\\b{end})",
+            'u' => {
+                let code =
+                    u32::from_str_radix(&self.input.by_ref().take(4).collect::<String>(), 16);
+                return code.ok().and_then(char::from_u32).map(Some).ok_or_else(invalid);
+            }
+            '0'..='9' | 'c' | 'x' | 'U' | 'Y' => return Err(refused(&format!("\\{c}"))),
+            _ => {
+                return match "abBefnrtv".find(c) {
+                    Some(index) => Ok("\x07\x08\\\x1b\x0c\n\r\t\x0b".chars().nth(index)),
+                    None if c.is_ascii_alphabetic() => Err(invalid()),
+                    None => Ok(Some(c)),
+                };
+            }
+        };
+        self.out.push_str(special);
+        Ok(None)
+    }
+
+    fn class(&mut self) -> Result<()> {
+        self.out.push('[');
+        if self.input.next_if_eq(&'^').is_some() {
+            self.out.push_str(if self.flags.by_line { "^\\n" } else { "^" });
+        }
+        loop {
+            if let Some(from) = self.class_member()? {
+                let mut ahead = self.input.clone();
+                let is_range = ahead.next() == Some('-') && ahead.next() != Some(']');
+                let to = match is_range {
+                    true => self.input.next().and(self.class_member()?).ok_or_else(invalid)?,
+                    false => from,
+                };
+                self.range(from, to);
+            }
+            if self.input.next_if_eq(&']').is_some() {
+                self.out.push(']');
+                return Ok(());
+            }
+        }
+    }
+
+    fn class_member(&mut self) -> Result<Option<char>> {
+        match (self.input.next().ok_or_else(invalid)?, self.input.peek()) {
+            ('\\', _) => self.escape(),
+            ('[', Some('.' | '=')) => Err(refused("a collating element")),
+            ('[', Some(':')) => {
+                let name: String = self.input.by_ref().take_while(|&c| c != ']').collect();
+                let known = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
+                let name = known
+                    .split(' ')
+                    .find(|known| name == format!(":{known}:"))
+                    .ok_or_else(invalid)?;
+                let folded = self.flags.ignore_case && matches!(name, "lower" | "upper");
+                self.out.push_str(&format!("[:{}:]", if folded { "alpha" } else { name }));
+                Ok(None)
+            }
+            (c, _) => Ok(Some(c)),
+        }
+    }
+}
+
+fn refused(what: &str) -> SqlError {
+    SqlError::unsupported(format_args!("{what} in a regular expression"))
+}
+
+fn invalid() -> SqlError {
+    error!(INVALID_REGULAR_EXPRESSION, "invalid regular expression")
+}

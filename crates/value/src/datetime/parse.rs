@@ -1,0 +1,294 @@
+//! Reading dates and times: ISO 8601, month-day-year with slashes, and months by name.
+
+use super::{
+    Civil, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, MONTHS, TimeZone,
+    UNIX_EPOCH, WEEKDAYS, check_date, date_of, timestamp_at,
+};
+use crate::{Context, Result, SqlError, Type, Value, error, wire};
+
+/// Longer text is no date, and is not looked at.
+const MAX_BYTES: usize = 200;
+
+pub(crate) fn parse(context: &Context, ty: &Type, text: &str) -> Result<Value> {
+    read(context, ty, text).map_err(|fault| match fault {
+        Fault::Syntax => {
+            error!(INVALID_DATETIME_FORMAT, "invalid input syntax for type {ty}: \"{text}\"")
+        }
+        Fault::Range => {
+            error!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{text}\"")
+        }
+        Fault::Other(error) => error,
+    })
+}
+
+enum Fault {
+    Syntax,
+    Range,
+    Other(SqlError),
+}
+
+impl From<SqlError> for Fault {
+    fn from(error: SqlError) -> Fault {
+        Fault::Other(error)
+    }
+}
+
+fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
+    if text.len() > MAX_BYTES || !text.is_ascii() {
+        return Err(Fault::Syntax);
+    }
+    let text = wire::trim(text).to_ascii_lowercase();
+    let now = context.time_zone.wall_clock(context.transaction_time);
+    let fixed = match (text.as_str(), ty) {
+        ("now", Type::Time) => return Ok(Value::Time(now.rem_euclid(MICROS_PER_DAY))),
+        ("now", Type::TimestampTz) => Some(context.transaction_time),
+        (_, Type::Time) => None,
+        ("now", _) => Some(now),
+        ("epoch", _) => Some(UNIX_EPOCH),
+        ("infinity", _) => Some(i64::MAX),
+        ("-infinity", _) => Some(i64::MIN),
+        _ => None,
+    };
+    match (fixed, ty) {
+        (Some(micros), Type::Date) => return Ok(Value::Date(date_of(micros))),
+        (Some(micros), Type::Timestamp) => return Ok(Value::Timestamp(micros)),
+        (Some(micros), _) => return Ok(Value::TimestampTz(micros)),
+        (None, _) => {}
+    }
+
+    let mut parts =
+        Parts { today: date_of(now).into(), time_first: *ty == Type::Time, ..Parts::default() };
+    let mut rest = text.as_str();
+    while !rest.is_empty() {
+        rest = parts.take(rest)?.trim_start_matches(|c| c == ',' || wire::is_space(c));
+    }
+    let time = parts.time_of_day()?;
+    if *ty == Type::Time {
+        if !parts.numbers.is_empty() {
+            parts.date()?;
+        }
+        return time.map(Value::Time).ok_or(Fault::Syntax);
+    }
+    let days = parts.date()?;
+    let local = || timestamp_at(days, time.unwrap_or(0));
+    Ok(match ty {
+        Type::Date => Value::Date(check_date(days)?),
+        Type::Timestamp => Value::Timestamp(local()?),
+        _ => {
+            Value::TimestampTz(parts.zone.as_ref().unwrap_or(&context.time_zone).to_utc(local()?)?)
+        }
+    })
+}
+
+#[derive(Default)]
+struct Parts<'a> {
+    today: i64,
+    /// A bare number is a time rather than a date.
+    time_first: bool,
+    /// The date's numbers, as written.
+    numbers: Vec<&'a str>,
+    named_month: Option<i64>,
+    named_day: Option<i64>,
+    time: Option<i64>,
+    is_pm: Option<bool>,
+    is_bc: bool,
+    zone: Option<TimeZone>,
+}
+
+fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), Fault> {
+    slot.replace(value).map_or(Ok(()), |_| Err(Fault::Syntax))
+}
+
+fn span(text: &str, test: impl Fn(u8) -> bool) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(|&c| test(c)).count())
+}
+
+fn number(digits: &str) -> Result<i64, Fault> {
+    if digits.is_empty() || !digits.bytes().all(|c| c.is_ascii_digit()) {
+        return Err(Fault::Syntax);
+    }
+    digits.parse::<i32>().map(i64::from).map_err(|_| Fault::Range)
+}
+
+fn abbreviates(word: &str, name: &str) -> bool {
+    let known = word.len() == 3
+        || word.len() == name.len()
+        || matches!(word, "sept" | "tues" | "thur" | "thurs");
+    known && name.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
+}
+
+fn month(word: &str) -> Option<i64> {
+    MONTHS.iter().position(|name| abbreviates(word, name)).map(|index| index as i64 + 1)
+}
+
+impl<'a> Parts<'a> {
+    /// Reads one field, and returns what follows it.
+    fn take(&mut self, text: &'a str) -> Result<&'a str, Fault> {
+        let (digits, after_digits) = span(text, |c| c.is_ascii_digit());
+        let (word, after_word) = span(text, |c| c.is_ascii_alphabetic());
+        let has_date = self.numbers.len() + usize::from(self.named_month.is_some()) >= 3;
+        if text.starts_with(['+', '-']) {
+            let (offset, rest) = span(text[1..].trim_start(), |c| c.is_ascii_digit() || c == b':');
+            let seconds = zone_offset(offset)?;
+            set(
+                &mut self.zone,
+                TimeZone::fixed(if text.starts_with('-') { -seconds } else { seconds }),
+            )?;
+            Ok(rest)
+        } else if !digits.is_empty() && (after_digits.starts_with(':') || has_date) {
+            self.take_time(text)
+        } else if after_digits.starts_with(['-', '/'])
+            || (after_digits.starts_with('.') && !self.time_first)
+            || (month(word).is_some() && after_word.starts_with(['-', '/']))
+        {
+            self.take_date(text)
+        } else if !digits.is_empty() && self.time_first {
+            self.take_time(text)
+        } else if !digits.is_empty() {
+            match digits.len() {
+                length @ (6 | 8) if self.numbers.is_empty() && self.named_month.is_none() => {
+                    self.numbers = vec![
+                        &digits[..length - 4],
+                        &digits[length - 4..length - 2],
+                        &digits[length - 2..],
+                    ];
+                    self.year_first()
+                }
+                _ => self.numbers.push(digits),
+            }
+            Ok(after_digits)
+        } else {
+            self.take_word(text)
+        }
+    }
+
+    /// `yymmdd` is the one form with a short year first; elsewhere that comes last.
+    fn year_first(&mut self) {
+        if self.numbers[0].len() == 2 {
+            self.numbers.rotate_left(1);
+        }
+    }
+
+    fn take_date(&mut self, mut text: &'a str) -> Result<&'a str, Fault> {
+        for index in 0..3 {
+            if index > 0 {
+                text = text.strip_prefix(['-', '/', '.']).ok_or(Fault::Syntax)?;
+            }
+            let part;
+            if text.starts_with(|c: char| c.is_ascii_digit()) {
+                (part, text) = span(text, |c| c.is_ascii_digit());
+                self.numbers.push(part);
+            } else {
+                (part, text) = span(text, |c| c.is_ascii_alphabetic());
+                set(&mut self.named_month, month(part).ok_or(Fault::Syntax)?)?;
+            }
+        }
+        Ok(text)
+    }
+
+    fn take_time(&mut self, text: &'a str) -> Result<&'a str, Fault> {
+        let (clock, rest) = span(text, |c| c.is_ascii_digit() || c == b':');
+        let (fraction, rest) = if rest.starts_with('.') {
+            span(rest, |c| c.is_ascii_digit() || c == b'.')
+        } else {
+            ("", rest)
+        };
+        let (hour, minute, second) = match clock.split(':').collect::<Vec<_>>()[..] {
+            [all] if all.len() == 6 => (&all[..2], &all[2..4], &all[4..]),
+            [all] if all.len() == 4 => (&all[..2], &all[2..], "0"),
+            [minute, second] if !fraction.is_empty() => ("0", minute, second),
+            [hour, minute] => (hour, minute, "0"),
+            [hour, minute, second] => (hour, minute, second),
+            _ => return Err(Fault::Syntax),
+        };
+        let (hour, minute, second) = (number(hour)?, number(minute)?, number(second)?);
+        let fraction: f64 = format!("0{fraction}").parse().map_err(|_| Fault::Syntax)?;
+        let micros =
+            hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + second * MICROS_PER_SECOND;
+        let micros = micros + (fraction * 1e6).round_ties_even() as i64;
+        if minute > 59 || second > 60 || micros > MICROS_PER_DAY {
+            return Err(Fault::Range);
+        }
+        set(&mut self.time, micros).map(|()| rest)
+    }
+
+    fn take_word(&mut self, text: &'a str) -> Result<&'a str, Fault> {
+        let (word, rest) = span(text, |c| c.is_ascii_alphabetic());
+        match word {
+            "t" if rest.starts_with(|c: char| c.is_ascii_digit()) => return self.take_time(rest),
+            "at" | "on" | "ad" => {}
+            "bc" => self.is_bc = true,
+            "am" | "pm" => set(&mut self.is_pm, word == "pm")?,
+            "allballs" => set(&mut self.time, 0)?,
+            "yesterday" => set(&mut self.named_day, self.today - 1)?,
+            "today" => set(&mut self.named_day, self.today)?,
+            "tomorrow" => set(&mut self.named_day, self.today + 1)?,
+            _ if WEEKDAYS.iter().any(|name| abbreviates(word, name)) => {}
+            _ => {
+                if let Some(month) = month(word) {
+                    return set(&mut self.named_month, month).map(|()| rest);
+                }
+                let (name, rest) =
+                    span(text, |c| c.is_ascii_alphanumeric() || b"/_+-:".contains(&c));
+                let zone = TimeZone::lookup(name).map_err(|error| match name.contains('/') {
+                    true => Fault::Other(error),
+                    false => Fault::Syntax,
+                })?;
+                return set(&mut self.zone, zone).map(|()| rest);
+            }
+        }
+        Ok(rest)
+    }
+
+    fn time_of_day(&self) -> Result<Option<i64>, Fault> {
+        const NOON: i64 = 12 * MICROS_PER_HOUR;
+        match (self.time, self.is_pm) {
+            (Some(micros), Some(_)) if micros >= NOON + MICROS_PER_HOUR => Err(Fault::Range),
+            (Some(micros), Some(is_pm)) => Ok(Some(micros % NOON + if is_pm { NOON } else { 0 })),
+            (time, _) => Ok(time),
+        }
+    }
+
+    fn date(&self) -> Result<i64, Fault> {
+        let (written_year, month, day) = match (&self.numbers[..], self.named_month, self.named_day)
+        {
+            ([], None, Some(days)) => return Ok(days),
+            (&[year, month, day], None, None) if year.len() > 2 => (year, number(month)?, day),
+            (&[month, day, year], None, None) => (year, number(month)?, day),
+            (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),
+            (&[day, year], Some(month), None) => (year, month, day),
+            _ => return Err(Fault::Syntax),
+        };
+        let year = match number(written_year)? {
+            year if written_year.len() <= 2 && !self.is_bc => {
+                year + if year < 70 { 2000 } else { 1900 }
+            }
+            0 => return Err(Fault::Range),
+            year if self.is_bc => 1 - year,
+            year => year,
+        };
+        let date = Civil { year, month, day: number(day)? };
+        if date.is_valid() { Ok(date.days()) } else { Err(Fault::Range) }
+    }
+}
+
+/// `h`, `hhmm`, `h:m` or `h:m:s`, in seconds.
+fn zone_offset(text: &str) -> Result<i32, Fault> {
+    let (hours, minutes, seconds) = match text.split(':').collect::<Vec<_>>()[..] {
+        [all] if all.len() > 2 => (&all[..all.len() - 2], &all[all.len() - 2..], "0"),
+        [hours] => (hours, "0", "0"),
+        [hours, minutes] => (hours, minutes, "0"),
+        [hours, minutes, seconds] => (hours, minutes, seconds),
+        _ => return Err(Fault::Syntax),
+    };
+    match (number(hours)?, number(minutes)?, number(seconds)?) {
+        (hours @ ..16, minutes @ ..60, seconds @ ..60) => {
+            Ok((hours * 3600 + minutes * 60 + seconds) as i32)
+        }
+        _ => Err(error!(
+            INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+            "time zone displacement out of range: \"{text}\""
+        )
+        .into()),
+    }
+}

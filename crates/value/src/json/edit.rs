@@ -1,0 +1,86 @@
+//! Changing a `jsonb` document.
+
+use super::{Jsonb, key_order, position};
+use crate::{Result, Value, bail};
+
+/// What to do at the end of a path.
+#[derive(Clone, Copy)]
+pub(crate) enum Edit<'a> {
+    Delete,
+    Set { value: &'a Jsonb, create: bool },
+    Insert { value: &'a Jsonb, after: bool },
+}
+
+impl Jsonb {
+    /// Does nothing if the path leads nowhere before its last step.
+    pub(crate) fn edit(&mut self, path: &[Value], edit: Edit) -> Result<()> {
+        let [step, rest @ ..] = path else { return Ok(()) };
+        let Some(step) = step.as_str() else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "a path element is null");
+        };
+        match self {
+            Jsonb::Object(pairs) => {
+                match (pairs.binary_search_by(|pair| key_order(&pair.0, step)), edit) {
+                    (Ok(at), _) if !rest.is_empty() => pairs[at].1.edit(rest, edit)?,
+                    (Ok(at), Edit::Delete) => drop(pairs.remove(at)),
+                    (Ok(at), Edit::Set { value, .. }) => pairs[at].1 = value.clone(),
+                    (Ok(_), Edit::Insert { .. }) => {
+                        bail!(INVALID_PARAMETER_VALUE, "cannot replace existing key")
+                    }
+                    (Err(at), Edit::Set { value, create: true } | Edit::Insert { value, .. })
+                        if rest.is_empty() =>
+                    {
+                        pairs.insert(at, (step.into(), value.clone()));
+                    }
+                    (Err(_), _) => {}
+                }
+            }
+            Jsonb::Array(items) => {
+                let Ok(index) = step.parse::<i32>() else {
+                    bail!(
+                        INVALID_TEXT_REPRESENTATION,
+                        "path element is not an integer: \"{step}\""
+                    );
+                };
+                match (position(index.into(), items.len()), edit) {
+                    (Some(at), _) if !rest.is_empty() => items[at].edit(rest, edit)?,
+                    (Some(at), Edit::Delete) => drop(items.remove(at)),
+                    (Some(at), Edit::Set { value, .. }) => items[at] = value.clone(),
+                    (Some(at), Edit::Insert { value, after }) => {
+                        items.insert(at + usize::from(after), value.clone())
+                    }
+                    (None, Edit::Set { value, create: true } | Edit::Insert { value, .. })
+                        if rest.is_empty() =>
+                    {
+                        items.insert(if index < 0 { 0 } else { items.len() }, value.clone());
+                    }
+                    (None, _) => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// `||`: objects merge; anything else joins as arrays.
+    pub(crate) fn concat(&self, other: &Jsonb) -> Jsonb {
+        fn items(json: &Jsonb) -> &[Jsonb] {
+            if let Jsonb::Array(items) = json { items } else { std::slice::from_ref(json) }
+        }
+        match (self, other) {
+            (Jsonb::Object(a), Jsonb::Object(b)) => Jsonb::object([&a[..], b].concat()),
+            _ => Jsonb::Array([items(self), items(other)].concat()),
+        }
+    }
+
+    pub(crate) fn strip_nulls(&mut self) {
+        match self {
+            Jsonb::Array(items) => items.iter_mut().for_each(Jsonb::strip_nulls),
+            Jsonb::Object(pairs) => pairs.retain_mut(|(_, value)| {
+                value.strip_nulls();
+                *value != Jsonb::Null
+            }),
+            _ => {}
+        }
+    }
+}
