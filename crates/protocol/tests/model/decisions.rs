@@ -1,0 +1,160 @@
+//! Puts what a model holder knows to the shipped state machines, and returns what they decide.
+//!
+//! They are rebuilt for each question, so that the model's own state stays plain data that can be
+//! sorted. Without that symmetry, six nodes would be out of reach.
+
+use std::collections::BTreeMap;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{BatchHeader, GroupId};
+use ledgerline_protocol::layout::{Seat, Segment};
+use ledgerline_protocol::membership::Changes;
+use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
+use ledgerline_protocol::metadata::Mark;
+use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::recovery::{Facts, Recovery};
+use ledgerline_protocol::roster::Roster;
+use ledgerline_protocol::{Geometry, History, Layout, NodeId, SegmentId};
+
+use crate::world::{BatchNo, Change, MAX_GROUPS, Phase, Points, World};
+
+const NOW: Instant = Instant::from_nanos(0);
+
+fn segment(node: usize, group: usize) -> Segment {
+    Segment { id: SegmentId((node * MAX_GROUPS + group) as u32), node: NodeId(node as u64) }
+}
+
+pub fn tails(world: &World, batch: BatchNo) -> Tails {
+    let groups = world.tails(batch)[..world.groups].iter().map(|&slice| world.lsn(slice)).collect();
+    Tails { lsn: world.lsn(batch), groups }
+}
+
+/// Nodes are sorted by part, so the one that leaves is the sixth, and the newcomer the seventh.
+fn layout(world: &World, swapped: bool) -> Layout {
+    let seat = |group, index| match (index, world.nodes.len()) {
+        (5, 7) if swapped => Seat { voter: segment(6, group), newcomer: None },
+        (5, 7) => Seat { voter: segment(5, group), newcomer: Some(segment(6, group)) },
+        _ => Seat { voter: segment(index, group), newcomer: None },
+    };
+    Layout {
+        geometry: Geometry { stripe_groups: world.groups as u32, group_pages: 1 },
+        version: 0,
+        nodes: BTreeMap::new(),
+        groups: (0..world.groups)
+            .map(|group| std::array::from_fn(|index| seat(group, index)))
+            .collect(),
+        next_segment: SegmentId(0),
+    }
+}
+
+/// One holder's knowledge.
+struct Mind {
+    layout: Layout,
+    /// What it would record next.
+    next: Layout,
+    quorum: Quorum,
+}
+
+fn mind(world: &World, holder: usize) -> Mind {
+    let change = world.holders[holder].change;
+    let layout = layout(world, change == Change::Done);
+    let (mut next, mut quorum) = (layout.clone(), Quorum::default());
+    quorum.set_layout(&layout);
+    for (index, node) in world.nodes.iter().enumerate() {
+        for group in 0..world.groups {
+            let Segment { id, node: from } = segment(index, group);
+            quorum.handle_progress(
+                from,
+                Progress { segment: id, complete: world.lsn(node.acknowledged[holder][group]) },
+            );
+        }
+    }
+    if let Change::Joint { target } | Change::Proposed { target, .. } = change {
+        Changes::default().advance(
+            NOW,
+            &mut next,
+            &mut quorum,
+            &tails(world, target),
+            &Tails::default(),
+        );
+    }
+    Mind { layout, next, quorum }
+}
+
+pub fn may_swap(world: &World, holder: usize) -> bool {
+    mind(world, holder).next == layout(world, true)
+}
+
+pub fn next_durable(world: &World, holder: usize) -> Option<BatchNo> {
+    let Phase::Open { durable } = world.holders[holder].phase else { return None };
+    let (number, batch) = world.next_batch(holder, durable)?;
+    let mut quorum = mind(world, holder).quorum;
+    quorum.expect(
+        batch.lsn,
+        (0..world.groups as u32)
+            .filter(|group| batch.groups >> group & 1 == 1)
+            .map(GroupId)
+            .collect(),
+    );
+    quorum.poll_durable().map(|_| number)
+}
+
+pub fn cut(world: &World, holder: usize) -> Option<Tails> {
+    let reports = |node: usize| world.nodes[node].reported[holder];
+    let fencing = world.holders[holder].phase == Phase::Fencing;
+    fencing.then(|| recover(world, holder, reports, |recovery, _| recovery.cut().cloned()))?
+}
+
+pub fn may_record(world: &World, holder: usize, cut: BatchNo) -> bool {
+    // These reports merely bring a fresh recovery back to the cut that it had made.
+    let reports = |_| Some((world.tails(cut), cut));
+    recover(world, holder, reports, |recovery, facts| recovery.poll_record(facts).is_some())
+}
+
+fn recover<T>(
+    world: &World,
+    holder: usize,
+    reports: impl Fn(usize) -> Option<(Points, BatchNo)>,
+    ask: impl FnOnce(&mut Recovery, Facts<'_>) -> T,
+) -> T {
+    let history: History = world.history(world.holders[holder].history_len);
+    let marks = (0..world.nodes.len() as u64)
+        .map(|node| (NodeId(node), Mark { checked: true, ..Mark::default() }));
+    let roster = Roster::new(NOW, &marks.collect());
+    let mut recovery = Recovery::new(NOW, true);
+    for node in 0..world.nodes.len() {
+        if let Some((complete, told)) = reports(node) {
+            recovery.handle_report(NodeId(node as u64), report(world, node, complete, told));
+        }
+    }
+    let Mind { layout, quorum, .. } = mind(world, holder);
+    let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
+    recovery.advance(NOW, facts);
+    ask(&mut recovery, facts)
+}
+
+fn report(world: &World, node: usize, complete: Points, told: BatchNo) -> Report {
+    let mut report =
+        Report { boot: Boot::default(), durable: world.lsn(told), ..Report::default() };
+    for (group, &last) in complete[..world.groups].iter().enumerate() {
+        let mut above: Vec<BatchNo> =
+            world.chain(group, last).take_while(|&slice| slice > told).collect();
+        above.reverse();
+        let settled = world.chain(group, last).find(|&slice| slice <= told).unwrap_or(0);
+        report.batches.extend(above.iter().filter_map(|&slice| world.batch(slice)).map(|batch| {
+            BatchHeader {
+                lsn: batch.lsn,
+                previous: world.lsn(batch.previous),
+                groups: batch.groups.count_ones(),
+            }
+        }));
+        let above = above.into_iter().map(|slice| world.lsn(slice)).collect();
+        report.segments.push(SegmentReport {
+            segment: segment(node, group).id,
+            settled: world.lsn(settled),
+            above,
+        });
+    }
+    report
+}

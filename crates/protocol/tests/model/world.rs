@@ -1,0 +1,468 @@
+//! The states, the steps between them, and what must hold in each.
+
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_protocol::History;
+use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::layout::WRITE_QUORUM;
+use stateright::{Model, Property};
+
+use crate::decisions;
+
+pub const MAX_GROUPS: usize = 2;
+pub const MAX_HOLDERS: usize = 3;
+/// A recovery is shown no more than this: one over its quorum. More can only show it more slices.
+const MAX_REPORTS: usize = 4;
+
+/// A batch, by its place in [`World::log`] counting from 1; 0 is before every batch. Along one
+/// chain of slices these rise as the LSNs do.
+pub type BatchNo = u8;
+/// A last slice for each group.
+pub type Points = [BatchNo; MAX_GROUPS];
+
+#[derive(Clone, Copy, Default)]
+pub struct Scope {
+    pub groups: usize,
+    /// The groups, as bits, that each batch of the first writer touches.
+    pub first_batches: &'static [u8],
+    pub recoveries: usize,
+    pub successors_write: bool,
+    pub replacement: bool,
+    /// Whether one node may be told a durable point, which a recovery then starts from.
+    pub tells: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Batch {
+    pub lsn: Lsn,
+    pub previous: BatchNo,
+    pub groups: u8,
+    /// Each group's last slice before this batch.
+    pub links: Points,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Part {
+    Staying,
+    Leaving,
+    Newcomer,
+}
+
+/// Holds one segment of every group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Node {
+    pub part: Part,
+    epoch: u8,
+    history_len: u8,
+    complete: Points,
+    told: BatchNo,
+    /// What each holder has been acknowledged. It hears at once, which is the worst case, as it
+    /// may still act as late as it likes.
+    pub acknowledged: [Points; MAX_HOLDERS],
+    /// What each holder was sent in answer to its fence: complete points, and the durable point.
+    pub reported: [Option<(Points, BatchNo)>; MAX_HOLDERS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    Fencing,
+    Copying { cut: BatchNo },
+    Open { durable: BatchNo },
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Change {
+    NotBegun,
+    /// Counting both sets, since `target` was durable.
+    Joint {
+        target: BatchNo,
+    },
+    /// Sent to the metadata store, with no answer yet.
+    Proposed {
+        target: BatchNo,
+        landed: bool,
+    },
+    Done,
+}
+
+/// The holder at index `i` has epoch `i + 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Holder {
+    pub history_len: u8,
+    pub phase: Phase,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub groups: usize,
+    pub log: Vec<Batch>,
+    /// Sorted: nodes that play the same part are interchangeable.
+    pub nodes: Vec<Node>,
+    pub holders: Vec<Holder>,
+    /// The metadata store: each cut with its holder, and whether the newcomer is seated.
+    cuts: Vec<(u8, BatchNo)>,
+    swapped: bool,
+    wrong_tails: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Claim,
+    /// A fence, or a heartbeat.
+    Contact {
+        holder: usize,
+        node: usize,
+    },
+    Ship {
+        batch: BatchNo,
+        group: usize,
+        node: usize,
+    },
+    Pull {
+        group: usize,
+        node: usize,
+        peer: usize,
+    },
+    Tell {
+        holder: usize,
+        node: usize,
+    },
+    Acknowledge {
+        holder: usize,
+    },
+    Cut {
+        holder: usize,
+    },
+    RecordCut {
+        holder: usize,
+    },
+    AdvanceChange {
+        holder: usize,
+    },
+}
+
+impl World {
+    pub fn batch(&self, number: BatchNo) -> Option<&Batch> {
+        self.log.get(usize::from(number).checked_sub(1)?)
+    }
+
+    pub fn lsn(&self, number: BatchNo) -> Lsn {
+        self.batch(number).map_or(Lsn::ZERO, |batch| batch.lsn)
+    }
+
+    /// Each group's last slice as of the end of a batch.
+    pub fn tails(&self, number: BatchNo) -> Points {
+        let tail = |batch: &Batch, group: usize| {
+            if batch.groups >> group & 1 == 1 { number } else { batch.links[group] }
+        };
+        self.batch(number)
+            .map_or([0; MAX_GROUPS], |batch| std::array::from_fn(|group| tail(batch, group)))
+    }
+
+    /// A group's slices from `last` backwards.
+    pub fn chain(&self, group: usize, last: BatchNo) -> impl Iterator<Item = BatchNo> {
+        std::iter::successors(Some(last), move |&slice| Some(self.batch(slice)?.links[group]))
+    }
+
+    pub fn history(&self, len: u8) -> History {
+        let mut history = History::default();
+        for &(holder, cut) in &self.cuts[..usize::from(len)] {
+            history.push(Cut { epoch: Epoch(u32::from(holder) + 1), at: self.lsn(cut) });
+        }
+        history
+    }
+
+    fn write(&mut self, holder: usize, mut previous: BatchNo, batches: &[u8]) {
+        let mut lsn = Lsn::first(Epoch(holder as u32 + 1));
+        for &groups in batches {
+            self.log.push(Batch { lsn, previous, groups, links: self.tails(previous) });
+            (previous, lsn) = (self.log.len() as BatchNo, lsn.next());
+        }
+    }
+
+    /// R5: takes a later epoch and history, and drops what that annuls.
+    fn learn(&mut self, node: usize, epoch: u8, history_len: u8) {
+        let mut it = self.nodes[node];
+        it.epoch = it.epoch.max(epoch);
+        if history_len > it.history_len {
+            it.history_len = history_len;
+            let history = self.history(history_len);
+            for (group, complete) in it.complete.iter_mut().enumerate() {
+                *complete = self
+                    .chain(group, *complete)
+                    .find(|&slice| !history.is_annulled(self.lsn(slice)))
+                    .unwrap();
+            }
+        }
+        self.nodes[node] = it;
+    }
+
+    /// Whether the node takes a message from the holder.
+    fn hears(&mut self, holder: usize, node: usize) -> bool {
+        self.learn(node, holder as u8 + 1, self.holders[holder].history_len);
+        self.nodes[node].epoch == holder as u8 + 1
+    }
+
+    fn is_latest(&self, holder: usize) -> bool {
+        holder + 1 == self.holders.len()
+    }
+
+    fn take(&mut self, scope: &Scope, step: Step) -> Option<()> {
+        match step {
+            Step::Claim => {
+                let change = if self.swapped { Change::Done } else { Change::NotBegun };
+                self.holders.push(Holder {
+                    history_len: self.cuts.len() as u8,
+                    phase: Phase::Fencing,
+                    change,
+                });
+            }
+            Step::Contact { holder, node } => {
+                let reports =
+                    self.nodes.iter().filter(|node| node.reported[holder].is_some()).count();
+                if self.hears(holder, node) && reports < MAX_REPORTS {
+                    let node = &mut self.nodes[node];
+                    node.reported[holder].get_or_insert((node.complete, node.told));
+                }
+            }
+            Step::Ship { batch, group, node } => {
+                let slice = *self.batch(batch).filter(|slice| slice.groups >> group & 1 == 1)?;
+                let heard = self.hears(slice.lsn.epoch().0 as usize - 1, node);
+                let complete = &mut self.nodes[node].complete[group];
+                (heard && *complete == slice.links[group]).then(|| *complete = batch)?;
+            }
+            Step::Pull { group, node, peer } => {
+                self.learn(node, self.nodes[peer].epoch, self.nodes[peer].history_len);
+                self.learn(peer, self.nodes[node].epoch, self.nodes[node].history_len);
+                let have = self.nodes[node].complete[group];
+                let next = self
+                    .chain(group, self.nodes[peer].complete[group])
+                    .take_while(|&slice| slice > have)
+                    .last()?;
+                (self.batch(next)?.links[group] == have)
+                    .then(|| self.nodes[node].complete[group] = next)?;
+            }
+            Step::Tell { holder, node } => {
+                let Phase::Open { durable } = self.holders[holder].phase else { return None };
+                self.hears(holder, node)
+                    .then(|| self.nodes[node].told = self.nodes[node].told.max(durable))?;
+            }
+            Step::Acknowledge { holder } => {
+                self.holders[holder].phase =
+                    Phase::Open { durable: decisions::next_durable(self, holder)? };
+            }
+            Step::Cut { holder } => {
+                let tails = decisions::cut(self, holder)?;
+                let cut =
+                    (0..=self.log.len() as BatchNo).find(|&batch| self.lsn(batch) == tails.lsn)?;
+                self.wrong_tails |= tails != decisions::tails(self, cut);
+                self.holders[holder].phase = Phase::Copying { cut };
+            }
+            Step::RecordCut { holder } => {
+                let Phase::Copying { cut } = self.holders[holder].phase else { return None };
+                let writing = matches!(self.holders[holder].change, Change::Proposed { .. });
+                (self.is_latest(holder) && !writing && decisions::may_record(self, holder, cut))
+                    .then_some(())?;
+                self.cuts.push((holder as u8, cut));
+                self.holders[holder].history_len += 1;
+                self.holders[holder].phase = Phase::Open { durable: cut };
+                if scope.successors_write {
+                    self.write(holder, cut, &[(1 << self.groups) - 1]);
+                }
+            }
+            Step::AdvanceChange { holder } => {
+                self.holders[holder].change = self.next_change(holder)?
+            }
+        }
+        self.settle(scope);
+        Some(())
+    }
+
+    /// Delivers acknowledgments, and erases whatever can no longer bear on a decision, so that
+    /// states that differ only in that are one.
+    fn settle(&mut self, scope: &Scope) {
+        for index in 0..self.holders.len() {
+            // A recovery that has lost its epoch can record nothing.
+            if !self.is_latest(index) && !matches!(self.holders[index].phase, Phase::Open { .. }) {
+                self.holders[index] =
+                    Holder { phase: Phase::Lost, change: Change::Done, ..self.holders[index] };
+            }
+            let holder = self.holders[index];
+            let counting = match holder.phase {
+                Phase::Fencing | Phase::Lost => false,
+                Phase::Copying { .. } => true,
+                Phase::Open { durable } => {
+                    self.next_batch(index, durable).is_some()
+                        || scope.replacement && self.is_latest(index)
+                }
+            };
+            for node in &mut self.nodes {
+                let known = &mut node.acknowledged[index];
+                if !counting {
+                    *known = [0; MAX_GROUPS];
+                } else if (node.epoch, node.history_len) == (index as u8 + 1, holder.history_len) {
+                    *known = std::array::from_fn(|group| known[group].max(node.complete[group]));
+                }
+                node.reported[index] =
+                    node.reported[index].filter(|_| holder.phase == Phase::Fencing);
+            }
+        }
+        self.nodes.sort_unstable();
+    }
+
+    /// The holder's own batch that follows `after`.
+    pub fn next_batch(&self, holder: usize, after: BatchNo) -> Option<(BatchNo, &Batch)> {
+        (1..)
+            .zip(&self.log)
+            .find(|(_, it)| it.previous == after && it.lsn.epoch().0 as usize == holder + 1)
+    }
+
+    fn next_change(&mut self, holder: usize) -> Option<Change> {
+        let (Phase::Copying { cut: reached } | Phase::Open { durable: reached }) =
+            self.holders[holder].phase
+        else {
+            return None;
+        };
+        match self.holders[holder].change {
+            Change::NotBegun => Some(Change::Joint { target: reached }),
+            Change::Joint { target } => decisions::may_swap(self, holder)
+                .then_some(Change::Proposed { target, landed: false }),
+            Change::Proposed { target, landed: false } if self.is_latest(holder) => {
+                self.swapped = true;
+                Some(Change::Proposed { target, landed: true })
+            }
+            Change::Proposed { landed: true, .. } => Some(Change::Done),
+            Change::Proposed { .. } | Change::Done => None,
+        }
+    }
+
+    /// Every point that has been acknowledged to clients, or recorded as a cut.
+    fn promised(&self) -> impl Iterator<Item = BatchNo> {
+        self.holders.iter().filter_map(|holder| match holder.phase {
+            Phase::Open { durable } => Some(durable),
+            _ => None,
+        })
+    }
+
+    fn copies(&self, batch: BatchNo, group: usize) -> usize {
+        let absent = if self.swapped { Part::Leaving } else { Part::Newcomer };
+        let tail = self.tails(batch)[group];
+        let holds = |node: &&Node| {
+            node.part != absent
+                && self.chain(group, node.complete[group]).any(|slice| slice == tail)
+        };
+        self.nodes.iter().filter(holds).count()
+    }
+
+    fn is_annulled(&self, batch: BatchNo) -> bool {
+        self.history(self.cuts.len() as u8).is_annulled(self.lsn(batch))
+    }
+}
+
+impl Model for Scope {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let mut parts = vec![Part::Staying; 5];
+        parts.extend(if self.replacement {
+            &[Part::Leaving, Part::Newcomer][..]
+        } else {
+            &[Part::Staying]
+        });
+        let (acknowledged, reported) = Default::default();
+        let node = |part| Node {
+            part,
+            epoch: 1,
+            history_len: 1,
+            complete: [0; MAX_GROUPS],
+            told: 0,
+            acknowledged,
+            reported,
+        };
+        let mut world = World {
+            groups: self.groups,
+            log: Vec::new(),
+            nodes: parts.into_iter().map(node).collect(),
+            holders: vec![Holder {
+                history_len: 1,
+                phase: Phase::Open { durable: 0 },
+                change: Change::NotBegun,
+            }],
+            cuts: vec![(0, 0)],
+            swapped: false,
+            wrong_tails: false,
+        };
+        world.write(0, 0, self.first_batches);
+        vec![world]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        let distinct = || {
+            (0..world.nodes.len())
+                .filter(|&node| node == 0 || world.nodes[node] != world.nodes[node - 1])
+        };
+        let untold = world.nodes.iter().all(|node| node.told == 0);
+        steps.extend((world.holders.len() <= self.recoveries).then_some(Step::Claim));
+        for holder in 0..world.holders.len() {
+            steps.extend([
+                Step::Acknowledge { holder },
+                Step::Cut { holder },
+                Step::RecordCut { holder },
+            ]);
+            steps.extend(self.replacement.then_some(Step::AdvanceChange { holder }));
+            steps.extend(distinct().map(|node| Step::Contact { holder, node }));
+            steps.extend(
+                distinct().filter(|_| self.tells && untold).map(|node| Step::Tell { holder, node }),
+            );
+        }
+        for (node, group) in
+            distinct().flat_map(|node| (0..self.groups).map(move |group| (node, group)))
+        {
+            steps.extend((1..=world.log.len() as BatchNo).map(|batch| Step::Ship {
+                batch,
+                group,
+                node,
+            }));
+            let ahead = |&peer: &usize| {
+                world.nodes[peer].complete[group] > world.nodes[node].complete[group]
+            };
+            steps.extend(distinct().filter(ahead).map(|peer| Step::Pull { group, node, peer }));
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        next.take(self, step).map(|()| next).filter(|next| next != world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("P3: nothing acknowledged is ever cut", |_, world: &World| {
+                world.promised().all(|batch| !world.is_annulled(batch))
+            }),
+            Property::always(
+                "P1, P2: all that is promised is on four recorded voters",
+                |_, world: &World| {
+                    world.promised().all(|batch| {
+                        (0..world.groups).all(|group| world.copies(batch, group) >= WRITE_QUORUM)
+                    })
+                },
+            ),
+            Property::always("R6: a cut names each group's true last slice", |_, world: &World| {
+                !world.wrong_tails
+            }),
+            Property::sometimes("a batch on disk is cut off", |_, world: &World| {
+                world.nodes.iter().any(|node| world.is_annulled(node.complete[0]))
+            }),
+            Property::sometimes("an unacknowledged batch is kept", |_, world: &World| {
+                world.holders[0].phase == Phase::Open { durable: 0 }
+                    && world.cuts.last().is_some_and(|cut| cut.1 > 0)
+            }),
+            Property::sometimes("every recovery opens", |scope: &Self, world: &World| {
+                world.cuts.len() > scope.recoveries && world.swapped == scope.replacement
+            }),
+        ]
+    }
+}

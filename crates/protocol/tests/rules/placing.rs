@@ -1,0 +1,82 @@
+//! Where segments go, at first and in repair.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_protocol::membership::Changes;
+use ledgerline_protocol::message::Boot;
+use ledgerline_protocol::placement::Placer;
+use ledgerline_protocol::repair::{Repair, RepairPolicy};
+use ledgerline_protocol::roster::Roster;
+use ledgerline_protocol::{Layout, NodeId};
+
+use crate::{at, layout};
+
+/// The layout that repair plans at `millis`, when the `silent` nodes have never answered.
+fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout {
+    let mut roster = Roster::new(at(0), &BTreeMap::new());
+    roster.set_layout(layout);
+    for &node in layout.nodes.keys().filter(|node| !silent(node.0)) {
+        roster.check(at(millis), node, Boot { number: 1, position: 0 }, 0);
+    }
+    let mut next = layout.clone();
+    Repair::new(at(0), RepairPolicy::default()).plan(
+        at(millis),
+        &mut next,
+        &roster,
+        &Changes::default(),
+    );
+    next
+}
+
+/// Each seat that is changing hands, as (from, to).
+fn moves(layout: &Layout) -> Vec<(NodeId, NodeId)> {
+    layout
+        .groups
+        .iter()
+        .flatten()
+        .filter_map(|seat| Some((seat.voter.node, seat.newcomer?.node)))
+        .collect()
+}
+
+#[test]
+fn every_group_has_two_copies_in_each_zone_and_the_load_is_even() {
+    for nodes in [6, 7, 9, 12, 26, 100, 999] {
+        let layout = layout(nodes, 400);
+        for seats in &layout.groups {
+            assert_eq!(seats.map(|seat| seat.voter.node.0 % 3), [0, 0, 1, 1, 2, 2]);
+            assert_eq!(seats.iter().map(|seat| seat.voter.node).collect::<BTreeSet<_>>().len(), 6);
+        }
+        assert_eq!(Placer::new(&layout, |_| true).overloaded(), [], "{nodes} nodes");
+        assert_eq!(moves(&planned(&layout, 5000, |_| false)), [], "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_large_fleet_has_one_copy_of_each_group_in_each_lane() {
+    let layout = layout(48, 400);
+    for seats in &layout.groups {
+        let lanes = seats
+            .iter()
+            .map(|seat| &layout.nodes[&seat.voter.node])
+            .map(|node| (&node.zone, node.lane));
+        assert_eq!(lanes.collect::<BTreeSet<_>>().len(), 6);
+    }
+}
+
+#[test]
+fn a_node_is_given_a_grace_and_then_rebuilt_on_many_others_in_its_zone() {
+    let layout = layout(48, 400);
+    assert_eq!(moves(&planned(&layout, 20_000, |node| node == 4)), []);
+    let moves = moves(&planned(&layout, 40_000, |node| node == 4));
+    assert_eq!(moves.len(), 50);
+    assert!(moves.iter().all(|&(from, to)| from == NodeId(4) && to.0 % 3 == 1));
+    assert!(moves.iter().map(|(_, to)| to).collect::<BTreeSet<_>>().len() >= 7);
+}
+
+#[test]
+fn after_a_zone_and_a_node_only_the_groups_that_cannot_commit_are_repaired_at_once() {
+    let layout = layout(12, 400);
+    let moves = moves(&planned(&layout, 2500, |node| node % 3 == 0 || node == 1));
+    assert_eq!(moves.len(), 200);
+    assert!(moves.iter().all(|&(from, to)| from == NodeId(1) && to.0 % 3 == 1), "never 3+3");
+}

@@ -1,0 +1,178 @@
+//! The cut, the order of recovery's steps (R7), and which disks are believed (R9).
+
+use std::collections::BTreeMap;
+
+use ledgerline_log::port::Tails;
+use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn};
+use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
+use ledgerline_protocol::metadata::Mark;
+use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
+use ledgerline_protocol::roster::{Roster, Verdict};
+use ledgerline_protocol::{History, Layout, NodeId};
+
+use crate::{at, layout, lsn, registrations};
+
+const CHECKED: Boot = Boot { number: 1, position: 0 };
+const RESTARTED: Boot = Boot { number: 2, position: 10 };
+
+/// Six nodes and two groups. Epoch 1 wrote 1/1 to both groups, 1/2 to group 0, and 1/3 to group 1.
+struct Script {
+    layout: Layout,
+    history: History,
+    roster: Roster,
+    quorum: Quorum,
+    recovery: Recovery,
+}
+
+impl Script {
+    fn new() -> Self {
+        let (layout, mut history, mut quorum) =
+            (layout(6, 2), History::default(), Quorum::default());
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO });
+        quorum.set_layout(&layout);
+        let marks =
+            layout.nodes.keys().map(|&node| (node, Mark { position: 10, boot: 1, checked: true }));
+        Self {
+            roster: Roster::new(at(0), &marks.collect()),
+            layout,
+            history,
+            quorum,
+            recovery: Recovery::new(at(0), false),
+        }
+    }
+
+    /// The node reports these slices of each group.
+    fn report(&mut self, millis: u64, node: u64, boot: Boot, slices: [&[&str]; 2]) {
+        let node = NodeId(node);
+        assert_eq!(self.roster.check(at(millis), node, boot, 10), Verdict::Sound);
+        let mut report = Report {
+            attempt: self.recovery.wants_report(node).unwrap_or(0),
+            boot,
+            ..Report::default()
+        };
+        for (seats, slices) in self.layout.groups.iter().zip(slices) {
+            let segment = seats.iter().find(|seat| seat.voter.node == node).unwrap().voter.id;
+            let above: Vec<Lsn> = slices.iter().map(|text| lsn(text)).collect();
+            report.batches.extend(above.iter().map(|&lsn| match lsn.sequence() {
+                1 => BatchHeader { lsn, previous: Lsn::ZERO, groups: 2 },
+                _ => BatchHeader { lsn, previous: Lsn(lsn.0 - 1), groups: 1 },
+            }));
+            self.quorum.handle_progress(
+                node,
+                Progress { segment, complete: above.last().copied().unwrap_or_default() },
+            );
+            report.segments.push(SegmentReport { segment, settled: Lsn::ZERO, above });
+        }
+        self.recovery.handle_report(node, report);
+    }
+
+    fn ask<T>(&mut self, millis: u64, question: impl FnOnce(&mut Recovery, Facts<'_>) -> T) -> T {
+        let facts = Facts {
+            layout: &self.layout,
+            history: &self.history,
+            roster: &self.roster,
+            quorum: &self.quorum,
+        };
+        self.recovery.advance(at(millis), facts);
+        question(&mut self.recovery, facts)
+    }
+
+    fn cut(&mut self, millis: u64) -> Option<Tails> {
+        self.ask(millis, |recovery, _| recovery.cut().cloned())
+    }
+}
+
+fn cut_of(reports: [[&[&str]; 2]; 3]) -> Tails {
+    let mut script = Script::new();
+    (0..).zip(reports).for_each(|(node, slices)| script.report(0, node, CHECKED, slices));
+    script.cut(0).unwrap()
+}
+
+#[test]
+fn the_cut_takes_slices_from_whichever_replier_has_them() {
+    let cut = cut_of([[&["1/1", "1/2"], &[]], [&[], &["1/1", "1/3"]], [&[], &[]]]);
+    assert_eq!(cut, Tails { lsn: lsn("1/3"), groups: vec![lsn("1/2"), lsn("1/3")] });
+}
+
+#[test]
+fn an_idle_group_is_told_from_a_lost_slice() {
+    assert_eq!(
+        cut_of([[&["1/1", "1/2"], &["1/1"]]; 3]).lsn,
+        lsn("1/2"),
+        "group 1 had no part in 1/2"
+    );
+    assert_eq!(cut_of([[&["1/1", "1/2"], &[]]; 3]).lsn, Lsn::ZERO, "group 1 lost its part in 1/1");
+}
+
+#[test]
+fn a_batch_after_one_that_is_wholly_lost_is_not_taken() {
+    let cut = cut_of([[&["1/1"], &["1/1", "1/3"]]; 3]);
+    assert_eq!(cut, Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] });
+}
+
+#[test]
+fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
+    let mut script = Script::new();
+    let first: [&[&str]; 2] = [&["1/1"], &["1/1"]];
+    (0..2).for_each(|node| script.report(0, node, CHECKED, first));
+    assert_eq!(script.cut(100), None);
+    script.report(100, 2, CHECKED, first);
+    assert_eq!(
+        script.ask(100, Recovery::poll_record),
+        None,
+        "three copies are not enough to record"
+    );
+    script.report(200, 3, CHECKED, first);
+    assert_eq!(script.ask(200, Recovery::poll_record), Some(lsn("1/1")));
+    script.recovery.handle_recorded();
+    assert!(script.recovery.poll_open(at(699)).is_none());
+    assert!(script.recovery.poll_open(at(700)).is_some());
+}
+
+#[test]
+fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
+    let mut script = Script::new();
+    script.report(0, 0, CHECKED, [&["1/1"], &["1/1"]]);
+    (1..4).for_each(|node| script.report(0, node, CHECKED, [&[], &[]]));
+    assert_eq!(script.cut(0).unwrap().lsn, lsn("1/1"));
+    assert_eq!(script.cut(1500), None);
+    (1..4).for_each(|node| script.report(1500, node, CHECKED, [&[], &[]]));
+    assert_eq!(script.cut(1500).unwrap().lsn, Lsn::ZERO);
+}
+
+#[test]
+fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
+    let doubtful = || {
+        let mut script = Script::new();
+        (0..)
+            .zip([RESTARTED, CHECKED, CHECKED])
+            .for_each(|(node, boot)| script.report(0, node, boot, [&[], &[]]));
+        let unfenced = script.ask(500, |recovery, facts| recovery.unfenced(facts));
+        assert_eq!(
+            unfenced,
+            BTreeMap::from([0, 1].map(|group| (GroupId(group), Shortfall::Doubtful)))
+        );
+        script
+    };
+    let mut script = doubtful();
+    script.report(500, 3, CHECKED, [&["1/1"], &["1/1"]]);
+    assert_eq!(script.cut(500), None, "it takes all that come within the grace");
+    assert_eq!(script.cut(700).unwrap().lsn, lsn("1/1"));
+
+    let (mut script, mut vouched) = (doubtful(), registrations(6));
+    vouched.get_mut("store-0").unwrap().vouched_boot = Some(RESTARTED.number);
+    script.roster.handle_registrations(&script.layout, &vouched);
+    assert!(script.cut(500).is_some());
+}
+
+#[test]
+fn a_rolled_back_disk_is_condemned_for_good_and_an_old_boot_is_not_heard() {
+    let (mut roster, node) = (Script::new().roster, NodeId(0));
+    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
+    assert_eq!(roster.check(at(1), node, Boot { number: 2, position: 20 }, 25), Verdict::Sound);
+    assert_eq!(roster.check(at(2), node, CHECKED, 30), Verdict::Outdated);
+    assert_eq!(roster.check(at(3), node, Boot { number: 3, position: 24 }, 99), Verdict::Condemned);
+    assert_eq!(roster.check(at(4), node, Boot { number: 4, position: 99 }, 99), Verdict::Condemned);
+}

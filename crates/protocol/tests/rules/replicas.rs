@@ -1,0 +1,110 @@
+//! The feed, freshness (R10), the lease (R11), and when a replica takes over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{BatchHeader, Lsn};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::failover::Suspicion;
+use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Probe};
+use ledgerline_protocol::freshness::Freshness;
+use ledgerline_protocol::lease::Rounds;
+use ledgerline_protocol::message::Shipment;
+
+use crate::{at, layout};
+
+fn probe(millis: u64, applied: u64) -> Probe {
+    let (applied, map) = (Some(Lsn(applied)), MapVersion::default());
+    Probe {
+        reader: 1,
+        name: "db-2".to_owned(),
+        sent: at(millis),
+        applied,
+        floor: applied,
+        map,
+        rewind: false,
+    }
+}
+
+fn published(feed: &mut Feed, head: u64) -> Vec<Notice> {
+    let mut notices = Vec::new();
+    feed.publish(&Tails { lsn: Lsn(head), groups: Vec::new() }, |_, notice| {
+        notices.push(notice.clone());
+        true
+    });
+    notices
+}
+
+#[test]
+fn a_replica_is_sent_the_batches_that_are_kept_and_skips_those_that_are_not() {
+    let batch = Shipment {
+        header: BatchHeader { lsn: Lsn(6), previous: Lsn(5), groups: 1 },
+        slices: Bytes::new(),
+    };
+    let mut feed = Feed::new(at(0), Lsn(5));
+    feed.push(at(0), batch.clone());
+    feed.handle_probe(at(0), probe(0, 5), 0);
+    assert_eq!(published(&mut feed, 6), [Notice::Batches(vec![batch])]);
+    assert_eq!(published(&mut feed, 6), []);
+    feed.handle_probe(at(1), Probe { rewind: true, ..probe(1, 4) }, 0);
+    assert!(matches!(published(&mut feed, 6)[..], [Notice::Skip(Tails { lsn: Lsn(6), .. })]));
+}
+
+#[test]
+fn a_probe_is_answered_only_by_a_round_begun_after_it_came() {
+    let mut feed = Feed::new(at(0), Lsn(5));
+    feed.handle_probe(at(0), probe(0, 5), 7);
+    assert_eq!(feed.handle_confirmed(7, Duration::ZERO), []);
+    assert_eq!(feed.handle_confirmed(8, Duration::ZERO).len(), 1);
+}
+
+#[test]
+fn a_dead_replica_holds_the_floor_only_for_its_lease() {
+    let mut feed = Feed::new(at(0), Lsn(5));
+    assert_eq!(
+        feed.floor(at(9000)),
+        Lsn::ZERO,
+        "the old writer's replicas may not have been heard yet"
+    );
+    feed.handle_probe(at(9000), probe(0, 3), 0);
+    assert_eq!(feed.floor(at(18_000)), Lsn(3));
+    assert_eq!(feed.floor(at(19_000)), Lsn(5));
+}
+
+#[test]
+fn a_replica_is_fresh_as_of_its_probe_and_only_once_it_has_applied_the_answer() {
+    let mut freshness = Freshness::default();
+    freshness.handle_applied(at(0), Lsn(5));
+    freshness.handle_answer(at(5000), at(10), Lsn(6));
+    assert_eq!(freshness.poll_fresh(), None);
+    freshness.handle_applied(at(5001), Lsn(6));
+    assert_eq!(
+        freshness.poll_fresh(),
+        Some(at(10)),
+        "an answer read after a pause proves nothing of now"
+    );
+}
+
+#[test]
+fn the_lease_runs_from_asking_not_from_the_answer() {
+    let mut rounds = Rounds::default();
+    let first = rounds.begin(at(0));
+    rounds.begin(at(100));
+    assert_eq!(rounds.confirm(first), Some(at(500)));
+    assert_eq!(rounds.confirm(first), None);
+}
+
+#[test]
+fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_recover() {
+    let claims = |answering: u64, silent_millis| {
+        let mut suspicion = Suspicion::new(at(0));
+        for node in 0..answering {
+            suspicion.handle_hearing(NodeId(node), at(1500), Duration::from_millis(silent_millis));
+        }
+        suspicion.should_claim(at(1500), &layout(6, 4))
+    };
+    assert!(claims(3, 1500));
+    assert!(!claims(6, 40), "only this replica is cut off");
+    assert!(!claims(2, 1500), "P5");
+}
