@@ -1,7 +1,11 @@
 //! Operators' commands. Each changes only the metadata store; the epoch's holder does the rest.
 
-use ledgerline_meta::{self as meta, Store};
-use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_meta::{self as meta, Put, Store};
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+};
+pub use ledgerline_protocol::rebuild::Witness;
+use ledgerline_protocol::rebuild::{self, Rebuilt};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -11,6 +15,10 @@ pub enum Error {
     NoSuchNode(String),
     #[error("{0} still holds segments; drain it first")]
     StillSeated(String),
+    #[error("the metadata cannot be rebuilt safely: {0}")]
+    Unsafe(#[from] rebuild::Unsafe),
+    #[error("the metadata store already holds a volume")]
+    NotEmpty,
 }
 
 /// Has the node's segments moved to others in its zone, and no new ones put on it.
@@ -46,6 +54,31 @@ pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
         let _ = store.delete_if(&key, entry.version).await.map_err(meta::Error::from)?;
     }
     Ok(())
+}
+
+/// Fills an empty metadata store from every storage node's account of itself. The whole cluster
+/// must be stopped. Can be run again if it is interrupted.
+pub async fn rebuild_metadata(
+    store: &dyn Store,
+    witnesses: &[Witness],
+) -> Result<VolumeState, Error> {
+    let Rebuilt { cluster, state, registrations } = rebuild::rebuild(witnesses)?;
+    for (name, entry) in registrations {
+        meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |old| {
+            old.is_none().then(|| entry.clone())
+        })
+        .await?;
+    }
+    let written =
+        meta::write_if(store, VOLUME_KEY, None, &state).await.map_err(meta::Error::from)?;
+    if written == Put::Conflict
+        && meta::read(store, VOLUME_KEY).await?.is_none_or(|stored| state != stored.value)
+    {
+        return Err(Error::NotEmpty);
+    }
+    // Last, since no storage node starts without it.
+    meta::update(store, CLUSTER_KEY, |_| Some(cluster)).await?;
+    Ok(state)
 }
 
 async fn amend(

@@ -67,7 +67,8 @@ impl Catalog {
         };
         let (general, particular) = (find(None), find(Some(schema)));
         general.or(particular)?;
-        let mut grants = general.map_or_else(|| class.built_in_grants(role), |it| it.grants.clone());
+        let mut grants =
+            general.map_or_else(|| class.built_in_grants(role), |it| it.grants.clone());
         for grant in particular.iter().flat_map(|it| &it.grants) {
             grant.add_to(&mut grants);
         }

@@ -25,7 +25,10 @@ pub(crate) struct Mention {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Kind {
-    Relation { alias: Option<String>, renames_columns: bool },
+    Relation {
+        alias: Option<String>,
+        renames_columns: bool,
+    },
     /// A string that stands for a `regclass`, as in `nextval('s')`.
     ClassLiteral,
     Function,
@@ -105,9 +108,10 @@ pub(crate) fn translate(
             let function = used.and_then(|function| to.catalog.function(function.oid));
             function.map(|function| (function.oid, to.function(function)))
         }
-        Kind::Type => from.catalog.find_type(&from.path, schema, name)?.and_then(|ty| {
-            Some((from.catalog.type_definition(ty.oid())?.oid(), to.ty(&ty, -1)))
-        }),
+        Kind::Type => from
+            .catalog
+            .find_type(&from.path, schema, name)?
+            .and_then(|ty| Some((from.catalog.type_definition(ty.oid())?.oid(), to.ty(&ty, -1)))),
         Kind::Column => None,
     })
 }
@@ -155,7 +159,9 @@ impl Walk<'_> {
                 "ColumnRef" => self.add(Kind::Column, names(&value["fields"]), value),
                 "type_name" => self.add(Kind::Type, names(&value["names"]), value),
                 "FuncCall" => self.call(value),
-                "TypeCast" if names(&value["type_name"]["names"]).ends_with(&["regclass".into()]) => {
+                "TypeCast"
+                    if names(&value["type_name"]["names"]).ends_with(&["regclass".into()]) =>
+                {
                     self.class_literal(&value["arg"]);
                 }
                 "using_clause" => self.implied_columns(names(value)),
@@ -223,7 +229,8 @@ impl Walk<'_> {
         }
         let location = node["location"].as_i64().unwrap_or(-1);
         let first = self.tokens.binary_search_by_key(&location, |token| token.start.into());
-        let tokens = first.ok().and_then(|first| self.tokens.get(first..first + 2 * parts.len() - 1));
+        let tokens =
+            first.ok().and_then(|first| self.tokens.get(first..first + 2 * parts.len() - 1));
         let span = match tokens {
             Some([first, .., last] | [first @ last]) => first.start as usize..last.end as usize,
             _ => 0..0,
@@ -262,7 +269,8 @@ mod tests {
     #[test]
     fn sequences_named_in_strings_are_found() {
         assert_eq!(
-            bracketed("SELECT nextval('a'), 'b'::regclass, 'c'", |kind| *kind == Kind::ClassLiteral),
+            bracketed("SELECT nextval('a'), 'b'::regclass, 'c'", |kind| *kind
+                == Kind::ClassLiteral),
             "SELECT nextval(<a>), <b>::regclass, 'c'"
         );
     }

@@ -18,13 +18,13 @@ pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialA
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use function::{Function, Language, Parameter, ParameterMode};
 pub use names::{Namer, split_name};
+pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
     Column, ColumnId, Identity, Relation, RelationKind, Sequence, StoredSql, Table, View,
     ViewSource,
 };
-pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use snapshot::{Catalog, SearchPath};
 pub use store::{CatalogCache, bootstrap};
 

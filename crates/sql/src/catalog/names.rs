@@ -165,7 +165,8 @@ impl ObjectNames for Namer {
             Type::RegNamespace => {
                 let (_, name) = schema_and_name(text)?;
                 let schema = catalog.schema_named(&name).map(|schema| schema.oid);
-                schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
+                schema
+                    .ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
             }
             Type::RegRole => {
                 let (_, name) = schema_and_name(text)?;

@@ -78,8 +78,11 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
     }
     let step = |position| sequence.step(position);
     let Some(value) = cx.txn.next_counter(sequence.counter, step).await.sql()? else {
-        let (end, bound) =
-            if sequence.increment > 0 { ("maximum", sequence.max) } else { ("minimum", sequence.min) };
+        let (end, bound) = if sequence.increment > 0 {
+            ("maximum", sequence.max)
+        } else {
+            ("minimum", sequence.min)
+        };
         bail!(
             SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
             "nextval: reached {end} value of sequence \"{}\" ({bound})",
@@ -123,6 +126,8 @@ pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
 pub(crate) fn lastval(cx: &Context) -> Result<i64> {
     match cx.exec.drawn.last.filter(|oid| cx.catalog.relation(*oid).is_some()) {
         Some(oid) => currval(cx, oid),
-        None => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session"),
+        None => {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")
+        }
     }
 }

@@ -7,7 +7,10 @@ use ledgerline_value::{Result, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::store::{Header, Origin};
-use super::{Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation, Role, Schema};
+use super::{
+    Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
+    Role, Schema,
+};
 
 /// The schemas in which a role's unqualified names are looked up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -100,14 +103,17 @@ impl Catalog {
 
     /// The sequence of a serial or identity column.
     pub fn sequence_of(&self, table: Oid, column: super::ColumnId) -> Option<&Arc<Relation>> {
-        let owned = self.sequences_of(table).filter(|it| it.owning_column() == Some((table, column)));
+        let owned =
+            self.sequences_of(table).filter(|it| it.owning_column() == Some((table, column)));
         let default = self.relation(table)?.columns.get(column)?.default.as_ref();
         owned.max_by_key(|it| default.is_some_and(|default| default.uses.contains(&it.oid)))
     }
 
     pub fn is_identity_sequence(&self, sequence: &Relation) -> bool {
-        let column = sequence.owning_column().and_then(|(table, id)| self.relation(table)?.columns.get(id));
-        let default = column.filter(|column| column.identity.is_some()).and_then(|c| c.default.as_ref());
+        let column =
+            sequence.owning_column().and_then(|(table, id)| self.relation(table)?.columns.get(id));
+        let default =
+            column.filter(|column| column.identity.is_some()).and_then(|c| c.default.as_ref());
         default.is_some_and(|default| default.uses.contains(&sequence.oid))
     }
 
@@ -305,4 +311,3 @@ impl Catalog {
         }
     }
 }
-

@@ -242,7 +242,13 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         ]),
         comment: Some("standard public schema".into()),
     };
-    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None, default_grants: Vec::new() };
+    let database = Database {
+        name: DATABASE_NAME.into(),
+        owner,
+        acl: None,
+        comment: None,
+        default_grants: Vec::new(),
+    };
     for object in [Object::from(superuser), public.into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }

@@ -115,9 +115,13 @@ impl Context {
 
     pub(super) fn specified_role(&self, spec: &RoleSpec) -> Result<Oid> {
         match spec.roletype() {
-            RoleSpecType::RolespecCurrentRole | RoleSpecType::RolespecCurrentUser => Ok(self.path.role),
+            RoleSpecType::RolespecCurrentRole | RoleSpecType::RolespecCurrentUser => {
+                Ok(self.path.role)
+            }
             RoleSpecType::RolespecSessionUser => Ok(self.session.settings.session_role),
-            RoleSpecType::RolespecPublic => bail!(UNDEFINED_OBJECT, "role \"public\" does not exist"),
+            RoleSpecType::RolespecPublic => {
+                bail!(UNDEFINED_OBJECT, "role \"public\" does not exist")
+            }
             _ => self.find_role(&spec.rolename),
         }
     }
@@ -173,7 +177,11 @@ fn object_name<'a>(mut table: &'a str, mut columns: &'a str, label: &str) -> Str
 
 pub(super) fn refuse_system_relation(relation: &Relation) -> Result<()> {
     if relation.oid < FIRST_USER_OID {
-        bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system catalog", relation.name);
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied: \"{}\" is a system catalog",
+            relation.name
+        );
     }
     Ok(())
 }
@@ -200,6 +208,9 @@ fn not_a_table(name: &str) -> SqlError {
 
 pub(super) fn column_of(relation: &Relation, name: &str) -> Result<ColumnId> {
     relation.column_id(name).ok_or_else(|| {
-        error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", relation.name)
+        error!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" of relation \"{}\" does not exist", relation.name
+        )
     })
 }

@@ -55,7 +55,9 @@ fn lock_mode(command: &AlterTableCmd) -> LockMode {
     let adds_foreign_key =
         constraint_of(command).is_some_and(|c| c.contype() == ConstrType::ConstrForeign);
     match command.subtype() {
-        AtValidateConstraint | AtSetRelOptions | AtResetRelOptions => LockMode::ShareUpdateExclusive,
+        AtValidateConstraint | AtSetRelOptions | AtResetRelOptions => {
+            LockMode::ShareUpdateExclusive
+        }
         AtAddConstraint if adds_foreign_key => LockMode::ShareRowExclusive,
         AtEnableTrig | AtEnableTrigUser | AtEnableTrigAll | AtDisableTrig | AtDisableTrigUser => {
             LockMode::ShareRowExclusive
@@ -116,7 +118,8 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
         AtEnableTrig | AtDisableTrig => {
             let missing = target::no_trigger(&table, name);
             let triggers = &mut table_mut(&mut table)?.triggers;
-            let trigger = triggers.iter_mut().find(|trigger| trigger.name == name).ok_or(missing)?;
+            let trigger =
+                triggers.iter_mut().find(|trigger| trigger.name == name).ok_or(missing)?;
             trigger.enabled = command.subtype() == AtEnableTrig;
         }
         kind @ (AtEnableTrigUser | AtEnableTrigAll | AtDisableTrigUser | AtDisableTrigAll) => {
@@ -124,7 +127,10 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
                 || !cx.catalog.references_to(oid).is_empty();
             refuse(kind == AtDisableTrigAll && has_foreign_keys, "disabling foreign keys")?;
             let enabled = matches!(kind, AtEnableTrigUser | AtEnableTrigAll);
-            table_mut(&mut table)?.triggers.iter_mut().for_each(|trigger| trigger.enabled = enabled);
+            table_mut(&mut table)?
+                .triggers
+                .iter_mut()
+                .for_each(|trigger| trigger.enabled = enabled);
         }
         kind @ (AtSetRelOptions | AtResetRelOptions) => {
             let given = storage_options(list_of(command))?;

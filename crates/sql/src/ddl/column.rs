@@ -28,7 +28,11 @@ fn described(table: &Relation, name: &str) -> String {
     format!("column \"{name}\" of relation \"{}\"", table.name)
 }
 
-pub(super) async fn add(cx: &mut Context, table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
+pub(super) async fn add(
+    cx: &mut Context,
+    table: &mut Relation,
+    command: &AlterTableCmd,
+) -> Result<()> {
     let definition = definition_of(command)?;
     let name = &definition.colname;
     if table.column_id(name).is_some() {
@@ -119,8 +123,10 @@ pub(super) async fn set_type(
     let using = definition.raw_default.as_deref().unwrap_or(&itself);
     let conversion = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
     let Some(conversion) = conversion.cast(cx, &ty, typmod, Coercion::Assignment)? else {
-        let error =
-            error!(DATATYPE_MISMATCH, "column \"{name}\" cannot be cast automatically to type {ty}");
+        let error = error!(
+            DATATYPE_MISMATCH,
+            "column \"{name}\" cannot be cast automatically to type {ty}"
+        );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
     let old = table.clone();
@@ -159,7 +165,10 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Resul
         let scalar = Scalar::compile_for_table(cx, &node, Some(&retyped), "DEFAULT expression")?;
         if scalar.cast(cx, &column.ty, -1, Coercion::Assignment)?.is_none() {
             let Column { name, ty, .. } = column;
-            bail!(DATATYPE_MISMATCH, "default for column \"{name}\" cannot be cast automatically to type {ty}");
+            bail!(
+                DATATYPE_MISMATCH,
+                "default for column \"{name}\" cannot be cast automatically to type {ty}"
+            );
         }
     }
     let table = table_mut(table)?;
@@ -241,7 +250,8 @@ pub(super) async fn set_identity(
         options(list)?.into_iter().partition(|option| option.defname == "generated");
     for kind in kinds {
         let always = integer_option(kind)? == Some(b'a'.into());
-        table.columns[id].identity = Some(if always { Identity::Always } else { Identity::ByDefault });
+        table.columns[id].identity =
+            Some(if always { Identity::Always } else { Identity::ByDefault });
     }
     let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
     sequence::change(cx, owned, None, &others).await

@@ -8,9 +8,7 @@ use super::access::{refuse_system_relation, table_mut, table_of};
 use super::rewrite::{self, Rule};
 use super::syntax::{Name, refuse, required, strings};
 use super::{index, stored};
-use crate::catalog::{
-    Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation,
-};
+use crate::catalog::{Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation};
 use crate::parse::parse_expression;
 use crate::{Context, validate_foreign_key};
 
@@ -36,14 +34,18 @@ pub(super) async fn add_all(
         let name = &constraint.conname;
         if table_of(table)?.constraint_names().any(|taken| taken == name) {
             let table = &table.name;
-            bail!(DUPLICATE_OBJECT, "constraint \"{name}\" for relation \"{table}\" already exists");
+            bail!(
+                DUPLICATE_OBJECT,
+                "constraint \"{name}\" for relation \"{table}\" already exists"
+            );
         }
         match constraint.contype() {
             ConstrCheck => add_check(cx, table, constraint, contents).await?,
             ConstrPrimary | ConstrUnique => {
                 // PostgreSQL makes one index for a key that one statement declares twice.
                 let key = (strings(&constraint.keys), constraint.nulls_not_distinct);
-                if constraint.contype() == ConstrPrimary || !name.is_empty() || !keys.contains(&key) {
+                if constraint.contype() == ConstrPrimary || !name.is_empty() || !keys.contains(&key)
+                {
                     add_key(cx, table, constraint, contents).await?;
                 }
                 keys.push(key);
@@ -57,7 +59,13 @@ pub(super) async fn add_all(
     Ok(())
 }
 
-fn name_or(cx: &Context, given: &str, table: &Relation, columns: &[ColumnId], label: &str) -> String {
+fn name_or(
+    cx: &Context,
+    given: &str,
+    table: &Relation,
+    columns: &[ColumnId],
+    label: &str,
+) -> String {
     if !given.is_empty() {
         return given.to_owned();
     }
@@ -97,7 +105,9 @@ async fn validate_check(cx: &mut Context, table: &Relation, check: &Check) -> Re
     let (scalar, _) = stored::condition(cx, &node, table, "check constraint", "CHECK")?;
     let violation = error!(
         CHECK_VIOLATION,
-        "check constraint \"{}\" of relation \"{}\" is violated by some row", check.name, table.name
+        "check constraint \"{}\" of relation \"{}\" is violated by some row",
+        check.name,
+        table.name
     );
     let violation = violation.with_constraint(&check.name);
     rewrite::verify(cx, table, Rule::NotFalse(&scalar), violation).await
@@ -262,11 +272,14 @@ pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relat
         if a == b || a.is_integer() && b.is_integer() || is_text(a) && is_text(b) {
             continue;
         }
-        if a.category() == b.category() && !matches!(a.category(), Category::Enum | Category::User) {
+        if a.category() == b.category() && !matches!(a.category(), Category::Enum | Category::User)
+        {
             return Err(SqlError::unsupported(format_args!("a foreign key from {a} to {b}")));
         }
-        let error =
-            error!(DATATYPE_MISMATCH, "foreign key constraint \"{}\" cannot be implemented", key.name);
+        let error = error!(
+            DATATYPE_MISMATCH,
+            "foreign key constraint \"{}\" cannot be implemented", key.name
+        );
         return Err(error.with_detail(format!(
             "Key columns \"{}\" and \"{}\" are of incompatible types: {a} and {b}.",
             column.name, referenced.name

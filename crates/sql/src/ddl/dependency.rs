@@ -78,14 +78,22 @@ impl Item {
                 _ => format!("index {}", namer.class(oid)?),
             },
             Item::Check(_, oid) => {
-                format!("constraint {} on {}", table?.checks.iter().find(|c| c.oid == oid)?.name, whole?)
+                format!(
+                    "constraint {} on {}",
+                    table?.checks.iter().find(|c| c.oid == oid)?.name,
+                    whole?
+                )
             }
             Item::ForeignKey(_, oid) => {
                 let key = table?.foreign_keys.iter().find(|key| key.oid == oid)?;
                 format!("constraint {} on {}", key.name, whole?)
             }
             Item::Trigger(_, oid) => {
-                format!("trigger {} on {}", table?.triggers.iter().find(|t| t.oid == oid)?.name, whole?)
+                format!(
+                    "trigger {} on {}",
+                    table?.triggers.iter().find(|t| t.oid == oid)?.name,
+                    whole?
+                )
             }
         })
     }

@@ -112,7 +112,8 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
         report(cx, &targets, &cascaded, cascade)?;
     }
     for item in &doomed {
-        let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned() else {
+        let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()
+        else {
             continue;
         };
         cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
@@ -128,7 +129,8 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
     let catalog = cx.catalog.clone();
     doomed.sort_by_key(|item| match *item {
         Item::Index(table, oid) => {
-            let first = catalog.relation(table).and_then(|table| table.table()?.primary_key.as_ref());
+            let first =
+                catalog.relation(table).and_then(|table| table.table()?.primary_key.as_ref());
             u8::from(first.is_some_and(|key| key.oid == oid))
         }
         Item::Default(..) | Item::Check(..) | Item::ForeignKey(..) | Item::Trigger(..) => 0,
@@ -235,7 +237,8 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         refuse_system_relation(&table)?;
         table_of(&table)?;
         cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
-        let children: Vec<Oid> = cx.catalog.references_to(oid).iter().map(|key| key.child).collect();
+        let children: Vec<Oid> =
+            cx.catalog.references_to(oid).iter().map(|key| key.child).collect();
         for child in children {
             if !tables.contains(&child) {
                 add_child(cx, &table, &cx.draft(child)?, statement.behavior())?;
@@ -257,13 +260,23 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
     Ok(())
 }
 
-fn add_child(cx: &mut Context, parent: &Relation, child: &Relation, how: DropBehavior) -> Result<()> {
+fn add_child(
+    cx: &mut Context,
+    parent: &Relation,
+    child: &Relation,
+    how: DropBehavior,
+) -> Result<()> {
     let (parent, child) = (&parent.name, &child.name);
     if how == DropBehavior::DropCascade {
         cx.tell(format!("truncate cascades to table \"{child}\""));
         return Ok(());
     }
-    Err(error!(FEATURE_NOT_SUPPORTED, "cannot truncate a table referenced in a foreign key constraint")
-        .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
-        .with_hint(format!("Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE.")))
+    Err(error!(
+        FEATURE_NOT_SUPPORTED,
+        "cannot truncate a table referenced in a foreign key constraint"
+    )
+    .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+    .with_hint(format!(
+        "Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE."
+    )))
 }

@@ -81,12 +81,17 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     }
     let position = |label: &str| {
         let at = ty.labels.iter().position(|known| known.name == label);
-        at.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "\"{label}\" is not an existing enum label"))
+        at.ok_or_else(|| {
+            error!(INVALID_PARAMETER_VALUE, "\"{label}\" is not an existing enum label")
+        })
     };
     if !statement.old_val.is_empty() {
         let at = position(&statement.old_val)?;
         let spelt_out = is_spelt_out(cx, item, &statement.old_val);
-        refuse(spelt_out, "renaming an enum label that a default, constraint, index or view names")?;
+        refuse(
+            spelt_out,
+            "renaming an enum label that a default, constraint, index or view names",
+        )?;
         ty.labels[at].name = label.clone();
     } else {
         let at = match statement.new_val_neighbor.as_str() {
@@ -106,7 +111,8 @@ fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     let in_relation = |relation: &Relation| {
         let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
         relation.view().is_some_and(|view| view.query.sql.contains(&literal))
-            || uses_type && relation.clone().expressions_mut().iter().any(|e| e.sql.contains(&literal))
+            || uses_type
+                && relation.clone().expressions_mut().iter().any(|e| e.sql.contains(&literal))
     };
     let mut defaults = cx.catalog.functions().flat_map(|f| &f.parameters).flat_map(|p| &p.default);
     cx.catalog.user_relations().any(|relation| in_relation(relation))

@@ -78,7 +78,10 @@ pub(super) fn duplicate(function: &Function) -> SqlError {
     error!(DUPLICATE_FUNCTION, "function \"{name}\" already exists with same argument types")
 }
 
-fn language_and_body(statement: &CreateFunctionStmt, options: &[&DefElem]) -> Result<(Language, String)> {
+fn language_and_body(
+    statement: &CreateFunctionStmt,
+    options: &[&DefElem],
+) -> Result<(Language, String)> {
     let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
     let language = match find("language").and_then(text_option).map(|name| name.to_lowercase()) {
         Some(name) if name == "sql" => Language::Sql,
@@ -147,7 +150,8 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
         [only] if !function.is_procedure => Some(only.ty.clone()),
         _ => Some(Type::Record),
     };
-    let declared = statement.return_type.as_ref().map(|name| cx.catalog.resolve_type(&cx.path, name));
+    let declared =
+        statement.return_type.as_ref().map(|name| cx.catalog.resolve_type(&cx.path, name));
     let ty = match (declared.transpose()?, implied) {
         (Some((declared, _)), Some(implied)) if declared != implied => bail!(
             INVALID_FUNCTION_DEFINITION,
@@ -155,7 +159,9 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
         ),
         (Some((ty, _)), _) | (None, Some(ty)) => ty,
         (None, None) if function.is_procedure => Type::Void,
-        (None, None) => bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified"),
+        (None, None) => {
+            bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified")
+        }
     };
     refuse(ty.is_polymorphic() || ty == Type::Any, "a polymorphic function")?;
     if ty == Type::Trigger && function.language == Language::Sql {
@@ -170,7 +176,9 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
 fn apply_option(function: &mut Function, option: &DefElem) -> Result<()> {
     match (option.defname.as_str(), argument(option)) {
         ("security", _) => function.security_definer = flag_option(option),
-        ("set", Some(NodeEnum::VariableSetStmt(set))) => apply_setting(&mut function.settings, set)?,
+        ("set", Some(NodeEnum::VariableSetStmt(set))) => {
+            apply_setting(&mut function.settings, set)?
+        }
         _ if function.is_procedure => {
             bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition")
         }
@@ -199,17 +207,25 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
     }
     for (old, new) in old.inputs().zip(new.inputs()) {
         if !old.name.is_empty() && old.name != new.name {
-            bail!(INVALID_FUNCTION_DEFINITION, "cannot change name of input parameter \"{}\"", old.name);
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot change name of input parameter \"{}\"",
+                old.name
+            );
         }
         if old.default.is_some() && new.default.is_none() {
-            bail!(INVALID_FUNCTION_DEFINITION, "cannot remove parameter defaults from existing function");
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "cannot remove parameter defaults from existing function"
+            );
         }
     }
     Ok(())
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Result<()> {
-    let Item::Function(oid) = target::routine(cx, statement.objtype(), required(&statement.func)?)? else {
+    let Item::Function(oid) = target::routine(cx, statement.objtype(), required(&statement.func)?)?
+    else {
         return Err(SqlError::internal("a routine that is not a function"));
     };
     let mut function = Function::clone(required(&cx.catalog.function(oid))?);

@@ -36,7 +36,11 @@ impl Change {
             privileges = Some(privilege.with(privileges.unwrap_or_default()));
         }
         let grantees = each!(statement.grantees, RoleSpec).map(|spec| cx.grantee(spec));
-        Ok(Change { is_grant: statement.is_grant, grantees: grantees.collect::<Result<_>>()?, privileges })
+        Ok(Change {
+            is_grant: statement.is_grant,
+            grantees: grantees.collect::<Result<_>>()?,
+            privileges,
+        })
     }
 
     fn apply(&self, grants: &mut Vec<Grant>, possible: Privileges, noun: &str) -> Result<()> {
@@ -101,7 +105,9 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
     let wanted = |object: &&Object| {
         let of_kind = match (object, kind) {
             (Object::Relation(relation), ObjectType::ObjectTable) => relation.sequence().is_none(),
-            (Object::Relation(relation), ObjectType::ObjectSequence) => relation.sequence().is_some(),
+            (Object::Relation(relation), ObjectType::ObjectSequence) => {
+                relation.sequence().is_some()
+            }
             (Object::Function(function), ObjectType::ObjectFunction) => !function.is_procedure,
             (Object::Function(function), ObjectType::ObjectProcedure) => function.is_procedure,
             (Object::Function(_), ObjectType::ObjectRoutine) => true,
@@ -167,11 +173,16 @@ pub(super) async fn alter_defaults(
     let mut database = Database::clone(cx.catalog.database());
     for role in roles {
         if !cx.catalog.is_member_of(cx.path.role, role) {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", cx.catalog.role_name(role));
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be member of role \"{}\"",
+                cx.catalog.role_name(role)
+            );
         }
         for &schema in &schemas {
             let all = &mut database.default_grants;
-            let known = all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));
+            let known =
+                all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));
             let mut defaults = match known {
                 Some(at) => all.remove(at),
                 None => DefaultGrants::new(cx.catalog.allocate(1)?, role, schema, class),

@@ -56,7 +56,10 @@ pub(super) fn check_placement(tablespace: &str, storage: &[Node]) -> Result<()> 
 
 pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()> {
     if statement.access_method != "btree" {
-        return Err(SqlError::unsupported(format_args!("index method {}", statement.access_method)));
+        return Err(SqlError::unsupported(format_args!(
+            "index method {}",
+            statement.access_method
+        )));
     }
     check_placement(&statement.table_space, &statement.options)?;
     let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
@@ -92,7 +95,9 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
 }
 
 fn column(table: &Relation, name: &str) -> Result<ColumnId> {
-    table.column_id(name).ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
+    table
+        .column_id(name)
+        .ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
 }
 
 fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
@@ -115,7 +120,10 @@ fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> 
         Some(&class @ ("text_pattern_ops" | "varchar_pattern_ops" | "bpchar_pattern_ops")) => {
             if !matches!(key.ty, Type::Text | Type::Varchar | Type::BpChar) {
                 let ty = &key.ty;
-                bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "operator class \"{class}\" does not accept data type {ty}"
+                );
             }
             Some(class.to_owned())
         }
@@ -191,7 +199,10 @@ pub(super) async fn add(
 pub(super) fn set_primary_key(relation: &mut Relation, key: Index) -> Result<()> {
     if table_of(relation)?.primary_key.is_some() {
         let name = &relation.name;
-        bail!(INVALID_TABLE_DEFINITION, "multiple primary keys for table \"{name}\" are not allowed");
+        bail!(
+            INVALID_TABLE_DEFINITION,
+            "multiple primary keys for table \"{name}\" are not allowed"
+        );
     }
     for id in key.key_columns().unwrap_or_default() {
         relation.columns[id].not_null = true;
@@ -214,10 +225,14 @@ fn default_name(cx: &Context, table: &Relation, index: &Index, primary: bool) ->
 pub(crate) fn column_names(table: &Relation, index: &Index) -> Vec<String> {
     let keys = index.keys.iter().map(|key| match &key.source {
         KeySource::Column(id) => table.columns[*id].name.clone(),
-        KeySource::Expression(expression) => match parse_expression(&expression.sql).map(|n| n.node) {
-            Ok(Some(NodeEnum::FuncCall(call))) => strings(&call.funcname).pop().unwrap_or("").into(),
-            _ => "expr".into(),
-        },
+        KeySource::Expression(expression) => {
+            match parse_expression(&expression.sql).map(|n| n.node) {
+                Ok(Some(NodeEnum::FuncCall(call))) => {
+                    strings(&call.funcname).pop().unwrap_or("").into()
+                }
+                _ => "expr".into(),
+            }
+        }
     });
     let mut names: Vec<String> = Vec::new();
     for name in keys.chain(index.include.iter().map(|id| table.columns[*id].name.clone())) {

@@ -13,7 +13,8 @@ use crate::{Context, EngineResult};
 
 pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
     use LockMode::*;
-    let modes = [AccessShare, RowShare, RowExclusive, ShareUpdateExclusive, Share, ShareRowExclusive];
+    let modes =
+        [AccessShare, RowShare, RowExclusive, ShareUpdateExclusive, Share, ShareRowExclusive];
     let mode = match statement.mode {
         number @ 1..=6 => modes[number as usize - 1],
         7 => Exclusive,
@@ -47,7 +48,11 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
             for oid in with_sources(cx, &relation) {
                 match cx.txn.lock(LockName::Object(oid.into()), mode, wait).await {
                     Err(Error::LockNotAvailable) => {
-                        bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{}\"", relation.name)
+                        bail!(
+                            LOCK_NOT_AVAILABLE,
+                            "could not obtain lock on relation \"{}\"",
+                            relation.name
+                        )
                     }
                     other => other.sql()?,
                 }

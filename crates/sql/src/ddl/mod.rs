@@ -59,7 +59,10 @@ pub fn execute<'a>(cx: &'a mut Context, statement: &'a NodeEnum) -> BoxFuture<'a
             NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(cx, vacuum).await?,
             _ => {
                 if cx.exec.read_only || cx.txn.check_writable().is_err() {
-                    bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {tag} in a read-only transaction");
+                    bail!(
+                        READ_ONLY_SQL_TRANSACTION,
+                        "cannot execute {tag} in a read-only transaction"
+                    );
                 }
                 Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
                 cx.resolve_path();
@@ -79,13 +82,15 @@ async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Opt
     let work: BoxFuture<Result<()>> = match statement {
         CreateTableAsStmt(create) => {
             refuse(create.objtype() != ObjectType::ObjectTable, "a materialized view")?;
-            let (into, query) = (required(&create.into)?, required(&required(&create.query)?.node)?);
+            let (into, query) =
+                (required(&create.into)?, required(&required(&create.query)?.node)?);
             return Box::pin(table::create_as(cx, into, query, create.if_not_exists)).await;
         }
         SelectStmt(select) => {
             let mut select = select.clone();
             let into = select.into_clause.take();
-            return Box::pin(table::create_as(cx, required(&into)?, &SelectStmt(select), false)).await;
+            return Box::pin(table::create_as(cx, required(&into)?, &SelectStmt(select), false))
+                .await;
         }
         CreateStmt(it) => Box::pin(table::create(cx, it)),
         AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),

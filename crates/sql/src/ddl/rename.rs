@@ -2,7 +2,9 @@
 
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
-use pg_query::protobuf::{AlterObjectSchemaStmt, CommentStmt, Node, ObjectType, RangeVar, RenameStmt};
+use pg_query::protobuf::{
+    AlterObjectSchemaStmt, CommentStmt, Node, ObjectType, RangeVar, RenameStmt,
+};
 
 use super::access::{table_mut, table_of};
 use super::dependency::Item;
@@ -39,7 +41,10 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
         ObjectSchema => Item::Schema(cx.find_schema(old)?.oid),
         ObjectRole => Item::Role(cx.find_role(old)?),
         _ if statement.relation.is_none() && statement.object.is_none() => {
-            return Err(SqlError::unsupported(format_args!("renaming a {}", target::keywords(kind))));
+            return Err(SqlError::unsupported(format_args!(
+                "renaming a {}",
+                target::keywords(kind)
+            )));
         }
         _ => {
             let found = find(cx, kind, &statement.relation, &statement.object);
@@ -53,12 +58,17 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
         Item::Schema(oid) => {
             cx.catalog.require(cx.path.role, &**before.database(), Privileges::CREATE)?;
             schema::check_new_name(cx, new)?;
-            cx.save(Schema { name: new.clone(), ..Schema::clone(required(&before.schema(oid))?) }).await?;
+            cx.save(Schema { name: new.clone(), ..Schema::clone(required(&before.schema(oid))?) })
+                .await?;
         }
         Item::Role(oid) => {
-            refuse([cx.path.role, cx.session.settings.session_role].contains(&oid), "renaming oneself")?;
+            refuse(
+                [cx.path.role, cx.session.settings.session_role].contains(&oid),
+                "renaming oneself",
+            )?;
             role::check_new_name(cx, new)?;
-            cx.save(Role { name: new.clone(), ..Role::clone(required(&before.role(oid))?) }).await?;
+            cx.save(Role { name: new.clone(), ..Role::clone(required(&before.role(oid))?) })
+                .await?;
         }
         Item::Relation(_) | Item::Function(_) | Item::Enum(_) => {
             relocate(cx, item, None, Some(new)).await?;
@@ -85,7 +95,9 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         return view::rename_outputs(relation);
     }
     let (noun, taken) = match part {
-        Item::Trigger(..) => ("trigger", table_of(relation)?.triggers.iter().any(|t| t.name == new)),
+        Item::Trigger(..) => {
+            ("trigger", table_of(relation)?.triggers.iter().any(|t| t.name == new))
+        }
         Item::Index(..) => ("constraint", cx.require_free(schema, new).map(|()| false)?),
         _ => ("constraint", table_of(relation)?.constraint_names().any(|name| name == new)),
     };
@@ -123,7 +135,8 @@ fn name_and_comment(
             key.map(|key| (&mut key.name, &mut key.comment))
         }
         Item::Trigger(_, oid) => {
-            let trigger = table_mut(relation)?.triggers.iter_mut().find(|trigger| trigger.oid == oid);
+            let trigger =
+                table_mut(relation)?.triggers.iter_mut().find(|trigger| trigger.oid == oid);
             trigger.map(|trigger| (&mut trigger.name, &mut trigger.comment))
         }
         _ => None,
@@ -149,11 +162,20 @@ pub(super) async fn set_schema(cx: &mut Context, statement: &AlterObjectSchemaSt
 }
 
 /// Gives an object that lives in a schema another schema or another name.
-async fn relocate(cx: &mut Context, item: Item, schema: Option<Oid>, name: Option<&str>) -> Result<()> {
+async fn relocate(
+    cx: &mut Context,
+    item: Item,
+    schema: Option<Oid>,
+    name: Option<&str>,
+) -> Result<()> {
     let catalog = cx.catalog.clone();
     let place = |old_schema: Oid, old_name: &str| -> Result<Option<(Oid, String)>> {
         let schema = schema.unwrap_or(old_schema);
-        catalog.require(cx.path.role, &***required(&catalog.schema(schema))?, Privileges::CREATE)?;
+        catalog.require(
+            cx.path.role,
+            &***required(&catalog.schema(schema))?,
+            Privileges::CREATE,
+        )?;
         let moves = name.is_some() || schema != old_schema;
         Ok(moves.then(|| (schema, name.unwrap_or(old_name).to_owned())))
     };
@@ -192,16 +214,22 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());
     let catalog = cx.catalog.clone();
     match item {
-        Item::Database => cx.save(Database { comment, ..Database::clone(catalog.database()) }).await,
-        Item::Role(oid) => cx.save(Role { comment, ..Role::clone(required(&catalog.role(oid))?) }).await,
+        Item::Database => {
+            cx.save(Database { comment, ..Database::clone(catalog.database()) }).await
+        }
+        Item::Role(oid) => {
+            cx.save(Role { comment, ..Role::clone(required(&catalog.role(oid))?) }).await
+        }
         Item::Schema(oid) => {
             cx.save(Schema { comment, ..Schema::clone(required(&catalog.schema(oid))?) }).await
         }
         Item::Enum(oid) => {
-            cx.save(EnumType { comment, ..EnumType::clone(required(&catalog.enum_type(oid))?) }).await
+            cx.save(EnumType { comment, ..EnumType::clone(required(&catalog.enum_type(oid))?) })
+                .await
         }
         Item::Function(oid) => {
-            cx.save(Function { comment, ..Function::clone(required(&catalog.function(oid))?) }).await
+            cx.save(Function { comment, ..Function::clone(required(&catalog.function(oid))?) })
+                .await
         }
         part => {
             let mut relation = cx.draft(*required(&part.relation())?)?;

@@ -28,7 +28,11 @@ fn controls(cx: &Context, superuser: bool) -> bool {
 
 pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
     if !controls(cx, cx.catalog.is_superuser(role)) {
-        bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change role \"{}\"", cx.catalog.role_name(role));
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied to change role \"{}\"",
+            cx.catalog.role_name(role)
+        );
     }
     Ok(())
 }
@@ -63,7 +67,12 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterRoleStmt) -> Result
 }
 
 /// Applies options to a role and saves it. Listed members are added if `adding`, or else removed.
-async fn configure(cx: &mut Context, mut role: Role, options: &[&DefElem], adding: bool) -> Result<()> {
+async fn configure(
+    cx: &mut Context,
+    mut role: Role,
+    options: &[&DefElem],
+    adding: bool,
+) -> Result<()> {
     let mut lists = Vec::new();
     for option in options {
         match option.defname.as_str() {
@@ -76,7 +85,9 @@ async fn configure(cx: &mut Context, mut role: Role, options: &[&DefElem], addin
             "isreplication" => refuse(flag_option(option), "REPLICATION")?,
             "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
             "connectionlimit" => refuse(integer_option(option)? != Some(-1), "CONNECTION LIMIT")?,
-            "validUntil" => refuse(text_option(option).as_deref() != Some("infinity"), "VALID UNTIL")?,
+            "validUntil" => {
+                refuse(text_option(option).as_deref() != Some("infinity"), "VALID UNTIL")?
+            }
             "addroleto" | "rolemembers" | "adminmembers" => lists.push(option),
             other => return Err(SqlError::unsupported(format_args!("role option {other}"))),
         }
@@ -127,7 +138,9 @@ pub(super) async fn alter_settings(cx: &mut Context, statement: &AlterRoleSetStm
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<()> {
     for spec in each!(statement.roles, RoleSpec) {
-        let Some(oid) = cx.or_skip(statement.missing_ok, cx.specified_role(spec))? else { continue };
+        let Some(oid) = cx.or_skip(statement.missing_ok, cx.specified_role(spec))? else {
+            continue;
+        };
         require_control(cx, oid)?;
         if [cx.path.role, cx.session.settings.session_role, cx.session.login_role].contains(&oid) {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
@@ -165,7 +178,8 @@ fn check_unused(cx: &Context, role: Oid) -> Result<()> {
     }
     let name = cx.catalog.role_name(role);
     let message = "cannot be dropped because some objects depend on it";
-    Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" {message}").with_detail(uses.join("\n")))
+    Err(error!(DEPENDENT_OBJECTS_STILL_EXIST, "role \"{name}\" {message}")
+        .with_detail(uses.join("\n")))
 }
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {
@@ -208,11 +222,16 @@ async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Re
     require_admin(cx, role)?;
     let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
     if cx.catalog.reaches(role, member.oid, false) {
-        return Err(invalid_grant(format!("role \"{name}\" is a member of role \"{}\"", member.name)));
+        return Err(invalid_grant(format!(
+            "role \"{name}\" is a member of role \"{}\"",
+            member.name
+        )));
     }
     match member.member_of.iter_mut().find(|membership| membership.role == role) {
         Some(membership) if admin && !membership.admin => membership.admin = true,
-        Some(_) => cx.tell(format!("role \"{}\" is already a member of role \"{name}\"", member.name)),
+        Some(_) => {
+            cx.tell(format!("role \"{}\" is already a member of role \"{name}\"", member.name))
+        }
         None => member.member_of.push(Membership { role, grantor: cx.path.role, admin }),
     }
     cx.save(member).await

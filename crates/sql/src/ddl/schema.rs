@@ -19,13 +19,15 @@ pub(super) fn check_new_name(cx: &Context, name: &str) -> Result<()> {
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateSchemaStmt) -> Result<()> {
     refuse(!statement.schema_elts.is_empty(), "CREATE SCHEMA with objects inside it")?;
-    let owner = statement.authrole.as_ref().map_or(Ok(cx.path.role), |spec| cx.specified_role(spec))?;
+    let owner =
+        statement.authrole.as_ref().map_or(Ok(cx.path.role), |spec| cx.specified_role(spec))?;
     let owner_name = cx.catalog.role_name(owner).to_owned();
     cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)?;
     if !cx.catalog.is_member_of(cx.path.role, owner) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{owner_name}\"");
     }
-    let name = if statement.schemaname.is_empty() { owner_name } else { statement.schemaname.clone() };
+    let name =
+        if statement.schemaname.is_empty() { owner_name } else { statement.schemaname.clone() };
     if cx.or_skip(statement.if_not_exists, check_new_name(cx, &name))?.is_none() {
         return Ok(());
     }

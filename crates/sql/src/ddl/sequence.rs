@@ -7,7 +7,9 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterSeqStmt, CreateSeqStmt, DefElem, Node};
 
 use super::access::column_of;
-use super::syntax::{Name, argument, flag_option, integer_option, options, parts, refuse, required};
+use super::syntax::{
+    Name, argument, flag_option, integer_option, options, parts, refuse, required,
+};
 use super::table::new_relation;
 use crate::catalog::{
     Column, ColumnId, Identity, Namer, Oid, Relation, RelationKind, Sequence, StoredSql,
@@ -57,7 +59,8 @@ fn configure(
     let find = |name: &str| options.iter().copied().find(|option| option.defname == name);
     let number = |name: &str| find(name).map(integer_option).transpose();
     let known = ["as", "increment", "minvalue", "maxvalue", "start", "restart", "cache", "cycle"];
-    let handled = |name: &str| known.contains(&name) || matches!(name, "owned_by" | "sequence_name");
+    let handled =
+        |name: &str| known.contains(&name) || matches!(name, "owned_by" | "sequence_name");
     if let Some(option) = options.iter().find(|option| !handled(&option.defname)) {
         return Err(SqlError::unsupported(format_args!("sequence option {}", option.defname)));
     }
@@ -102,7 +105,10 @@ fn check(sequence: &Sequence) -> Result<()> {
     }
     for (name, bound) in [("MAXVALUE", max), ("MINVALUE", min)] {
         if !(least..=most).contains(bound) {
-            bail!(INVALID_PARAMETER_VALUE, "{name} ({bound}) is out of range for sequence data type {ty}");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "{name} ({bound}) is out of range for sequence data type {ty}"
+            );
         }
     }
     if min >= max {
@@ -110,10 +116,16 @@ fn check(sequence: &Sequence) -> Result<()> {
     }
     for (name, value) in [("START", sequence.start), ("RESTART", sequence.first)] {
         if value < *min {
-            bail!(INVALID_PARAMETER_VALUE, "{name} value ({value}) cannot be less than MINVALUE ({min})");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "{name} value ({value}) cannot be less than MINVALUE ({min})"
+            );
         }
         if value > *max {
-            bail!(INVALID_PARAMETER_VALUE, "{name} value ({value}) cannot be greater than MAXVALUE ({max})");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "{name} value ({value}) cannot be greater than MAXVALUE ({max})"
+            );
         }
     }
     if *cache <= 0 {

@@ -160,7 +160,8 @@ pub(super) fn rename_column(table: &mut Relation, old: &str, new: &str) -> Resul
     for expression in table.expressions_mut() {
         expression.sql = mentions::rewrite(&expression.sql, Mode::Expression, |mention| {
             let mut parts = mention.parts.clone();
-            let renamed = mention.kind == Kind::Column && parts.pop().is_some_and(|name| name == old);
+            let renamed =
+                mention.kind == Kind::Column && parts.pop().is_some_and(|name| name == old);
             parts.push(new.to_owned());
             Ok(renamed.then(|| dotted(&parts)))
         })?;
@@ -178,7 +179,8 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
         None => namer.class(oid).or_else(|| Some(namer.ty(&namer.catalog.type_by_oid(oid)?, -1))),
     };
     let follow = |stored: &mut StoredSql| -> Result<()> {
-        let kept = |oid: &Oid| before.object(*oid).is_none() || name(&from, *oid) == name(&to, *oid);
+        let kept =
+            |oid: &Oid| before.object(*oid).is_none() || name(&from, *oid) == name(&to, *oid);
         if !stored.uses.iter().all(kept) {
             stored.sql = stored.translated(Mode::Expression, &from, &to)?;
         }

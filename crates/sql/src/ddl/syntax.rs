@@ -83,7 +83,9 @@ pub(super) fn options(list: &[Node]) -> Result<Vec<&DefElem>> {
     let mut options: Vec<&DefElem> = Vec::new();
     for option in each!(list, DefElem) {
         if option.defname != "set" && options.iter().any(|seen| seen.defname == option.defname) {
-            return Err(error!(SYNTAX_ERROR, "conflicting or redundant options").at(option.location));
+            return Err(
+                error!(SYNTAX_ERROR, "conflicting or redundant options").at(option.location)
+            );
         }
         options.push(option);
     }

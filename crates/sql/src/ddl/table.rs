@@ -78,7 +78,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
     refuse(statement.of_typename.is_some(), "a typed table")?;
     refuse_placement(&statement.tablespacename, &statement.access_method)?;
     let target = required(&statement.relation)?;
-    let Some(mut table) = new_table(cx, target, statement.if_not_exists, &statement.options).await?
+    let Some(mut table) =
+        new_table(cx, target, statement.if_not_exists, &statement.options).await?
     else {
         return Ok(());
     };
@@ -94,7 +95,9 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
             Some(NodeEnum::ColumnDef(definition)) => {
                 definitions.push((declare_column(cx, &mut table, definition)?, definition));
             }
-            Some(NodeEnum::TableLikeClause(like)) => models.push(copy_columns(cx, &mut table, like)?),
+            Some(NodeEnum::TableLikeClause(like)) => {
+                models.push(copy_columns(cx, &mut table, like)?)
+            }
             _ => {}
         }
     }
@@ -112,7 +115,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
 }
 
 /// The type of a column, and whether it was spelt as a serial.
-pub(super) fn column_type(cx: &Context, column: &str, name: &TypeName) -> Result<(Type, i32, bool)> {
+pub(super) fn column_type(
+    cx: &Context,
+    column: &str,
+    name: &TypeName,
+) -> Result<(Type, i32, bool)> {
     let serial = match strings(&name.names)[..] {
         ["smallserial" | "serial2"] => Some(Type::Int2),
         ["serial" | "serial4"] => Some(Type::Int4),
@@ -233,7 +240,9 @@ pub(super) async fn complete_column(
             ConstrPrimary | ConstrUnique => {
                 others.push(Constraint { keys: this_column.clone(), ..constraint });
             }
-            ConstrForeign => others.push(Constraint { fk_attrs: this_column.clone(), ..constraint }),
+            ConstrForeign => {
+                others.push(Constraint { fk_attrs: this_column.clone(), ..constraint })
+            }
             ConstrCheck | ConstrExclusion => others.push(constraint),
             attribute => set_timing(others.last_mut(), attribute)?,
         }
@@ -251,7 +260,8 @@ pub(super) fn identity_kind(constraint: &Constraint) -> Identity {
 /// On a column, `DEFERRABLE` and its kin are parsed as constraints of their own.
 fn set_timing(constraint: Option<&mut Constraint>, attribute: ConstrType) -> Result<()> {
     use ConstrType::*;
-    let Some(constraint) = constraint.filter(|constraint| constraint.contype() != ConstrCheck) else {
+    let Some(constraint) = constraint.filter(|constraint| constraint.contype() != ConstrCheck)
+    else {
         bail!(SYNTAX_ERROR, "misplaced DEFERRABLE clause");
     };
     match attribute {

@@ -39,7 +39,9 @@ pub(super) fn find(cx: &Context, kind: ObjectType, object: &Node) -> Result<Item
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase if parts.concat() == cx.catalog.database().name => Ok(Item::Database),
-        ObjectDatabase => bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", parts.concat()),
+        ObjectDatabase => {
+            bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", parts.concat())
+        }
         _ => Err(SqlError::unsupported(format_args!("an object of kind {}", keywords(kind)))),
     }
 }
@@ -52,7 +54,9 @@ pub(super) fn class(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> 
     let noun = keywords(kind).to_lowercase();
     let Some(oid) = cx.catalog.find_class(&cx.path, name.schema, name.name)? else {
         match kind {
-            ObjectType::ObjectIndex => bail!(UNDEFINED_OBJECT, "index \"{}\" does not exist", name.name),
+            ObjectType::ObjectIndex => {
+                bail!(UNDEFINED_OBJECT, "index \"{}\" does not exist", name.name)
+            }
             _ => return cx.find_relation(name).map(|relation| Item::Relation(relation.oid)),
         }
     };

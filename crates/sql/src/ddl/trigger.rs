@@ -28,7 +28,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
 
     let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
     let overloads = cx.catalog.find_functions(&cx.path, schema, name)?;
-    let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()).cloned() else {
+    let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()).cloned()
+    else {
         bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
     };
     cx.catalog.require(cx.path.role, &*function, Privileges::EXECUTE)?;
@@ -93,7 +94,9 @@ fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> 
             continue;
         }
         let problem = match mention.parts[0].as_str() {
-            _ if !trigger.for_each_row => "statement trigger's WHEN condition cannot reference column",
+            _ if !trigger.for_each_row => {
+                "statement trigger's WHEN condition cannot reference column"
+            }
             "old" if trigger.on_insert => "INSERT trigger's WHEN condition cannot reference OLD",
             "new" if trigger.on_delete => "DELETE trigger's WHEN condition cannot reference NEW",
             _ => {

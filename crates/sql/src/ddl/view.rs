@@ -23,7 +23,9 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     let schema = cx.creation_schema(name.schema)?;
 
     let query = required(&required(&statement.query)?.node)?;
-    let NodeEnum::SelectStmt(select) = query else { bail!(SYNTAX_ERROR, "a view must be a SELECT") };
+    let NodeEnum::SelectStmt(select) = query else {
+        bail!(SYNTAX_ERROR, "a view must be a SELECT")
+    };
     refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
     refuse(modifies_data(select), "a data-modifying statement in a view's WITH")?;
     let plan = compile(cx, query, &[], None)?;
@@ -49,7 +51,10 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
 
 fn modifies_data(select: &SelectStmt) -> bool {
     select.with_clause.iter().flat_map(|with| each!(with.ctes, CommonTableExpr)).any(|cte| {
-        !matches!(cte.ctequery.as_ref().and_then(|q| q.node.as_ref()), Some(NodeEnum::SelectStmt(_)))
+        !matches!(
+            cte.ctequery.as_ref().and_then(|q| q.node.as_ref()),
+            Some(NodeEnum::SelectStmt(_))
+        )
     })
 }
 
@@ -71,7 +76,10 @@ async fn replace(
         let (name, ty) = (&old.name, old.ty.with_typmod(old.typmod));
         if old.name != new.name {
             let new = &new.name;
-            bail!(INVALID_TABLE_DEFINITION, "cannot change name of view column \"{name}\" to \"{new}\"");
+            bail!(
+                INVALID_TABLE_DEFINITION,
+                "cannot change name of view column \"{name}\" to \"{new}\""
+            );
         }
         if (&old.ty, old.typmod) != (&new.ty, new.typmod) {
             bail!(

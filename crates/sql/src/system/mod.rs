@@ -38,5 +38,9 @@ pub(crate) fn catalog() -> Catalog {
     Catalog::default()
 }
 
-pub(crate) fn support_function_oid(_: &str) -> Option<u32> { None }
-pub(crate) fn support_function_name(_: u32) -> Option<&'static str> { None }
+pub(crate) fn support_function_oid(_: &str) -> Option<u32> {
+    None
+}
+pub(crate) fn support_function_name(_: u32) -> Option<&'static str> {
+    None
+}
