@@ -9,7 +9,7 @@ use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
 use parking_lot::Mutex;
 
 use crate::node::Event;
-use crate::peer::{Donation, PeerAnswer, PeerAsk, donor};
+use crate::peer::{CopyStep, Donation, PeerAnswer, PeerAsk, donor};
 use crate::read::{self, Query};
 use crate::relay::Relay;
 use crate::store::Store;
@@ -78,7 +78,7 @@ fn bypass_journal(store: &Store, link: &Link, request: Request) -> Option<Reques
             read::enqueue(store, Query::Page(link.clone(), page));
         }
         Ask::Peer(ref ask) if theirs.history_len == ours.history_len => match codec::decode(ask) {
-            Ok(PeerAsk::Copy { call, step }) => {
+            Ok(PeerAsk::Copy { call, step: step @ CopyStep::Read { .. } }) => {
                 let donation = Donation { link: link.clone(), call, step };
                 store.donations.offer(donation, 1, donor::MAX_WAITING).ok();
             }

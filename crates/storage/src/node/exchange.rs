@@ -11,7 +11,7 @@ use super::Node;
 use super::holes::Yield;
 use super::intake::Taken;
 use crate::journal::Linked;
-use crate::peer::{self, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
+use crate::peer::{self, CopyStep, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
 
 /// Bounds a reply to a pull, and so how long serving it or taking it keeps commits waiting.
 const STEPS_PER_PULL: usize = 4;
@@ -27,9 +27,22 @@ impl Node {
                 peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
             }
             Ok(PeerAsk::Copy { call, step }) => {
+                if let CopyStep::Open { group, until, .. } = step {
+                    self.hasten_flush(group, until);
+                }
                 store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
             }
             Err(_) => {}
+        }
+    }
+
+    /// A peer wants to replace a layer that ends at `until`, and ours may not reach there yet.
+    fn hasten_flush(&self, group: GroupId, until: Lsn) {
+        let ours = self.store.segment(group);
+        if ours.is_some_and(|it| it.stack().upto() < until && until <= it.complete()) {
+            // Only what is durable is ever in a layer.
+            self.raise_durable(until, Lsn::ZERO);
+            self.store.flush_wanted.notify_one();
         }
     }
 

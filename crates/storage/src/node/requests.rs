@@ -113,7 +113,7 @@ impl Node {
     }
 
     /// The teller's history must be no longer than ours, or an annulled slice could pass for durable.
-    pub(super) fn raise_durable(&mut self, durable: Lsn, floor: Lsn) -> Lsn {
+    pub(super) fn raise_durable(&self, durable: Lsn, floor: Lsn) -> Lsn {
         let mut known = self.store.known.lock();
         known.durable = known.durable.max(durable);
         known.floor = known.floor.max(floor.min(known.durable));

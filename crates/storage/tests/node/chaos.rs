@@ -1,0 +1,159 @@
+//! Everything at once, on three nodes of which two make a batch durable. Node 0 keeps its disk, so
+//! there is always a sound copy. `STORAGE_SEEDS=from..to` runs other seeds.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ledgerline_log::{Lsn, PageId};
+use ledgerline_protocol::message::{Ask, Refusal};
+use ledgerline_simhost::{NetConditions, Rng};
+
+use crate::fleet::{Fleet, simulate};
+use crate::holder::{TICK, segment_of};
+use crate::model::{PAGES, groups};
+
+const NODES: usize = 3;
+
+pub fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("STORAGE_SEEDS") else { return usual };
+    let (from, to) = text.split_once("..").expect("STORAGE_SEEDS is from..to");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_and_no_page_is_wrong_under_random_faults() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            fleet.sim.net().set_conditions(NetConditions {
+                loss_chance: *rng.pick(&[0.0, 0.01, 0.1]),
+                repeat_chance: 0.02,
+                late_chance: *rng.pick(&[0.0, 0.1]),
+                longest_delay: Duration::from_millis(40),
+                ..NetConditions::default()
+            });
+            for _ in 0..25 {
+                write(fleet, &mut rng).await;
+                fault(fleet, &mut rng).await;
+                read(fleet, &mut rng).await;
+            }
+            for node in 0..NODES {
+                fleet.assign(node).await;
+            }
+            fleet.durable = settle(fleet).await;
+            for node in 0..NODES {
+                fleet.until_caught_up(node, false).await;
+            }
+            for node in 0..NODES {
+                fleet.until_pages_are_served(node).await;
+            }
+        });
+    }
+}
+
+/// Ships batches without waiting for them, while one node may be left out or have a full disk.
+async fn write(fleet: &mut Fleet, rng: &mut Rng) {
+    let (absent, full, floor_held) = (rng.below(2 * NODES), rng.below(3 * NODES), rng.chance(0.3));
+    let set_full = |fleet: &Fleet, value| {
+        if let Some(machine) = fleet.machines.get(full) {
+            machine.drive().change_conditions(|disk| disk.full = value);
+        }
+    };
+    set_full(fleet, true);
+    for _ in 0..rng.below(120) {
+        let waiting = unsettled(fleet);
+        let held_by_two = |lsn: &Lsn| (0..NODES).filter(|&node| fleet.has(node, *lsn)).count() >= 2;
+        let kept =
+            waiting.iter().copied().take_while(held_by_two).take_while(|&it| fleet.has(0, it));
+        fleet.durable = kept.last().unwrap_or(fleet.durable);
+        if !floor_held {
+            fleet.floor = fleet.durable;
+        }
+        let mut batches = Vec::new();
+        if let Some(oldest) = fleet.model.batches.iter().find(|it| it.lsn() > fleet.durable) {
+            batches.extend((waiting.len() > 8).then(|| oldest.shipment.clone()));
+        }
+        batches.extend((waiting.len() < 40).then(|| fleet.model.extend()));
+        for node in (0..NODES).filter(|&node| node != absent) {
+            fleet.send(node, fleet.append(batches.clone()));
+        }
+        fleet.sim.sleep(TICK).await;
+    }
+    set_full(fleet, false);
+}
+
+fn unsettled(fleet: &Fleet) -> Vec<Lsn> {
+    fleet.model.batches.iter().map(|it| it.lsn()).filter(|&lsn| lsn > fleet.durable).collect()
+}
+
+/// Resends until node 0 has everything.
+async fn settle(fleet: &Fleet) -> Lsn {
+    let head = fleet.model.head();
+    let resend = || {
+        let batches = fleet.model.batches.iter().filter(|it| it.lsn() > fleet.durable);
+        fleet.send(0, fleet.append(batches.map(|it| it.shipment.clone()).collect()));
+        fleet.send(0, fleet.append(Vec::new()));
+    };
+    fleet.until("the log's end", resend, || fleet.has(0, head).then_some(head)).await
+}
+
+async fn fault(fleet: &mut Fleet, rng: &mut Rng) {
+    let (node, other) = (rng.below(NODES), 1 + rng.below(NODES - 1));
+    match rng.below(7) {
+        0..=2 => restart(fleet, node, rng.chance(0.7)).await,
+        3 => _ = fleet.machines[other].drive().flip_some_bit(|name| name.contains("layers")),
+        4 => {
+            fleet.machines[other].power_off();
+            fleet.machines[other].drive().wipe();
+            fleet.start_and_admit(other).await;
+            fleet.catch_up(other, fleet.durable, rng.chance(0.5));
+        }
+        _ => {
+            fleet.claim().await;
+            let kept = unsettled(fleet).into_iter().take_while(|&lsn| fleet.has(0, lsn));
+            let cut = kept.take(rng.below(4)).last().unwrap_or(fleet.durable);
+            fleet.cut(cut).await;
+            for node in (0..NODES).filter(|&it| it != other) {
+                fleet.assign(node).await;
+            }
+            if rng.chance(0.5) {
+                fleet.send(other, Ask::Learn(fleet.history.clone()));
+            }
+        }
+    }
+}
+
+async fn restart(fleet: &mut Fleet, node: usize, power: bool) {
+    let (id, acknowledged) = (fleet.id(node), fleet.nodes[node].heard.clone());
+    if power {
+        fleet.machines[node].power_off()
+    } else {
+        fleet.machines[node].kill()
+    }
+    fleet.start(node).await;
+    assert_eq!(fleet.id(node), id, "a crash is no damage");
+    let ack = fleet.fence(node).await;
+    let acknowledged = std::mem::take(&mut *acknowledged.lock());
+    assert!(ack.position >= acknowledged.ack.position);
+    for (group, report) in groups().zip(&ack.segments) {
+        let promised =
+            acknowledged.complete.get(&segment_of(node, group)).copied().unwrap_or_default();
+        let complete = report.above.last().copied().unwrap_or(report.settled);
+        assert!(complete >= promised || fleet.history.is_annulled(promised), "lost {promised}");
+        assert_eq!(fleet.model.tail(group, complete), complete, "not a live slice");
+    }
+
+    fleet.assign(node).await;
+}
+
+async fn read(fleet: &mut Fleet, rng: &mut Rng) {
+    for _ in 0..12 {
+        let durable =
+            fleet.model.batches.iter().map(|it| it.lsn()).filter(|&it| it <= fleet.durable);
+        let Some(at) = durable.rev().nth(rng.below(4).pow(4)) else { continue };
+        let pages = *rng.pick(&[1, PAGES, PAGES]);
+        let read = fleet.read(rng.below(NODES), PageId(rng.range(0..pages)), at).await;
+        assert!(read != Err(Refusal::TooOld) || at < fleet.floor, "folded above the floor");
+    }
+}

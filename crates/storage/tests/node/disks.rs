@@ -1,0 +1,221 @@
+//! Disks that are empty, old, torn, damaged, full, failing or someone else's (R1, R9).
+
+use std::time::Duration;
+
+use ledgerline_protocol::message::Ask;
+use ledgerline_simhost::FailedSync;
+use ledgerline_storage::{Limits, StartError, inspect};
+
+use crate::fleet::{Fleet, META, serve_metadata, simulate, start_as};
+
+/// Starts node 0, and says whether it gave its disk up.
+async fn condemned_at_start(fleet: &mut Fleet) -> bool {
+    let old = fleet.id(0);
+    fleet.start(0).await;
+    let condemned = fleet.nodes[0].registration.condemned.contains(&old);
+    assert_eq!(condemned, fleet.id(0) != old);
+    condemned
+}
+
+/// Ten frames of one block each, which stay in the journal since none is durable.
+async fn stop_with_ten_frames(fleet: &mut Fleet, marked: bool) -> impl Fn(u64, u64) + use<> {
+    fleet.ship(10, &[0]).await;
+    assert_eq!(fleet.last_ack(0).position, 10);
+    if marked {
+        fleet.record_mark(0).await;
+    }
+    fleet.machines[0].power_off();
+    let (drive, journal) = (fleet.machines[0].drive().clone(), fleet.files(0, "journal").remove(0));
+    move |frame, byte| {
+        drive.flip_bit(&journal, (frame - 1) * Limits::tiny().journal_block + byte, 0)
+    }
+}
+
+#[test]
+fn an_empty_disk_is_a_new_node() {
+    simulate(1, 1, async |fleet| {
+        let old = fleet.id(0);
+        fleet.machines[0].power_off();
+        fleet.machines[0].drive().wipe();
+        fleet.start(0).await;
+        assert_ne!(fleet.id(0), old);
+        assert_eq!(fleet.nodes[0].registration.boot, 2);
+    });
+}
+
+#[test]
+fn a_disk_older_than_its_mark_is_condemned_for_good() {
+    simulate(2, 1, async |fleet| {
+        fleet.commit(5, &[0]).await;
+        let (old, image) = (fleet.id(0), fleet.machines[0].drive().image());
+        fleet.commit(1, &[0]).await;
+        fleet.record_mark(0).await;
+        fleet.machines[0].kill();
+        fleet.machines[0].drive().restore(&image);
+        assert!(condemned_at_start(fleet).await);
+
+        fleet.marks.clear();
+        fleet.record().await;
+        fleet.machines[0].kill();
+        fleet.machines[0].drive().restore(&image);
+        fleet.start(0).await;
+        assert_ne!(fleet.id(0), old);
+    });
+}
+
+#[test]
+fn a_bad_last_frame_is_damage_only_at_or_below_the_mark() {
+    for marked in [false, true] {
+        simulate(3, 1, async |fleet| {
+            stop_with_ten_frames(fleet, marked).await(10, 60);
+            assert_eq!(condemned_at_start(fleet).await, marked);
+        });
+    }
+}
+
+#[test]
+fn a_bad_frame_before_a_later_one_is_damage_whatever_the_mark() {
+    for (frame, byte) in [(1, 3), (5, 20), (9, 60)] {
+        simulate(4, 1, async |fleet| {
+            stop_with_ten_frames(fleet, false).await(frame, byte);
+            assert!(condemned_at_start(fleet).await);
+        });
+    }
+}
+
+#[test]
+fn any_missing_file_is_damage() {
+    for kind in ["identity", "orders", "manifest", "journal", "layers"] {
+        simulate(5, 1, async |fleet| {
+            fleet.churn(20, &[0]).await;
+            fleet.until_flushed(0).await;
+            fleet.machines[0].kill();
+            let name = fleet.files(0, kind).remove(0);
+            fleet.machines[0].start().disk().remove(&name).await.unwrap();
+            fleet.machines[0].kill();
+            assert!(condemned_at_start(fleet).await, "{kind}");
+        });
+    }
+}
+
+#[test]
+fn a_condemned_node_carries_on_empty_and_keeps_the_old_files_until_it_has_a_segment() {
+    simulate(6, 2, async |fleet| {
+        fleet.churn(100, &[0, 1]).await;
+        let old = fleet.id(0);
+        fleet.send(0, Ask::Condemn { boot: 7 });
+        fleet.fresh_ack(0).await;
+        fleet.send(0, Ask::Condemn { boot: 1 });
+        while fleet.registration(0).await.boot == 1 {}
+        fleet.meet_again(0).await;
+        assert_eq!(fleet.nodes[0].registration.condemned, [old]);
+        assert_eq!(fleet.fence(0).await.segments, []);
+        let prefix = format!("{:016x}", old.0);
+        assert!(!fleet.files(0, &prefix).is_empty());
+
+        fleet.assign(0).await;
+        fleet.until_caught_up(0, false).await;
+        fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+    });
+}
+
+#[test]
+fn the_position_does_not_move_before_this_boot_is_admitted() {
+    simulate(7, 2, async |fleet| {
+        fleet.commit(5, &[0, 1]).await;
+        let stale = fleet.assignment(0);
+        fleet.machines[0].kill();
+        fleet.start(0).await;
+        fleet.commit(1, &[1]).await;
+        fleet.send(0, Ask::Assign(stale));
+        fleet.send(0, fleet.append(vec![fleet.model.batches[5].shipment.clone()]));
+        fleet.catch_up(0, fleet.durable, true);
+        fleet.sim.sleep(Duration::from_secs(2)).await;
+        let ack = fleet.fresh_ack(0).await;
+        assert_eq!((ack.position, ack.assignment), (ack.boot.position, None));
+    });
+}
+
+#[test]
+fn a_full_disk_is_reported_and_acknowledges_nothing_until_there_is_room() {
+    simulate(8, 1, async |fleet| {
+        fleet.machines[0].drive().change_conditions(|disk| disk.full = true);
+        let batch = fleet.model.extend();
+        fleet.send(0, fleet.append(vec![batch]));
+        assert!(fleet.fresh_ack(0).await.health.disk_full);
+        assert!(fleet.fence(0).await.batches.is_empty());
+        assert!(!fleet.has(0, fleet.model.head()));
+        fleet.machines[0].drive().change_conditions(|disk| disk.full = false);
+        fleet.until_it_has(0, fleet.model.head()).await;
+        fleet.churn(1000, &[0]).await;
+        assert!(!fleet.last_ack(0).health.disk_full);
+    });
+}
+
+#[test]
+fn a_failed_fsync_halts_and_what_it_left_in_the_cache_is_saved_before_it_is_acknowledged() {
+    for seed in 0..20 {
+        simulate(seed, 1, async |fleet| {
+            fleet.commit(3, &[0]).await;
+            let machine = fleet.machines[0].clone();
+            machine.drive().change_conditions(|it| it.failed_sync = Some(FailedSync::KeepsCache));
+            let batch = fleet.model.extend();
+            fleet.send(0, fleet.append(vec![batch]));
+            fleet.until("a halt", || {}, || machine.halted()).await;
+            assert!(!fleet.has(0, fleet.model.head()));
+
+            machine.drive().change_conditions(|disk| disk.failed_sync = None);
+            fleet.start(0).await;
+            let reported = fleet.fence(0).await;
+            machine.power_off();
+            fleet.start(0).await;
+            assert_eq!(fleet.fence(0).await.segments, reported.segments);
+        });
+    }
+}
+
+#[test]
+fn the_scrubber_finds_a_flipped_bit_and_a_peer_repairs_it_at_no_cost_of_a_vote() {
+    for seed in 0..8 {
+        simulate(seed, 2, async |fleet| {
+            fleet.churn(200, &[0, 1]).await;
+            fleet.until_flushed(0).await;
+            // A bit may land in a layer that has been merged away.
+            while fleet.metric(0, "storage_bad_layers") == 0 {
+                fleet.machines[0].drive().flip_some_bit(|name| name.contains("layers"));
+                fleet.sim.sleep(Duration::from_secs(3)).await;
+            }
+            fleet
+                .until("a repair", || {}, || (fleet.metric(0, "storage_holes") == 0).then_some(()))
+                .await;
+            let disk = fleet.machines[0].process().unwrap().disk();
+            assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
+            let head = fleet.durable;
+            fleet.check_pages(0, head).await;
+            assert_eq!(fleet.registration(0).await.boot, 1);
+        });
+    }
+}
+
+#[test]
+fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
+    simulate(9, 1, async |fleet| {
+        fleet.commit(5, &[0]).await;
+        let machine = fleet.machines[0].clone();
+        machine.power_off();
+        let contents = || {
+            let image = machine.drive().image();
+            image.names().map(|name| (name.to_owned(), image.read(name))).collect::<Vec<_>>()
+        };
+        let before = contents();
+        let refusal = start_as(&machine, "store-9", META).await;
+        assert!(matches!(refusal, Err(StartError::OtherNode { .. })));
+        machine.kill();
+        serve_metadata(&fleet.sim, "other");
+        let refusal = start_as(&machine, "store-0", "other:1").await;
+        assert!(matches!(refusal, Err(StartError::OtherCluster)));
+        assert!(contents() == before);
+    });
+}

@@ -1,0 +1,107 @@
+//! Bad bytes from a peer or a disk must not panic, hang or be served as a page.
+//! `STORAGE_SEEDS=from..to` runs other seeds.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_log::PageId;
+use ledgerline_protocol::codec;
+use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_simhost::{Fate, Rng};
+use parking_lot::Mutex;
+
+use crate::chaos::seeds;
+use crate::fleet::{META, simulate, start_as};
+use crate::holder::TICK;
+use crate::model::PAGES;
+
+fn mutate(bytes: &mut Vec<u8>, rng: &mut Rng) {
+    for _ in 0..=rng.below(3) {
+        let at = rng.below(bytes.len().max(1));
+        match rng.below(8) {
+            _ if bytes.is_empty() => bytes.push(rng.next_u64() as u8),
+            0 => bytes.truncate(at),
+            1 => drop(bytes.splice(at..at + 1, [[0xff; 9].as_slice(), &[1]].concat())),
+            2 => bytes[at..].iter_mut().take(rng.below(600)).for_each(|byte| *byte = 0),
+            3 | 4 => bytes[at] = rng.next_u64() as u8,
+            _ => bytes[at] ^= 1 << rng.below(8),
+        }
+    }
+}
+
+#[test]
+fn a_node_outlives_any_corruption_of_the_frames_that_it_is_sent() {
+    for seed in seeds(0..6) {
+        println!("seed {seed}");
+        simulate(seed, 3, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            let corpus = Arc::<Mutex<Vec<Bytes>>>::default();
+            let (seen, target) = (corpus.clone(), fleet.machines[0].id());
+            fleet.sim.net().set_filter(move |envelope| {
+                seen.lock().extend(
+                    (envelope.dialled && envelope.to == target).then(|| envelope.message.clone()),
+                );
+                Fate::Pass
+            });
+            fleet.churn(120, &[0]).await;
+            fleet.assign(0).await;
+            fleet.fence(0).await;
+            fleet.until_caught_up(1, false).await;
+            fleet.catch_up(0, fleet.durable, false);
+            let head = fleet.durable;
+            fleet.check_pages(0, head).await;
+            fleet.sim.net().set_filter(|_| Fate::Pass);
+            let mut corpus = std::mem::take(&mut *corpus.lock());
+
+            for _ in 0..3000 {
+                let batch = fleet.model.extend();
+                fleet.durable = batch.header.previous;
+                fleet.floor = fleet.durable;
+                let append = codec::encode(&fleet.request(0, fleet.append(vec![batch])));
+                corpus[0] = append.clone();
+                let choices = *rng.pick(&[1, corpus.len()]);
+                let mut frame = rng.pick(&corpus[..choices]).to_vec();
+                // Mostly past the addressee and view, whose corruption would hide all the rest.
+                let mut body = frame.split_off(if rng.chance(0.001) { 0 } else { 13 });
+                mutate(&mut body, &mut rng);
+                fleet.nodes[0].link.send([frame, body].concat().into());
+                fleet.nodes[0].link.send(append);
+                fleet.sim.sleep(TICK / 4).await;
+            }
+            let describe = fleet.request(0, Ask::Describe);
+            fleet.call(0, describe, |it| matches!(it, Answer::Description(_)).then_some(())).await;
+        });
+    }
+}
+
+#[test]
+fn a_corrupt_file_is_condemned_refused_or_repaired_and_never_served() {
+    for seed in seeds(0..40) {
+        println!("seed {seed}");
+        simulate(seed, 2, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            fleet.churn(40 + rng.below(100), &[0, 1]).await;
+            fleet.record_mark(0).await;
+            let machine = fleet.machines[0].clone();
+            machine.power_off();
+            let image = machine.drive().image();
+            let name = rng.pick(&fleet.files(0, "")).clone();
+            let mut bytes = image.read(&name).unwrap_or_default();
+            mutate(&mut bytes, &mut rng);
+            let disk = machine.start().disk();
+            disk.create(&name).await.unwrap().write_at(0, &bytes).await.unwrap();
+            ledgerline_storage::inspect(&*disk, true).await.ok();
+            machine.kill();
+
+            start_as(&machine, machine.name(), META).await.unwrap();
+            fleet.meet_again(0).await;
+            let head = fleet.durable;
+            for page in (0..PAGES).map(PageId) {
+                fleet.read(0, page, head).await.ok();
+            }
+            fleet.assign(0).await;
+            fleet.until_caught_up(0, false).await;
+            fleet.until_pages_are_served(0).await;
+        });
+    }
+}

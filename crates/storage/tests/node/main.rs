@@ -1,0 +1,13 @@
+//! Storage nodes driven message by message, as a writer would, against a model of the log.
+
+mod chaos;
+mod disks;
+mod fencing;
+mod fleet;
+mod fuzz;
+mod holder;
+mod holes;
+mod model;
+mod pages;
+mod real_files;
+mod relays;

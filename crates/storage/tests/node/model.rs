@@ -1,0 +1,114 @@
+//! A log kept whole in memory, from which any page can be rebuilt the slow way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_log::page::sample_change;
+use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, Page, PageId, Record, Slice};
+use ledgerline_protocol::message::Shipment;
+use ledgerline_simhost::Rng;
+
+pub const GROUPS: u32 = 4;
+pub const PAGES: u64 = 96;
+/// Changes in every batch.
+pub const HOT_PAGE: PageId = PageId(0);
+
+pub struct Model {
+    rng: Rng,
+    pub batches: Vec<Batch>,
+    next: Lsn,
+    pages: BTreeMap<PageId, Page>,
+}
+
+pub struct Batch {
+    pub shipment: Shipment,
+    changes: BTreeMap<PageId, Vec<u8>>,
+}
+
+impl Batch {
+    pub fn lsn(&self) -> Lsn {
+        self.shipment.header.lsn
+    }
+}
+
+pub fn groups() -> impl Iterator<Item = GroupId> {
+    (0..GROUPS).map(GroupId)
+}
+
+pub fn group_of(page: PageId) -> GroupId {
+    GroupId((page.0 % u64::from(GROUPS)) as u32)
+}
+
+impl Model {
+    pub fn new(rng: Rng) -> Self {
+        Self { rng, batches: Vec::new(), next: Lsn::ZERO, pages: BTreeMap::new() }
+    }
+
+    pub fn head(&self) -> Lsn {
+        self.batches.last().map_or(Lsn::ZERO, Batch::lsn)
+    }
+
+    fn upto(&self, lsn: Lsn) -> &[Batch] {
+        &self.batches[..self.batches.partition_point(|batch| batch.lsn() <= lsn)]
+    }
+
+    /// The group's last slice at or before `lsn`.
+    pub fn tail(&self, group: GroupId, lsn: Lsn) -> Lsn {
+        let touches = |batch: &&Batch| batch.changes.keys().any(|&page| group_of(page) == group);
+        self.upto(lsn).iter().rev().find(touches).map_or(Lsn::ZERO, Batch::lsn)
+    }
+
+    pub fn page(&self, id: PageId, lsn: Lsn) -> Page {
+        let mut page = Page::zeroed();
+        for batch in self.upto(lsn) {
+            if let Some(change) = batch.changes.get(&id) {
+                page.apply(batch.lsn(), change).unwrap();
+            }
+        }
+        page
+    }
+
+    pub fn changed(&self, group: GroupId, after: Lsn, upto: Lsn) -> Vec<PageId> {
+        let batches = self.upto(upto).iter().filter(|batch| batch.lsn() > after);
+        let pages = batches.flat_map(|batch| batch.changes.keys().copied());
+        pages.filter(|&page| group_of(page) == group).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Drops what follows `cut`, and goes on in `epoch`.
+    pub fn open(&mut self, epoch: Epoch, cut: Lsn) {
+        self.batches.truncate(self.upto(cut).len());
+        self.pages = (0..PAGES).map(|page| (PageId(page), self.page(PageId(page), cut))).collect();
+        self.next = Lsn::first(epoch);
+    }
+
+    /// Each record adds a cell, so a page shows any that is lost, doubled or out of order.
+    pub fn extend(&mut self) -> Shipment {
+        let lsn = self.next;
+        let mut changes = BTreeMap::new();
+        let others = self.rng.below(4);
+        let pages: BTreeSet<_> = (0..others).map(|_| PageId(self.rng.range(1..PAGES))).collect();
+        for id in pages.into_iter().chain([HOT_PAGE]) {
+            let page = self.pages.entry(id).or_insert_with(Page::zeroed);
+            let payload = self.rng.next_u64().to_le_bytes();
+            let change = sample_change(page.used() > 7000, &payload[self.rng.below(8)..]);
+            page.apply(lsn, &change).unwrap();
+            changes.insert(id, change);
+        }
+        let (mut slices, mut count) = (Vec::new(), 0);
+        for group in groups() {
+            let mut records = Vec::new();
+            for (&page, change) in changes.iter().filter(|(page, _)| group_of(**page) == group) {
+                Record { page, change }.encode(&mut records);
+            }
+            if !records.is_empty() {
+                Slice { group, previous: self.tail(group, lsn), records: &records }
+                    .encode(lsn, &mut slices);
+                count += 1;
+            }
+        }
+        let header = BatchHeader { lsn, previous: self.head(), groups: count };
+        let shipment = Shipment { header, slices: slices.into() };
+        self.batches.push(Batch { shipment: shipment.clone(), changes });
+        self.next = lsn.next();
+        shipment
+    }
+}

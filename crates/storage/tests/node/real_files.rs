@@ -1,0 +1,55 @@
+//! The same node on real threads, sockets and files.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use ledgerline_host::real::{self, Folder};
+use ledgerline_meta::embedded;
+use ledgerline_simhost::Rng;
+
+use crate::fleet::config;
+use crate::holder::{Holder, node_name};
+use crate::model::groups;
+
+fn free_address() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = |name: &str| Arc::new(Folder::lock(&root.path().join(name)).unwrap());
+    let (host, address) = (real::host(None), free_address());
+    embedded::serve(&host, folder("meta"), &address).unwrap();
+    let meta = Arc::new(embedded::Client::new(&host, &address));
+    for name in (0..2).map(node_name) {
+        let config = config(&name, &free_address());
+        ledgerline_storage::start(real::host(None), folder(&name), meta.clone(), config)
+            .await
+            .unwrap();
+    }
+
+    let mut holder = Holder::open(host, meta, 2, Rng::new(1)).await;
+    holder.churn(300, &[0]).await;
+    holder.until_caught_up(1, false).await;
+    holder.churn(100, &[0, 1]).await;
+    let head = holder.durable;
+    holder.check_pages(0, head).await;
+    holder.check_pages(1, head).await;
+
+    // The node is still running, so a merge may remove a file from under the first tries.
+    let disk = Folder::read_only(&root.path().join(node_name(1))).unwrap();
+    let mut inspection = ledgerline_storage::inspect(&disk, true).await;
+    for _ in 0..600 {
+        if inspection.is_ok() {
+            break;
+        }
+        holder.host.sleep(100 * crate::holder::TICK).await;
+        inspection = ledgerline_storage::inspect(&disk, true).await;
+    }
+    let inspection = inspection.unwrap();
+    assert_eq!(inspection.bad_layers(), 0);
+    for (group, segment) in groups().zip(&inspection.segments) {
+        assert_eq!(segment.complete, holder.model.tail(group, head));
+    }
+}
