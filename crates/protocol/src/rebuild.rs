@@ -105,12 +105,15 @@ pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 
+/// A voter's zone, the voter, and the peers that it names.
+type Member<'a> = (&'a str, Segment, &'a [NodeId]);
+
 /// Each group's seats, if exactly six nodes say that they vote in it and all name the same six.
 /// A change needs its newcomer to have been assigned, so none can have been recorded unseen.
 fn seats<'a>(
     assigned: impl Iterator<Item = (&'a Witness, &'a Assign)>,
 ) -> Result<Vec<Seats>, Unsafe> {
-    let mut groups: BTreeMap<GroupId, Vec<(&str, Segment, &[NodeId])>> = BTreeMap::new();
+    let mut groups: BTreeMap<GroupId, Vec<Member<'_>>> = BTreeMap::new();
     for (witness, assign) in assigned {
         for segment in &assign.segments {
             if !segment.voting {
