@@ -87,9 +87,7 @@ impl Moments {
                 let variance =
                     spread.div(&Numeric::scaled(i128::from(rows) * i128::from(freedom), 0))?;
                 match variance.scale() {
-                    Some(scale) if root => {
-                        variance.round(2 * scale + 8)?.sqrt()?.round(scale)?.into()
-                    }
+                    Some(scale) if root => variance.sqrt_to(scale)?.into(),
                     _ => variance.into(),
                 }
             }

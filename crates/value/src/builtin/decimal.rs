@@ -14,6 +14,17 @@ pub(super) fn register(r: &mut Registry) {
     binary("%,mod", |_, a| a.numeric(0)?.rem(a.numeric(1)?).map(Value::from));
     binary("div", |_, a| a.numeric(0)?.div_whole(a.numeric(1)?).map(Value::from));
     binary("^,pow,power", |_, a| a.numeric(0)?.pow(a.numeric(1)?).map(Value::from));
+    binary("gcd", |_, a| gcd(a.numeric(0)?, a.numeric(1)?).map(Value::from));
+    binary("lcm", |_, a| {
+        let (x, y) = (a.numeric(0)?, a.numeric(1)?);
+        let divisor = gcd(x, y)?;
+        let multiple = if divisor.signum() == 0 {
+            divisor.clone()
+        } else {
+            x.div_whole(&divisor)?.mul(y)?.abs()
+        };
+        multiple.round(divisor.scale().unwrap_or(0)).map(Value::from)
+    });
     binary("log", |_, a| a.numeric(1)?.log(a.numeric(0)?).map(Value::from));
 
     let mut unary = |names: &str, body: ScalarFn| {
@@ -48,6 +59,10 @@ pub(super) fn register(r: &mut Registry) {
         }
         _ => Err(out_of_range("the argument of factorial is")),
     });
+    r.scalar("width_bucket(float8, float8, float8, int4) int4", |_, a| {
+        let exact = |index| Numeric::parse(&format!("{:e}", a.float(index)?));
+        width_bucket([&exact(0)?, &exact(1)?, &exact(2)?], a.int(3)?)
+    });
     r.scalar("width_bucket(numeric, numeric, numeric, int4) int4", |_, a| {
         width_bucket([a.numeric(0)?, a.numeric(1)?, a.numeric(2)?], a.int(3)?)
     });
@@ -55,6 +70,15 @@ pub(super) fn register(r: &mut Registry) {
 
 fn digits(args: &[Value]) -> i32 {
     args.get(1).and_then(Value::as_int).unwrap_or(0) as i32
+}
+
+fn gcd(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    let (Some(a_scale), Some(b_scale)) = (a.scale(), b.scale()) else { return Ok(Numeric::NAN) };
+    let (mut a, mut b) = (a.abs(), b.abs());
+    while b.signum() != 0 {
+        (b, a) = (a.rem(&b)?, b);
+    }
+    a.round(a_scale.max(b_scale))
 }
 
 fn width_bucket([value, from, to]: [&Numeric; 3], count: i64) -> Result<Value> {

@@ -3,26 +3,25 @@
 use super::{Args, Registry};
 use crate::{Numeric, Result, SqlError, Value};
 
-/// `double precision` has no more digits that mean anything.
-const FLOAT_DIGITS: usize = 15;
-
 pub(super) fn register(r: &mut Registry) {
     r.scalar("to_char(numeric, text) text", |_, a| to_char(a.numeric(0)?, a.str(1)?)).stable();
     for ty in ["int4", "int8"] {
         r.scalar(format!("to_char({ty}, text) text"), |_, a| to_char(&a.int(0)?.into(), a.str(1)?))
             .stable();
     }
-    r.scalar("to_char(float8, text) text", |_, a| {
-        let (number, template) = (a.float(0)?, Template::parse(a.str(1)?)?);
-        let rounded = format!("{number:.*}", template.fraction.len().min(FLOAT_DIGITS));
-        if rounded.bytes().filter(u8::is_ascii_digit).count() > FLOAT_DIGITS {
-            return Err(SqlError::unsupported(format_args!(
-                "to_char of a float to over {FLOAT_DIGITS} digits"
-            )));
-        }
-        template.show(&Numeric::parse(&rounded)?, number < 0.0)
-    })
-    .stable();
+    r.scalar("to_char(float4, text) text", |_, a| float_to_char(a, f32::DIGITS as usize)).stable();
+    r.scalar("to_char(float8, text) text", |_, a| float_to_char(a, f64::DIGITS as usize)).stable();
+}
+
+fn float_to_char(args: &[Value], precision: usize) -> Result<Value> {
+    let (number, template) = (args.float(0)?, Template::parse(args.str(1)?)?);
+    let rounded = format!("{number:.*}", template.fraction.len().min(precision));
+    if rounded.bytes().filter(u8::is_ascii_digit).count() > precision {
+        return Err(SqlError::unsupported(format_args!(
+            "to_char of a float to over {precision} digits"
+        )));
+    }
+    template.show(&Numeric::parse(&rounded)?, number.is_sign_negative())
 }
 
 fn to_char(number: &Numeric, template: &str) -> Result<Value> {

@@ -156,10 +156,11 @@ fn repeated(args: &[Value], flags_at: usize) -> Result<(Rc<Regex>, usize)> {
 }
 
 fn once(args: &[Value]) -> Result<Rc<Regex>> {
-    match repeated(args, 2)? {
-        (regex, 1) => Ok(regex),
-        _ => bail!(INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option"),
+    let flags = Flags::parse(args.optional_str(2).unwrap_or(""))?;
+    if flags.global {
+        bail!(INVALID_PARAMETER_VALUE, "this function does not support the \"global\" option");
     }
+    compile(args.str(1)?, flags)
 }
 
 /// Unlike the library's own iterator, this allows an empty match just after another.

@@ -119,6 +119,7 @@ fn constructors(r: &mut Registry) {
         make_timestamp(a).map(Value::Timestamp)
     });
     r.scalar(format!("make_timestamptz({FIELDS}, text?) timestamptz"), |cx, a| {
+        let local = make_timestamp(a)?;
         let zone = match a.optional_str(6) {
             // A bare offset here is east of UTC, as in a literal.
             Some(offset) if offset.starts_with(['+', '-']) => {
@@ -127,7 +128,7 @@ fn constructors(r: &mut Registry) {
             Some(name) => TimeZone::lookup(name)?,
             None => cx.time_zone.clone(),
         };
-        zone.to_utc(make_timestamp(a)?).map(Value::TimestampTz)
+        zone.to_utc(local).map(Value::TimestampTz)
     })
     .stable();
     r.scalar(
@@ -182,8 +183,10 @@ fn finite_pair(a: i64, b: i64) -> Result<(i64, i64)> {
 
 fn named_zone(args: &[Value]) -> Result<TimeZone> {
     match args[0] {
+        _ if !is_finite(args.micros(1)?) => Ok(TimeZone::UTC),
         Value::Interval(Interval { months: 0, days: 0, micros }) => {
-            Ok(TimeZone::fixed((micros / MICROS_PER_SECOND) as i32))
+            TimeZone::east_of_utc(micros / MICROS_PER_SECOND)
+                .ok_or_else(datetime::interval_overflow)
         }
         Value::Interval(_) => {
             bail!(INVALID_PARAMETER_VALUE, "an interval time zone must not include months or days")

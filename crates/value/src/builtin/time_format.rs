@@ -321,6 +321,10 @@ impl Scanned {
         let is_west = text.starts_with('-') || (skipped == '-' && !text.starts_with('+'));
         if key == "TZH" {
             *text = crate::wire::split_sign(text).1;
+        } else if text.starts_with(['-', '+']) {
+            return Err(SqlError::unsupported(format_args!(
+                "a signed number for the pattern {key}"
+            )));
         }
         let count = text
             .bytes()

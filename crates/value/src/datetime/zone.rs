@@ -58,7 +58,7 @@ impl TimeZone {
     /// What `SET TIME ZONE` accepts. Displays as `SHOW` should give it.
     pub fn parse(name: &str) -> Result<TimeZone> {
         match name.parse::<f64>() {
-            Ok(hours) if hours.abs() < 168.0 => Some(TimeZone::fixed((hours * 3600.0) as i32)),
+            Ok(hours) if hours.is_finite() => TimeZone::east_of_utc((hours * 3600.0) as i64),
             _ => TimeZone::named(name),
         }
         .ok_or_else(|| {
@@ -73,6 +73,11 @@ impl TimeZone {
             None => TimeZone::named(name),
         }
         .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
+    }
+
+    /// Within a week of UTC, so that no local time overflows.
+    pub(crate) fn east_of_utc(seconds: i64) -> Option<TimeZone> {
+        (seconds.unsigned_abs() < 7 * 86_400).then(|| TimeZone::fixed(seconds as i32))
     }
 
     pub(crate) fn fixed(east: i32) -> TimeZone {

@@ -1,8 +1,8 @@
 //! A finite number as decimal digits: the form behind parsing, rounding, keys and the wire.
 
-use std::sync::Arc;
+use num_bigint::{BigInt, Sign};
 
-use super::{MAX_SCALE, MAX_SMALL_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, overflow};
+use super::{Large, MAX_SCALE, MAX_SMALL_SCALE, MAX_WHOLE_DIGITS, Numeric, overflow};
 use crate::Result;
 
 /// ±0.`significant` × 10^`point`, shown with `scale` digits after the point.
@@ -57,6 +57,16 @@ impl Digits {
         index.and_then(|index| self.significant.get(index).copied()).unwrap_or(0)
     }
 
+    /// The power of 10,000 that the first digit falls in.
+    pub fn weight(&self) -> i32 {
+        (self.point - 1).div_euclid(4)
+    }
+
+    /// The four digits that are worth 10,000^`weight`.
+    pub fn group(&self, weight: i32) -> u16 {
+        (0..4).rev().fold(0, |sum, place| sum * 10 + u16::from(self.at(4 * weight + place)))
+    }
+
     pub fn rescale(mut self, scale: i32, round: bool) -> Digits {
         let mut carry = round && self.at(-scale - 1) >= 5;
         self.significant.truncate((self.point + scale).max(0) as usize);
@@ -89,11 +99,9 @@ impl Digits {
                 self.scale as u8,
             ));
         }
-        let mut text = String::from(if self.negative { "-" } else { "" });
-        text.extend(shown().map(|digit| char::from(b'0' + digit)));
-        if self.scale > 0 {
-            text.insert(text.len() - self.scale as usize, '.');
-        }
-        Ok(Numeric(Repr::Large(Arc::new(text.parse().map_err(|_| overflow())?))))
+        let sign = if self.negative { Sign::Minus } else { Sign::Plus };
+        let units =
+            BigInt::from_radix_be(sign, &shown().collect::<Vec<_>>(), 10).ok_or_else(overflow)?;
+        Ok(Large { units, scale: self.scale }.into_numeric())
     }
 }

@@ -1,23 +1,25 @@
-//! Exact decimals. Amounts of money fit in a machine word and never allocate; `pgnumeric` does the
-//! rest, and is called only with arguments that it cannot panic on.
+//! Exact decimals, with PostgreSQL's choice of scale for each result. Amounts of money fit in a
+//! machine word and never allocate.
 
 mod digits;
+mod large;
 mod transcendental;
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use pgnumeric::NumericBuf;
-
 pub(crate) use digits::Digits;
+use large::Large;
 
 use crate::{Result, SqlError, bail, error};
 
 const MAX_WHOLE_DIGITS: i32 = 131_072;
 const MAX_SCALE: i32 = 16_383;
+/// An inexact result has at least this many significant digits, up to `MAX_CHOSEN_SCALE` places.
+const SIGNIFICANT_DIGITS: i32 = 16;
+const MAX_CHOSEN_SCALE: i32 = 1000;
 /// Any two small numbers can be brought to one scale within an `i128`.
 const MAX_SMALL_SCALE: u8 = 18;
 
@@ -31,7 +33,7 @@ enum Repr {
         units: i64,
         scale: u8,
     },
-    Large(Arc<NumericBuf>),
+    Large(Arc<Large>),
     NegativeInfinity,
     Infinity,
     NaN,
@@ -54,7 +56,7 @@ impl Numeric {
     pub fn scaled(units: i128, scale: u8) -> Numeric {
         match i64::try_from(units) {
             Ok(units) if scale <= MAX_SMALL_SCALE => Numeric::small(units, scale),
-            _ => Numeric(Repr::Large(Arc::new(large(units, scale)))),
+            _ => Numeric(Repr::Large(Arc::new(Large { units: units.into(), scale: scale.into() }))),
         }
     }
 
@@ -77,22 +79,28 @@ impl Numeric {
         Ok(Numeric::parse(&format!("{value:.*e}", precision - 1))?.trim_scale())
     }
 
-    fn from_large(result: Option<NumericBuf>) -> Result<Numeric> {
-        let result = result.ok_or_else(overflow)?;
-        const LONGEST_SMALL_BYTES: usize = 24;
-        if result.as_bytes().len() <= LONGEST_SMALL_BYTES {
-            return Numeric::parse(&result.to_string());
+    /// Only for finite numbers.
+    fn to_large(&self) -> Large {
+        match &self.0 {
+            Repr::Small { units, scale } => {
+                Large { units: (*units).into(), scale: (*scale).into() }
+            }
+            Repr::Large(number) => Large::clone(number),
+            _ => Large::default(),
         }
-        Ok(Numeric(Repr::Large(Arc::new(result))))
     }
 
-    /// Only for finite numbers.
-    fn to_large(&self) -> Cow<'_, NumericBuf> {
-        match &self.0 {
-            Repr::Small { units, scale } => Cow::Owned(large(i128::from(*units), *scale)),
-            Repr::Large(number) => Cow::Borrowed(number),
-            _ => Cow::Owned(NumericBuf::nan()),
-        }
+    /// The power of 10,000 and the value of the first group of four digits, as PostgreSQL stores
+    /// a finite number. Its choices of scale depend on these.
+    fn leading_group(&self) -> (i32, u16) {
+        let digits = self.digits().filter(|digits| !digits.significant.is_empty());
+        digits.map_or((0, 0), |digits| (digits.weight(), digits.group(digits.weight())))
+    }
+
+    /// The scale of an inexact result whose first digit is worth about 10^`power`.
+    fn scale_for(power: i32, operands: &[&Numeric]) -> i32 {
+        let scales = operands.iter().filter_map(|operand| operand.scale());
+        scales.fold(SIGNIFICANT_DIGITS - power, i32::max).clamp(0, MAX_CHOSEN_SCALE)
     }
 
     pub(crate) fn as_small(&self) -> Option<(i64, u8)> {
@@ -120,7 +128,7 @@ impl Numeric {
     pub(crate) fn signum(&self) -> i64 {
         match &self.0 {
             Repr::Small { units, .. } => units.signum(),
-            Repr::Large(number) => number.as_numeric().cmp(pgnumeric::Numeric::zero()) as i64,
+            Repr::Large(number) => number.signum(),
             Repr::NegativeInfinity => -1,
             Repr::Infinity | Repr::NaN => 1,
         }
@@ -130,13 +138,13 @@ impl Numeric {
     pub fn scale(&self) -> Option<i32> {
         match &self.0 {
             Repr::Small { scale, .. } => Some(i32::from(*scale)),
-            Repr::Large(number) => number.scale(),
+            Repr::Large(number) => Some(number.scale),
             _ => None,
         }
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
-        if let Repr::Large(number) = &self.0 { 48 + number.as_bytes().len() } else { 0 }
+        if let Repr::Large(number) = &self.0 { 56 + number.units.bits() as usize / 8 } else { 0 }
     }
 
     /// Rounds half away from zero, then fails with 22003 if the result does not fit `type_name`.
@@ -166,9 +174,7 @@ impl Numeric {
     pub fn negate(&self) -> Numeric {
         match &self.0 {
             Repr::Small { units, scale } => Numeric::scaled(-i128::from(*units), *scale),
-            Repr::Large(number) => {
-                Numeric::from_large(Some(number.negate())).unwrap_or(Numeric::NAN)
-            }
+            Repr::Large(number) => Large { units: -&number.units, ..**number }.into_numeric(),
             Repr::NaN => Numeric::NAN,
             _ => Numeric::infinity(self.signum() > 0),
         }
@@ -182,7 +188,7 @@ impl Numeric {
         if let Some((a, b, scale)) = self.aligned(other) {
             Ok(Numeric::scaled(a + b, scale))
         } else if self.is_finite() && other.is_finite() {
-            Numeric::from_large(self.to_large().checked_add(&other.to_large()))
+            self.to_large().add(&other.to_large()).bounded()
         } else {
             Ok(self.special(other, |a, b| a + b))
         }
@@ -196,7 +202,8 @@ impl Numeric {
         if let (Some((a, a_scale)), Some((b, b_scale))) = (self.as_small(), other.as_small()) {
             Ok(Numeric::scaled(i128::from(a) * i128::from(b), a_scale + b_scale))
         } else if self.is_finite() && other.is_finite() {
-            Numeric::from_large(self.to_large().checked_mul(&other.to_large()))
+            let product = self.to_large().mul(&other.to_large());
+            product.round(product.scale.min(MAX_SCALE)).bounded()
         } else {
             Ok(self.special(other, |a, b| a * b))
         }
@@ -214,7 +221,9 @@ impl Numeric {
         if !self.is_finite() || !other.is_finite() {
             return Ok(self.special(other, |a, b| a / b));
         }
-        Numeric::from_large(self.to_large().checked_div(&other.to_large()))
+        let (a, b) = (self.leading_group(), other.leading_group());
+        let scale = Numeric::scale_for(4 * (a.0 - b.0 - i32::from(a.1 <= b.1)), &[self, other]);
+        self.to_large().div(&other.to_large(), scale + 1).round(scale).bounded()
     }
 
     /// The quotient, cut to a whole number.
@@ -223,7 +232,7 @@ impl Numeric {
         if !self.is_finite() || !other.is_finite() {
             return Ok(self.special(other, |a, b| a / b));
         }
-        Numeric::from_large(self.to_large().checked_div_trunc(&other.to_large()))
+        self.to_large().div(&other.to_large(), 0).bounded()
     }
 
     pub fn rem(&self, other: &Numeric) -> Result<Numeric> {
@@ -235,7 +244,7 @@ impl Numeric {
         } else if !other.is_finite() {
             Ok(self.clone())
         } else {
-            Numeric::from_large(self.to_large().checked_rem(&other.to_large()))
+            self.to_large().rem(&other.to_large()).bounded()
         }
     }
 
@@ -307,13 +316,6 @@ impl Numeric {
     }
 }
 
-fn large(units: i128, scale: u8) -> NumericBuf {
-    if scale == 0 {
-        return NumericBuf::from(units);
-    }
-    format!("{units}e-{scale}").parse().expect("an integer and a small exponent")
-}
-
 pub(crate) fn overflow() -> SqlError {
     error!(NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
 }
@@ -345,7 +347,9 @@ impl Ord for Numeric {
     fn cmp(&self, other: &Numeric) -> Ordering {
         match self.aligned(other) {
             Some((a, b, _)) => a.cmp(&b),
-            None if self.is_finite() && other.is_finite() => self.to_large().cmp(&other.to_large()),
+            None if self.is_finite() && other.is_finite() => {
+                self.to_large().compare(&other.to_large())
+            }
             None => self.rank().cmp(&other.rank()),
         }
     }

@@ -1,31 +1,95 @@
-//! Roots, logarithms and powers of exact decimals, with their domains checked first.
+//! Roots, logarithms and powers of decimals: worked out with spare digits, then rounded once.
 
-use super::{Numeric, overflow};
+use std::f64::consts::{LN_10, LOG10_E};
+
+use num_bigint::BigInt;
+
+use super::large::power_of_ten;
+use super::{Large, MAX_CHOSEN_SCALE, Numeric, overflow};
 use crate::builtin::{check_logarithm, check_power, check_root};
 use crate::{Result, SqlError};
 
 /// These functions take time cubic in their digits and cannot be cancelled.
-const MAX_DIGITS: i32 = 1000;
-/// Beyond e to this power the result's digits pass what the library will compute.
+const MAX_DIGITS: i32 = 3000;
+/// As in PostgreSQL, e to this power overflows, and to its negative is zero.
 const MAX_EXPONENT: f64 = 6000.0;
+/// A whole power is multiplied out if that takes no more than this.
+const MAX_EXACT_BITS: u64 = 1 << 19;
+/// Arguments are brought near 0 or 1 by this many halvings or square roots, so series are short.
+const REDUCTIONS: u32 = 20;
+/// More than undoing the reductions loses.
+const SPARE_DIGITS: i32 = 24;
+
+impl Large {
+    /// Of a positive number, good to `scale` places: ln x = 2 atanh((x - 1) / (x + 1)).
+    fn ln(&self, scale: i32) -> Large {
+        let scale = scale.max(0) + self.scale + SPARE_DIGITS;
+        let one = power_of_ten(scale);
+        let near_one = (0..REDUCTIONS).fold(self.units_at(scale), |x, _| (x * &one).sqrt());
+        let mut power = (&near_one - &one) * &one / (&near_one + &one);
+        let square = &power * &power / &one;
+        let (mut sum, mut odd) = (BigInt::ZERO, 1);
+        while power != BigInt::ZERO {
+            sum += &power / odd;
+            (power, odd) = (power * &square / &one, odd + 2);
+        }
+        Large { units: sum << (REDUCTIONS + 1), scale }
+    }
+
+    /// Good to `digits` significant digits, and no more places than that.
+    fn exp(&self, digits: i32) -> Large {
+        let scale = digits + SPARE_DIGITS;
+        let one = power_of_ten(scale);
+        let near_zero = self.units_at(scale) >> REDUCTIONS;
+        let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 1);
+        while term != BigInt::ZERO {
+            sum += &term;
+            (term, index) = (term * &near_zero / &one / index, index + 1);
+        }
+        Large { units: (0..REDUCTIONS).fold(sum, |x, _| &x * &x / &one), scale }
+    }
+}
 
 impl Numeric {
-    fn check_digits(&self) -> Result<()> {
+    fn checked_large(&self) -> Result<Large> {
         if self.is_below_power_of_ten(MAX_DIGITS) && self.scale() <= Some(MAX_DIGITS) {
-            return Ok(());
+            return Ok(self.to_large());
         }
         Err(SqlError::unsupported(format_args!(
             "a root, logarithm or power of over {MAX_DIGITS} digits"
         )))
     }
 
+    /// The power of ten of the first digit; 0 for zero.
+    fn magnitude(&self) -> i32 {
+        self.digits()
+            .filter(|digits| !digits.significant.is_empty())
+            .map_or(0, |digits| digits.point - 1)
+    }
+
+    /// PostgreSQL's estimate of the magnitude of this positive number's logarithm.
+    fn ln_magnitude(&self) -> Result<i32> {
+        let distance = self.sub(&Numeric::ONE)?;
+        if distance.abs() <= Numeric::small(1, 1) {
+            return Ok(distance.magnitude());
+        }
+        let digits = self.digits().ok_or_else(overflow)?;
+        let weight = digits.weight();
+        let leading = f64::from(digits.group(weight)) + f64::from(digits.group(weight - 1)) / 1e4;
+        Ok((leading.ln() + f64::from(4 * weight) * LN_10).abs().log10() as i32)
+    }
+
     pub fn sqrt(&self) -> Result<Numeric> {
+        self.sqrt_to(Numeric::scale_for(2 * self.leading_group().0 + 1, &[self]))
+    }
+
+    pub(crate) fn sqrt_to(&self, scale: i32) -> Result<Numeric> {
         check_root(self.signum() as f64)?;
         if !self.is_finite() {
             return Ok(self.clone());
         }
-        self.check_digits()?;
-        Numeric::from_large(Some(self.to_large().sqrt()))
+        let units = self.checked_large()?.units_at(2 * (scale + 1)).sqrt();
+        Large { units, scale: scale + 1 }.round(scale).bounded()
     }
 
     pub fn ln(&self) -> Result<Numeric> {
@@ -33,8 +97,8 @@ impl Numeric {
         if !self.is_finite() {
             return Ok(self.clone());
         }
-        self.check_digits()?;
-        Numeric::from_large(Some(self.to_large().ln()))
+        let scale = Numeric::scale_for(self.ln_magnitude()?, &[self]);
+        self.checked_large()?.ln(scale).round(scale).bounded()
     }
 
     pub fn log(&self, base: &Numeric) -> Result<Numeric> {
@@ -44,23 +108,21 @@ impl Numeric {
         check_logarithm(base.signum().min(self.signum()) as f64)?;
         if !self.is_finite() || !base.is_finite() {
             return Ok(self.special(base, |a, b| a / b));
-        }
-        self.check_digits().and(base.check_digits())?;
-        if *base == Numeric::ONE {
+        } else if *base == Numeric::ONE {
             return Err(crate::builtin::division_by_zero());
         }
-        Numeric::from_large(Some(self.to_large().log(&base.to_large())))
+        let scale = Numeric::scale_for(self.ln_magnitude()? - base.ln_magnitude()?, &[self, base]);
+        let working = scale + 2 * base.ln_magnitude()?.abs();
+        let (number, base) = (self.checked_large()?.ln(working), base.checked_large()?.ln(working));
+        number.div(&base, scale + 1).round(scale).bounded()
     }
 
     pub fn exp(&self) -> Result<Numeric> {
         if !self.is_finite() {
             return Ok(if self.signum() < 0 { Numeric::ZERO } else { self.clone() });
         }
-        match self.to_f64() {
-            power if power >= MAX_EXPONENT => Err(overflow()),
-            power if power <= -MAX_EXPONENT => Numeric::ZERO.round(MAX_DIGITS),
-            _ => self.check_digits().and_then(|()| Numeric::from_large(self.to_large().exp())),
-        }
+        let size = self.to_f64();
+        exponential(size, Numeric::scale_for(digits_of(size), &[self]), |_| self.to_large())
     }
 
     pub fn pow(&self, exponent: &Numeric) -> Result<Numeric> {
@@ -71,19 +133,66 @@ impl Numeric {
         if !self.is_finite() || !exponent.is_finite() {
             return Numeric::from_float(self.to_f64().powf(exponent.to_f64()), 15);
         }
-        self.check_digits().and(exponent.check_digits())?;
-        let base = self.abs();
+        let count = exponent.to_int::<i32>("integer").ok().filter(|_| whole);
+        let result = self.abs().positive_pow(exponent, count)?;
         let odd = whole && exponent.rem(&Numeric::from(2))?.signum() != 0;
-        let fits_int = whole && exponent.abs() <= Numeric::from(i64::from(i32::MAX));
-        if !fits_int && base.signum() != 0 {
-            let size = base.ln()?.to_f64() * exponent.to_f64();
-            if size <= -MAX_EXPONENT {
-                return Numeric::ZERO.round(MAX_DIGITS);
-            } else if size >= MAX_EXPONENT || !exponent.is_below_power_of_ten(300) {
-                return Err(overflow());
-            }
-        }
-        let result = Numeric::from_large(base.to_large().pow(&exponent.to_large()))?;
         Ok(if odd && self.signum() < 0 { result.negate() } else { result })
     }
+
+    /// `count` is the exponent, if that is a small whole number.
+    fn positive_pow(&self, exponent: &Numeric, count: Option<i32>) -> Result<Numeric> {
+        let (base, whole_scale) = (self.checked_large()?, Numeric::scale_for(0, &[self]));
+        let bits = base.units.bits().max(4 * base.scale as u64).max(1);
+        if let Some(count) =
+            count.filter(|count| u64::from(count.unsigned_abs()) * bits <= MAX_EXACT_BITS)
+        {
+            let power = Large {
+                units: base.units.pow(count.unsigned_abs()),
+                scale: base.scale * count.abs(),
+            };
+            let result = if count < 0 {
+                Numeric::ONE.to_large().div(&power, whole_scale + 1)
+            } else {
+                power
+            };
+            return result.round(whole_scale).bounded();
+        } else if self.signum() == 0 {
+            return Numeric::ZERO.round(if count.is_some() {
+                whole_scale
+            } else {
+                Numeric::scale_for(0, &[])
+            });
+        }
+        let factor = exponent.checked_large()?;
+        let logarithm = |places: i32| base.ln(places + exponent.magnitude().max(0)).mul(&factor);
+        // The result's scale hangs on this estimate, so it is exactly as rough as PostgreSQL's.
+        let rough = (8 - self.ln_magnitude()?).max(0);
+        let size = base.ln(rough).round(rough).mul(&factor).round(rough).into_numeric().to_f64();
+        match count {
+            Some(_) if size <= -MAX_EXPONENT => Numeric::ZERO.round(whole_scale),
+            Some(_) if size >= MAX_EXPONENT && digits_of(size) <= super::MAX_WHOLE_DIGITS => {
+                Err(SqlError::unsupported("an inexact power of thousands of digits"))
+            }
+            Some(_) => exponential(size, whole_scale, logarithm),
+            None => {
+                exponential(size, Numeric::scale_for(digits_of(size), &[self, exponent]), logarithm)
+            }
+        }
+    }
+}
+
+/// About how many digits e^`size` has before the point.
+fn digits_of(size: f64) -> i32 {
+    (size * LOG10_E).clamp(-1e6, 1e6) as i32
+}
+
+/// e to a power of about `size`, which `exponent` gives to as many places as are asked for.
+fn exponential(size: f64, scale: i32, exponent: impl Fn(i32) -> Large) -> Result<Numeric> {
+    if size >= MAX_EXPONENT {
+        return Err(overflow());
+    } else if size <= -MAX_EXPONENT {
+        return Numeric::ZERO.round(MAX_CHOSEN_SCALE);
+    }
+    let digits = scale + digits_of(size).max(0);
+    exponent(digits).exp(digits).round(scale).bounded()
 }

@@ -199,14 +199,14 @@ fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
         None => vec![0, 0, if number.signum() < 0 { NEGATIVE_INFINITY } else { INFINITY }, 32],
         Some(digits) if digits.significant.is_empty() => vec![0, 0, 0, digits.scale as u16],
         Some(digits) => {
-            let weight = (digits.point - 1).div_euclid(4);
+            let weight = digits.weight();
             let last = (digits.point - digits.significant.len() as i32).div_euclid(4);
             let sign = if digits.negative { NEGATIVE } else { 0 };
-            let group = |weight: i32| {
-                (0..4).rev().fold(0, |sum, i| sum * 10 + u16::from(digits.at(4 * weight + i)))
-            };
             let header = [(weight - last + 1) as u16, weight as u16, sign, digits.scale as u16];
-            header.into_iter().chain((last..=weight).rev().map(group)).collect()
+            header
+                .into_iter()
+                .chain((last..=weight).rev().map(|weight| digits.group(weight)))
+                .collect()
         }
     };
     out.extend(words.into_iter().flat_map(u16::to_be_bytes));

@@ -1,0 +1,107 @@
+//! Whatever a client sends, the outcome is a value or an error. Release builds abort on a panic.
+
+use ledgerline_value::{Body, Context, TimeZone, Type, Value, builtin, state, wire};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const FRAGMENTS: &str = "0|1|-1|7|12|24|60|2024|32767|2147483647|-2147483648|9223372036854775807|\
+    -9223372036854775808|1e308|1e-300|1e4000|.|.5|-|+|:|/| |,|é|日|{|}|[|]|(|)|\"|\\|=|%|$|*|_|T|P|Y|M|e|u|x|a|t|\
+    null|NaN|infinity|-infinity|day|year|ago|bc|pm|jan|UTC|epoch|week|hex|g|YYYY|MM|DD|HH12|TZH|US|FM|TH|999|%s|\
+    294276-12-31 23:59:59|4714-11-24 BC|5874897-12-31|178000000 years|-2147483648 days|2562047788 hours|\
+    {}|{1,NULL}|{{1},{2}}|[2147483646:2147483646]={1}|[1]|{\"a\":[1]}";
+
+fn random_text(rng: &mut SmallRng) -> String {
+    let fragments: Vec<_> = FRAGMENTS.split('|').collect();
+    let count = *[1, 1, 2, 3, 5, 8].choose(rng).expect("a count");
+    (0..count).map(|_| *fragments.choose(rng).expect("a fragment")).collect()
+}
+
+#[test]
+fn no_text_and_no_arguments_make_a_builtin_panic() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut context = Context::new();
+    context.time_zone = TimeZone::parse("Pacific/Apia").expect("a known zone");
+    let types = Type::BUILTIN.iter().cloned().chain([Type::Int4.array(), Type::Text.array()]);
+    let samples: Vec<(Type, Vec<Value>)> = types
+        .map(|ty| {
+            let parsed = (0..5000)
+                .filter_map(|_| wire::parse_text(&context, &ty, &random_text(&mut rng)).ok());
+            let values = parsed.collect();
+            (ty, values)
+        })
+        .collect();
+
+    // These are bounded, but take seconds to reach their bounds; the next test covers them.
+    let slow = ["repeat", "lpad", "rpad", "array_fill", "factorial"];
+    for function in builtin::all().filter(|function| !slow.contains(&function.name)) {
+        for _ in 0..300 {
+            let argument = |param: &Type| {
+                let ty = match param {
+                    Type::AnyArray | Type::AnyCompatibleArray => Type::Int4.array(),
+                    _ if param.is_polymorphic() || *param == Type::Any => Type::Int4,
+                    _ => param.clone(),
+                };
+                let value = samples.iter().find(|(known, _)| *known == ty)?.1.choose(&mut rng)?;
+                Some(if !function.strict && rng.random_ratio(1, 5) {
+                    Value::Null
+                } else {
+                    value.clone()
+                })
+            };
+            let Some(args) =
+                function.signature.params.iter().map(argument).collect::<Option<Vec<_>>>()
+            else {
+                break;
+            };
+            let outcome = match function.body {
+                Body::Scalar(call) => call(&context, &args),
+                Body::Set(call) => call(&context, &args)
+                    .and_then(|rows| rows.take(3).last().unwrap_or(Ok(Value::Null))),
+                Body::Aggregate(aggregate) => {
+                    let mut group = aggregate.start();
+                    (0..3)
+                        .try_for_each(|_| group.update(&context, &args))
+                        .and_then(|()| group.finish(&context))
+                }
+            };
+            match outcome {
+                Ok(value) => drop(wire::to_text(&context, &value)),
+                Err(error) => {
+                    assert_ne!(error.state, state::INTERNAL_ERROR, "{}{args:?}", function.name)
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn huge_results_are_refused_before_they_are_built() {
+    let (text, huge) = (Value::text("ab"), Value::from(i32::MAX));
+    for (name, types, args) in [
+        ("repeat", [Type::Text, Type::Int4], [text.clone(), huge.clone()]),
+        ("lpad", [Type::Text, Type::Int4], [text.clone(), huge.clone()]),
+        ("format", [Type::Text, Type::Text], [Value::text("%2000000000s"), text.clone()]),
+        (
+            "array_fill",
+            [Type::Text, Type::Int4.array()],
+            [text, Value::array([huge.clone(), huge])],
+        ),
+    ] {
+        let Body::Scalar(call) = builtin::function(name, &types).expect("a built-in").target.body
+        else {
+            unreachable!()
+        };
+        assert_eq!(
+            call(&Context::new(), &args).map_err(|error| error.state),
+            Err(state::PROGRAM_LIMIT_EXCEEDED)
+        );
+    }
+}
+
+#[test]
+fn deep_nesting_is_an_error_and_not_a_stack_overflow() {
+    for (ty, open) in [(Type::Json, "["), (Type::Jsonb, "{\"a\":"), (Type::Int4.array(), "{ ")] {
+        assert!(wire::parse_text(&Context::new(), &ty, &open.repeat(1_000_000)).is_err());
+    }
+}
