@@ -24,13 +24,14 @@ fn a_gap_is_filled_from_a_peer_unasked_though_the_nearest_is_dead() {
     simulate(2, 3, async |fleet| {
         fleet.commit(5, &[0, 1, 2]).await;
         fleet.machines[0].power_off();
-        fleet.commit(3, &[1]).await;
+        // Not made durable, so that the peer cannot flush them and offer a copy instead.
+        fleet.ship(3, &[1]).await;
         // Enough to touch every group, since only a later slice shows a gap.
         for _ in 0..40 {
-            fleet.commit(1, &[1]).await;
+            fleet.ship(1, &[1]).await;
             fleet.send(2, fleet.append(vec![fleet.model.batches.last().unwrap().shipment.clone()]));
         }
-        fleet.until_it_has(2, fleet.durable).await;
+        fleet.until_it_has(2, fleet.model.head()).await;
         assert!(fleet.metric(2, "storage_pulled_slices") > 0);
     });
 }
