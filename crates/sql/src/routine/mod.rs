@@ -1,24 +1,57 @@
 //! Calls of users' functions, procedures and triggers.
-#![allow(unused)]
 
-use ledgerline_value::{Result, Value};
+mod assign;
+mod compiled;
+mod fragment;
+mod interpreter;
+mod plpgsql;
+mod procedure;
+mod program;
+mod queries;
+mod raise;
 
-use crate::catalog::{Function, Relation, Trigger};
+use std::future::poll_fn;
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail};
+use pg_query::NodeEnum;
+use pg_query::protobuf::DoStmt;
+
+use self::compiled::Routine;
+pub(crate) use self::interpreter::Buffers;
+use self::interpreter::Frame;
+pub(crate) use self::procedure::ProcedureCall;
+use crate::catalog::{Function, Language, Relation, Trigger};
 use crate::{Command, Context, Rows};
 
-pub async fn call(cx: &mut Context, function: &Function, args: &mut [Value]) -> Result<Value> {
-    todo!()
+/// About what PostgreSQL's default stack allows.
+const MAX_CALL_DEPTH: usize = 1000;
+/// Enough for one level of calls and the compiling of a statement there, in an unoptimised build.
+const STACK_RESERVE: usize = if cfg!(debug_assertions) { 1 << 20 } else { 256 << 10 };
+
+/// `args` has every input, and is left with nulls.
+pub fn call<'a>(
+    cx: &'a mut Context,
+    function: &'a Function,
+    args: &'a mut [Value],
+) -> BoxFuture<'a, Result<Value>> {
+    invoke(cx, Invocation { function, args, table: None, set: None, may_commit: false })
 }
 
-pub async fn call_set(
-    cx: &mut Context,
-    function: &Function,
-    args: &mut [Value],
-    out: &mut Rows,
-) -> Result<()> {
-    todo!()
+/// Appends to `out`, which gets one column for each output column.
+pub fn call_set<'a>(
+    cx: &'a mut Context,
+    function: &'a Function,
+    args: &'a mut [Value],
+    out: &'a mut Rows,
+) -> BoxFuture<'a, Result<()>> {
+    let invocation = Invocation { function, args, table: None, set: Some(out), may_commit: false };
+    invoke(cx, invocation).map(|result| result.map(drop)).boxed()
 }
 
+/// Rows are by column id. Gives the row to go on with, or `None` to skip it.
 pub async fn fire_trigger(
     cx: &mut Context,
     table: &Relation,
@@ -27,10 +60,149 @@ pub async fn fire_trigger(
     old: Option<&[Value]>,
     new: Option<&[Value]>,
 ) -> Result<Option<Vec<Value>>> {
-    todo!()
+    let (Some(function), Type::Composite(shape)) =
+        (cx.catalog.function(trigger.function).cloned(), table.row_type())
+    else {
+        bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
+    };
+    let record = |row: Option<&[Value]>| match row {
+        Some(row) => {
+            let values = table.live_columns().map(|(id, _)| row[id].clone());
+            Value::record(shape.fields.clone(), values.collect())
+        }
+        None => Value::Null,
+    };
+    let count = trigger.arguments.len() as i32;
+    let arguments = trigger.arguments.iter().map(Value::text).collect();
+    let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
+    let args = &mut [
+        record(new),
+        record(old),
+        Value::text(&trigger.name),
+        Value::text(if trigger.before { "BEFORE" } else { "AFTER" }),
+        Value::text(if trigger.for_each_row { "ROW" } else { "STATEMENT" }),
+        Value::text(crate::session::verb(event)),
+        table.oid.into(),
+        Value::text(&table.name),
+        Value::text(&table.name),
+        Value::text(cx.catalog.schema_name(table.schema)),
+        count.into(),
+        (count > 0).then_some(arguments).into(),
+    ];
+    let invocation =
+        Invocation { function: &function, args, table: Some(table), set: None, may_commit: false };
+    let Value::Record(returned) = invoke(cx, invocation).await? else { return Ok(None) };
+    let mut row = vec![Value::Null; table.columns.len()];
+    for ((id, column), value) in table.live_columns().zip(&returned.values) {
+        row[id] = ledgerline_value::apply_typmod(value.clone(), &column.ty, column.typmod, false)?;
+    }
+    Ok(Some(row))
+}
+
+/// `DO`.
+pub(crate) fn run_inline<'a>(
+    cx: &'a mut Context,
+    statement: &'a DoStmt,
+    may_commit: bool,
+) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        let mut body = String::new();
+        for option in &statement.args {
+            let Some(NodeEnum::DefElem(option)) = &option.node else { continue };
+            let value = crate::session::option_text(option).unwrap_or_default();
+            match option.defname.as_str() {
+                "as" => body = value,
+                _ if value == "plpgsql" => {}
+                _ => return Err(SqlError::unsupported(format!("DO in language \"{value}\""))),
+            }
+        }
+        let routine = Routine::inline(cx, &body)?;
+        run(cx, &routine, &mut [], None, may_commit).await.map(drop)
+    })
 }
 
 /// Checks a body's syntax, for `CREATE FUNCTION`.
 pub fn validate(cx: &Context, function: &Function) -> Result<()> {
+    let is_trigger = function.returns == Type::Trigger;
+    if is_trigger && function.language == Language::Sql {
+        bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
+    }
+    if cx.session.settings.is_on("check_function_bodies") {
+        Routine::compile(cx, function, is_trigger.then_some(Type::Record))?;
+    }
     Ok(())
+}
+
+struct Invocation<'a> {
+    function: &'a Function,
+    args: &'a mut [Value],
+    /// Of the trigger that makes the call.
+    table: Option<&'a Relation>,
+    set: Option<&'a mut Rows>,
+    may_commit: bool,
+}
+
+fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, Result<Value>> {
+    Box::pin(async move {
+        let Invocation { function, args, table, set, may_commit } = invocation;
+        if table.is_none() && function.returns == Type::Trigger {
+            bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+        } else if table.is_none() && function.strict && args.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let plain = !function.security_definer && function.settings.is_empty();
+        let outer = (!plain).then(|| (cx.session.definer, cx.session.settings.mark()));
+        let result = async {
+            if !plain {
+                Box::pin(enter(cx, function)).await?;
+            }
+            let routine = Routine::cached(cx, function, table)?;
+            run(cx, &routine, args, set, may_commit && plain).await
+        };
+        let result = result.await;
+        if let Some((definer, mark)) = outer {
+            cx.session.definer = definer;
+            let names = function.settings.iter().map(|(name, _)| name.as_str());
+            cx.session.settings.restore(&mark, names)?;
+            cx.apply_settings();
+            cx.resolve_path();
+        }
+        result
+    })
+}
+
+/// Takes on the function's owner and settings.
+async fn enter(cx: &mut Context, function: &Function) -> Result<()> {
+    if function.security_definer {
+        cx.session.definer = Some(function.owner);
+        cx.resolve_path();
+    }
+    for (name, value) in &function.settings {
+        cx.set_setting(name, Some(value), true).await?;
+    }
+    Ok(())
+}
+
+async fn run(
+    cx: &mut Context,
+    routine: &Routine,
+    args: &mut [Value],
+    set: Option<&mut Rows>,
+    may_commit: bool,
+) -> Result<Value> {
+    if cx.session.call_depth >= MAX_CALL_DEPTH {
+        return Err(crate::parse::too_deep());
+    }
+    cx.session.call_depth += 1;
+    let buffers = cx.session.spare_buffers.take().unwrap_or_default();
+    let mut frame = Frame::new(routine, buffers, args, set, may_commit);
+    let result = {
+        // Each level of calls is polled from the one outside it, on the same stack.
+        let mut body = pin!(frame.run(cx));
+        poll_fn(|task| stacker::maybe_grow(STACK_RESERVE, 8 * STACK_RESERVE, || body.as_mut().poll(task)))
+            .await
+    };
+    cx.session.spare_buffers = Some(frame.into_buffers());
+    cx.session.call_depth -= 1;
+    result
 }

@@ -1,15 +1,21 @@
 //! The part of a session that a running statement can see.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 
 use ledgerline_value::{Result, SqlError};
 
 use super::settings::{Modes, Settings};
-use super::{Backend, Node, Notice, Severity};
+use super::{Backend, Clearance, Node, Notice, Severity};
+use crate::Context;
+use crate::routine::Buffers;
 use crate::catalog::Oid;
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
 const MAX_NOTICE_BYTES: usize = 16 << 20;
+
+/// Secret, so that no client can make its scope collide with another role's.
+static HASH_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 pub struct State {
     pub node: Arc<Node>,
@@ -25,9 +31,62 @@ pub struct State {
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
+    pub(super) in_transaction: bool,
+    /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
+    pub(crate) has_queried: bool,
+    /// What ended transactions have left for the next reply to wait on.
+    pub(super) owed: Clearance,
+    pub(super) applied_settings: u64,
+    /// A keyed hash of the role, the search path and the time zone.
+    naming: u64,
+    pub(crate) call_depth: usize,
+    pub(crate) spare_buffers: Option<Buffers>,
+}
+
+/// All that compiling depends on. What was compiled in one scope is good in any session with the
+/// same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Scope {
+    catalog: u64,
+    naming: u64,
+}
+
+impl Context {
+    #[inline]
+    pub(crate) fn scope(&self) -> Scope {
+        Scope { catalog: self.catalog.generation(), naming: self.session.naming }
+    }
+
+    /// Call when `path` or the time zone has changed.
+    pub(crate) fn update_scope(&mut self) {
+        let time_zone = self.session.settings.get("TimeZone");
+        self.session.naming = HASH_KEY.hash_one((&self.path, time_zone));
+    }
 }
 
 impl State {
+    pub(super) fn new(node: Arc<Node>, backend: Arc<Backend>) -> State {
+        let settings = Settings::new();
+        State {
+            node,
+            backend,
+            modes: settings.default_modes,
+            login_role: settings.session_role,
+            settings,
+            definer: None,
+            in_block: false,
+            notices: Vec::new(),
+            notice_bytes: 0,
+            in_transaction: false,
+            has_queried: false,
+            owed: Clearance::default(),
+            applied_settings: 0,
+            naming: 0,
+            call_depth: 0,
+            spare_buffers: None,
+        }
+    }
+
     /// `current_user`.
     #[inline]
     pub fn role(&self) -> Oid {

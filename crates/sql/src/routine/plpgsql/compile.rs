@@ -2,11 +2,11 @@
 
 use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error};
 
-use super::program::{Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target};
+use crate::routine::program::{Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target};
 use super::tokens::Tokens;
 use crate::Context;
 use crate::routine::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
-use crate::routine::types;
+
 
 /// The compiler recurses once for each level of nested blocks, loops and branches.
 const MAX_NESTING: usize = 64;
@@ -78,7 +78,7 @@ impl Compiler<'_> {
             self.tokens.expect("variable_conflict")?;
             self.program.namespace.conflict = match self.tokens.name()?.as_str() {
                 "error" => Conflict::Error,
-                "use_variable" => Conflict::UseVariable,
+                "use_variable" => return Err(SqlError::unsupported("#variable_conflict use_variable")),
                 "use_column" => Conflict::UseColumn,
                 _ => return Err(self.tokens.unexpected()),
             };
@@ -303,7 +303,7 @@ impl Compiler<'_> {
         let start = self.tokens.at;
         let names = self.tokens.dotted_name()?;
         if self.tokens.take("% rowtype") {
-            return Ok((types::of_row(self.cx, &names)?, NO_TYPMOD));
+            return Ok((super::types::of_row(self.cx, &names)?, NO_TYPMOD));
         }
         if self.tokens.take("% type") {
             let namespace = &self.program.namespace;
@@ -312,11 +312,11 @@ impl Compiler<'_> {
                     let variable = &namespace.variables[slot];
                     Ok((variable.ty.clone(), variable.typmod))
                 }
-                _ => types::of_column(self.cx, &names),
+                _ => super::types::of_column(self.cx, &names),
             };
         }
         self.tokens.at = start;
-        types::named(self.cx, self.tokens.text_until(stops)?)
+        super::types::named(self.cx, self.tokens.text_until(stops)?)
     }
 
     fn statements(&mut self) -> Result<()> {

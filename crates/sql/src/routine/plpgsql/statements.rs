@@ -3,7 +3,7 @@
 use ledgerline_value::{Result, SqlError, SqlState, Type, bail};
 
 use super::compile::{Compiler, Cursor, Enclosing, Returning};
-use super::program::{Diagnostic, Into, Op, Query, Raise, Source, Target};
+use crate::routine::program::{Diagnostic, Into, Op, Query, Raise, Source, Target};
 use crate::routine::fragment::Fragment;
 use crate::session::Severity;
 
@@ -258,7 +258,7 @@ impl Compiler<'_> {
         let stacked = !self.tokens.take("current") && self.tokens.take("stacked");
         self.tokens.expect("diagnostics")?;
         if stacked && !self.enclosing.iter().any(|inside| matches!(inside, Enclosing::Handler)) {
-            let state = SqlState::parse("0Z002").expect("a well-formed code");
+            let state = crate::routine::raise::outside_handler();
             self.raise_fixed(state, "GET STACKED DIAGNOSTICS cannot be used outside an exception handler");
         }
         let items = self.list(|this| {

@@ -116,7 +116,7 @@ impl Modes {
 }
 
 impl Settings {
-    pub fn new(session_role: Oid) -> Settings {
+    pub(super) fn new() -> Settings {
         let values = Arc::new(Values {
             text: BTreeMap::new(),
             search_path: vec!["$user".to_owned(), "public".to_owned()],
@@ -132,7 +132,7 @@ impl Settings {
                 read_only: false,
                 deferrable: false,
             },
-            session_role,
+            session_role: crate::catalog::PUBLIC,
             role: None,
         });
         let now = Mark { current: values.clone(), lasting: values.clone() };
@@ -202,6 +202,18 @@ impl Settings {
             self.now = mark;
             self.version += 1;
         }
+    }
+
+    /// Ends the effect of a function's `SET` clauses.
+    pub(crate) fn restore<'a>(&mut self, mark: &Mark, names: impl Iterator<Item = &'a str>) -> Result<()> {
+        let outer = &mark.current;
+        for name in names {
+            match table::find(name).map_or(name, |known| known.name) {
+                "role" | "session_authorization" => self.set_roles(outer.session_role, outer.role, true)?,
+                name => self.set(name, outer.get(name), true)?,
+            }
+        }
+        Ok(())
     }
 
     #[inline]

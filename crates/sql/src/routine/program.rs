@@ -1,4 +1,4 @@
-//! A compiled PL/pgSQL body: numbered variables and a flat list of steps with jumps, so that
+//! A compiled routine: numbered variables and a flat list of steps with jumps, so that
 //! running it takes no recursion and no look-up by name.
 
 use ledgerline_value::{SqlState, Type};
@@ -43,6 +43,8 @@ pub enum Op {
     Return(Option<Fragment>),
     ReturnNext(Option<Fragment>),
     ReturnQuery(Query),
+    /// Returns the first row, as the last statement of a SQL function does.
+    ReturnFirst(Fragment),
     /// Control reached the end of the body.
     End,
     Raise(Box<Raise>),

@@ -1,0 +1,139 @@
+//! Putting values into variables, with PL/pgSQL's conversions.
+
+use std::sync::Arc;
+
+use ledgerline_value::{
+    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, error, wire,
+};
+
+use super::interpreter::Frame;
+use super::program::{Target, is_row};
+use crate::{Context, ResultColumn};
+
+/// An assignment cast if there is one, and otherwise by way of text.
+#[inline]
+pub fn convert(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
+    if from == to || value.is_null() { Ok(value) } else { convert_other(cx, value, from, to) }
+}
+
+fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
+    match (value, to) {
+        (value @ Value::Record(_), Type::Record) => Ok(value),
+        (Value::Record(record), Type::Composite(shape)) => {
+            let Record { fields, values } = Arc::unwrap_or_clone(record);
+            let typed = values.into_iter().zip(fields.iter().map(|field| &field.ty));
+            Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
+        }
+        (_, Type::Record) => {
+            bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
+        }
+        (value, _) => match Cast::find(from, to, Coercion::Assignment) {
+            Some(cast) => cast.apply(&cx.env, value),
+            None => wire::parse_text(&cx.env, to, &wire::to_text(&cx.env, &value)),
+        },
+    }
+}
+
+/// Converts by position. Surplus values are dropped and missing ones are null.
+pub fn reshape<'a>(
+    cx: &Context,
+    mut values: impl Iterator<Item = (Value, &'a Type)>,
+    fields: &[Field],
+) -> Result<Vec<Value>> {
+    let next = |field: &Field| match values.next() {
+        Some((value, ty)) => convert(cx, value, ty, &field.ty),
+        None => Ok(Value::Null),
+    };
+    fields.iter().map(next).collect()
+}
+
+pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Value {
+    let field = |column: &ResultColumn| Field { name: column.name.clone(), ty: column.ty.clone() };
+    Value::record(columns.iter().map(field).collect(), values)
+}
+
+impl Frame<'_> {
+    pub fn assign(&mut self, cx: &Context, target: &Target, value: Value, from: &Type) -> Result<()> {
+        let variable = &self.routine.program.namespace.variables[target.slot];
+        if target.field.is_some() || !target.subscripts.is_empty() {
+            return self.assign_part(cx, target, value, from);
+        }
+        let mut value = convert(cx, value, from, &variable.ty)?;
+        if variable.typmod != NO_TYPMOD {
+            value = apply_typmod(value, &variable.ty, variable.typmod, false)?;
+        }
+        if variable.not_null && value.is_null() {
+            bail!(
+                NULL_VALUE_NOT_ALLOWED,
+                "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                variable.name
+            );
+        }
+        self.values[target.slot] = value;
+        Ok(())
+    }
+
+    fn assign_part(&mut self, cx: &Context, target: &Target, value: Value, from: &Type) -> Result<()> {
+        let variable = &self.routine.program.namespace.variables[target.slot];
+        let subscripts = target.subscripts.iter().map(|&slot| self.values[slot].as_int());
+        let Some(subscripts) = subscripts.collect::<Option<Vec<_>>>() else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+        };
+        let (mut place, mut ty, mut typmod) = (&mut self.values[target.slot], &variable.ty, variable.typmod);
+        if let Some(name) = &target.field {
+            if let (Value::Null, Type::Composite(shape)) = (&*place, ty) {
+                *place = Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()]);
+            }
+            let Value::Record(record) = place else {
+                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{}\" is not assigned yet", variable.name);
+            };
+            let Record { fields, values } = Arc::make_mut(record);
+            let Some(at) = fields.iter().position(|field| field.name == *name) else {
+                bail!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", variable.name);
+            };
+            (place, ty, typmod) = (&mut values[at], &fields[at].ty, NO_TYPMOD);
+        }
+        if subscripts.is_empty() {
+            *place = convert(cx, value, from, ty)?;
+            return Ok(());
+        }
+        let element = ty.element().ok_or_else(|| match ty {
+            Type::Jsonb => error!(FEATURE_NOT_SUPPORTED, "assignment to a subscript of jsonb is not supported"),
+            _ => error!(DATATYPE_MISMATCH, "cannot subscript type {ty} because it does not support subscripting"),
+        })?;
+        let value = apply_typmod(convert(cx, value, from, element)?, element, typmod, false)?;
+        match place {
+            Value::Array(array) => Arc::make_mut(array).set(&subscripts, value),
+            _ => {
+                let mut array = Array::default();
+                array.set(&subscripts, value).map(|()| *place = array.into())
+            }
+        }
+    }
+
+    /// `INTO`: one row variable takes it all, or each target takes a column.
+    pub fn assign_row(
+        &mut self,
+        cx: &Context,
+        targets: &[Target],
+        columns: &[ResultColumn],
+        row: Option<&mut [Value]>,
+    ) -> Result<()> {
+        let mut values = row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
+        if let [only] = targets
+            && self.takes_row(only)
+        {
+            let record = record_of_row(columns, values.take(columns.len()).collect());
+            return self.assign(cx, only, record, &Type::Unknown);
+        }
+        for (index, target) in targets.iter().enumerate() {
+            let ty = columns.get(index).map_or(&Type::Unknown, |column| &column.ty);
+            self.assign(cx, target, values.next().unwrap_or_default(), ty)?;
+        }
+        Ok(())
+    }
+
+    fn takes_row(&self, target: &Target) -> bool {
+        target.field.is_none() && is_row(&self.routine.program.namespace.variables[target.slot].ty)
+    }
+}

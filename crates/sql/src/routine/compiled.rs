@@ -1,0 +1,174 @@
+//! A routine made ready to run, and the cache that keeps it so.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, SqlError, Type, bail};
+use rustc_hash::FxHashMap;
+
+use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
+use super::plpgsql::{self, Returning};
+use super::program::{Op, Program, Query, Step};
+use crate::Context;
+use crate::catalog::{Function, Language, Oid, ParameterMode, Relation};
+use crate::parse::parse;
+use crate::session::Scope;
+
+/// For each thread. A cache that reaches it starts again.
+const MAX_CACHED_ROUTINES: usize = 512;
+
+/// In the order in which [`super::fire_trigger`] gives them, after `new` and `old`.
+const TRIGGER_VARIABLES: [(&str, Type); 9] = [
+    ("tg_name", Type::Name),
+    ("tg_when", Type::Text),
+    ("tg_level", Type::Text),
+    ("tg_op", Type::Text),
+    ("tg_relid", Type::Oid),
+    ("tg_relname", Type::Name),
+    ("tg_table_name", Type::Name),
+    ("tg_table_schema", Type::Name),
+    ("tg_nargs", Type::Int4),
+];
+
+pub struct Routine {
+    pub program: Program,
+    pub language: Language,
+    pub is_procedure: bool,
+    /// As an error's context names it.
+    pub title: String,
+    pub inputs: Vec<Slot>,
+    pub outputs: Vec<Slot>,
+    /// Of the result, or of one item of a set.
+    pub result: Type,
+    /// Whether control may reach the end without `RETURN`.
+    pub may_fall_off: bool,
+}
+
+/// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
+type Key = (Oid, Option<Oid>, Scope);
+
+thread_local! {
+    // Kept by thread so that reference counts, here and in the plans, stay in one core's cache.
+    static CACHE: RefCell<FxHashMap<Key, Arc<Routine>>> = RefCell::default();
+}
+
+impl Routine {
+    pub fn cached(cx: &Context, function: &Function, table: Option<&Relation>) -> Result<Arc<Routine>> {
+        let key = (function.oid, table.map(|table| table.oid), cx.scope());
+        if let Some(routine) = CACHE.with_borrow(|cache| cache.get(&key).cloned()) {
+            return Ok(routine);
+        }
+        // A statement that began before some DDL may hold an older definition than the key names.
+        let is_current = cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
+            && table.is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
+        let routine = Arc::new(Routine::compile(cx, function, table.map(Relation::row_type))?);
+        if is_current {
+            CACHE.with_borrow_mut(|cache| {
+                if cache.len() >= MAX_CACHED_ROUTINES {
+                    cache.clear();
+                }
+                cache.insert(key, routine.clone());
+            });
+        }
+        Ok(routine)
+    }
+
+    pub fn compile(cx: &Context, function: &Function, row: Option<Type>) -> Result<Routine> {
+        let is_sql = function.language == Language::Sql;
+        let (mut namespace, mut inputs, mut outputs) = (Namespace::default(), vec![], vec![]);
+        for parameter in &function.parameters {
+            let is_input = matches!(parameter.mode, ParameterMode::In | ParameterMode::InOut);
+            if parameter.ty.is_polymorphic() {
+                return Err(SqlError::unsupported("a polymorphic parameter"));
+            } else if is_sql && !is_input {
+                continue;
+            }
+            let variable = Variable::new(&parameter.name, parameter.ty.clone());
+            let slot = namespace.declare(&function.name, &parameter.name, variable);
+            namespace.name(&function.name, &format!("${}", slot + 1), slot);
+            inputs.extend(is_input.then_some(slot));
+            outputs.extend((parameter.mode != ParameterMode::In && !is_sql).then_some(slot));
+        }
+        namespace.parameters = namespace.variables.len();
+
+        let mut result = function.result_type();
+        if function.is_procedure {
+            result = super::procedure::output_type(function);
+        }
+        if let Some(row) = row {
+            let rows = [("new", row.clone()), ("old", row.clone())];
+            let arguments = [("tg_argv", Type::Text.array())];
+            for (name, ty) in rows.into_iter().chain(TRIGGER_VARIABLES).chain(arguments) {
+                inputs.push(namespace.declare(&function.name, name, Variable::new(name, ty)));
+            }
+            result = row;
+        }
+        let returning = match (function.returns_set, !outputs.is_empty()) {
+            (true, of_outputs) => Returning::Set { of_outputs },
+            (false, false) if result != Type::Void => Returning::Value,
+            (false, _) => Returning::Nothing,
+        };
+        let (program, title) = if is_sql {
+            let program = compile_sql(function, namespace, returning);
+            (program, format!("SQL function \"{}\"", function.name))
+        } else {
+            let types: Vec<_> = function.inputs().map(|input| input.ty.to_string()).collect();
+            let program = plpgsql::compile(cx, &function.body, namespace, returning);
+            (program, format!("PL/pgSQL function {}({})", function.name, types.join(",")))
+        };
+        Ok(Routine {
+            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            language: function.language,
+            is_procedure: function.is_procedure,
+            title,
+            inputs,
+            outputs,
+            result,
+            may_fall_off: returning != Returning::Value,
+        })
+    }
+
+    /// The body of a `DO`.
+    pub fn inline(cx: &Context, body: &str) -> Result<Routine> {
+        let title = "PL/pgSQL function inline_code_block".to_owned();
+        let program = plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing);
+        Ok(Routine {
+            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            language: Language::PlPgSql,
+            is_procedure: false,
+            title,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+            result: Type::Void,
+            may_fall_off: true,
+        })
+    }
+}
+
+/// A position in a body would point at the wrong place in the client's statement.
+pub fn in_body(mut error: SqlError, frame: String) -> SqlError {
+    error.position = None;
+    error.with_context(frame)
+}
+
+/// A SQL function is a program without jumps, whose last statement gives its result.
+fn compile_sql(function: &Function, mut namespace: Namespace, returning: Returning) -> Result<Program> {
+    namespace.conflict = Conflict::UseColumn;
+    let statements = parse(&function.body)?;
+    let count = statements.len();
+    if count == 0 && returning != Returning::Nothing {
+        bail!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {}", function.returns);
+    }
+    let ops = statements.into_iter().enumerate().map(|(index, statement)| {
+        let gives = if index + 1 == count { returning } else { Returning::Nothing };
+        let fragment = Fragment::new(statement.node, gives == Returning::Value, namespace.visible);
+        match gives {
+            Returning::Value => Op::ReturnFirst(fragment),
+            Returning::Set { .. } => Op::ReturnQuery(Query::Static(fragment)),
+            Returning::Nothing => Op::Run { query: Query::Static(fragment), into: None, discard: true },
+        }
+    });
+    let steps = ops.chain([Op::End]).zip(1..).map(|(op, line)| Step { op, line, what: "" }).collect();
+    let found = namespace.add(Variable::new("", Type::Bool));
+    Ok(Program { namespace, steps, iterations: 0, found })
+}

@@ -1,0 +1,369 @@
+//! Runs a program's steps.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state};
+
+use super::assign::convert;
+use super::compiled::{Routine, in_body};
+use super::fragment::{Form, Fragment, Slot};
+use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
+use crate::catalog::Language;
+use crate::session::{Savepoint, Stream};
+use crate::{Context, Rows};
+
+/// What a call needs on the heap. The session keeps the last call's for the next.
+#[derive(Default)]
+pub struct Buffers {
+    values: Vec<Value>,
+    stream: Stream,
+}
+
+pub struct Frame<'a> {
+    pub routine: &'a Routine,
+    pub values: Vec<Value>,
+    /// For the statement that is running.
+    pub stream: Stream,
+    pub iterations: Vec<Option<Iterating>>,
+    protected: Vec<Protected<'a>>,
+    /// The errors whose handlers are running, innermost last.
+    pub handling: Vec<SqlError>,
+    pub row_count: u64,
+    pub set: Option<&'a mut Rows>,
+    pub set_bytes: usize,
+    may_commit: bool,
+}
+
+pub struct Iterating {
+    items: Items,
+    any: bool,
+}
+
+enum Items {
+    Range { next: i64, last: i64, step: i64 },
+    Array { array: Arc<Array>, element: Type, next: usize },
+    Rows(Stream),
+}
+
+/// An open block that has an `EXCEPTION` section.
+struct Protected<'a> {
+    savepoint: Savepoint,
+    handlers: &'a [Handler],
+    state: Slot,
+    message: Slot,
+    handling: usize,
+}
+
+enum Flow {
+    Next,
+    Jump(StepIndex),
+    Return(Value),
+}
+
+impl<'a> Frame<'a> {
+    pub fn new(
+        routine: &'a Routine,
+        Buffers { mut values, stream }: Buffers,
+        args: &mut [Value],
+        set: Option<&'a mut Rows>,
+        may_commit: bool,
+    ) -> Frame<'a> {
+        let program = &routine.program;
+        values.resize(program.namespace.variables.len(), Value::Null);
+        for (&slot, argument) in routine.inputs.iter().zip(args) {
+            values[slot] = std::mem::take(argument);
+        }
+        values[program.found] = Value::Bool(false);
+        Frame {
+            routine,
+            values,
+            stream,
+            iterations: (0..program.iterations).map(|_| None).collect(),
+            protected: Vec::new(),
+            handling: Vec::new(),
+            row_count: 0,
+            set,
+            set_bytes: 0,
+            may_commit,
+        }
+    }
+
+    pub fn into_buffers(mut self) -> Buffers {
+        self.values.clear();
+        self.stream.close();
+        Buffers { values: self.values, stream: self.stream }
+    }
+
+    pub async fn run(&mut self, cx: &mut Context) -> Result<Value> {
+        let (routine, mut at) = (self.routine, 0);
+        loop {
+            let step = &routine.program.steps[at];
+            at = match self.step(cx, &step.op).await {
+                Ok(Flow::Next) => at + 1,
+                Ok(Flow::Jump(to)) if to > at => to,
+                Ok(Flow::Jump(to)) => cx.breathe().await.map(|()| to)?,
+                Ok(Flow::Return(value)) => return Ok(value),
+                Err(error) => {
+                    let frame = match (routine.language, &step.op) {
+                        (Language::Sql, _) => format!("{} statement {}", routine.title, step.line),
+                        (_, Op::End) => routine.title.clone(),
+                        _ => format!("{} line {} at {}", routine.title, step.line, step.what),
+                    };
+                    self.catch(cx, in_body(error, frame))?
+                }
+            };
+        }
+    }
+
+    /// The steps of a short transaction. The rest are boxed, to keep every call's future small.
+    async fn step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
+        match op {
+            Op::Assign(target, None) => self.assign(cx, target, Value::Null, &Type::Unknown)?,
+            Op::Assign(target, Some(value)) => {
+                let (value, ty) = self.evaluate(cx, value).await?;
+                self.assign(cx, target, value, &ty)?;
+            }
+            Op::Jump(to) => return Ok(Flow::Jump(*to)),
+            Op::JumpUnless(condition, to) => {
+                if !self.evaluate_as(cx, condition, &Type::Bool).await?.is_true() {
+                    return Ok(Flow::Jump(*to));
+                }
+            }
+            Op::Run { query, into, discard } => self.run_query(cx, query, into.as_ref(), *discard).await?,
+            Op::Return(Some(value)) => {
+                let (value, ty) = self.evaluate(cx, value).await?;
+                return self.result(cx, value, &ty).map(Flow::Return);
+            }
+            Op::End if !self.routine.may_fall_off => {
+                bail!(FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "control reached end of function without RETURN")
+            }
+            Op::Return(None) | Op::End => return Ok(Flow::Return(self.outputs())),
+            Op::EnterProtected { handlers, state, message } => {
+                let (savepoint, handling) = (cx.savepoint(), self.handling.len());
+                self.protected.push(Protected { savepoint, handlers, state: *state, message: *message, handling });
+            }
+            Op::LeaveProtected => drop(self.protected.pop()),
+            Op::LeaveHandler => drop(self.handling.pop()),
+            _ => return Box::pin(self.rarer_step(cx, op)).await,
+        }
+        Ok(Flow::Next)
+    }
+
+    async fn rarer_step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
+        match op {
+            Op::Call { statement, outputs } => self.call(cx, statement, outputs).await?,
+            Op::Start(iteration, source) => {
+                if let (Source::Cursor(name, _), Some(_)) = (source, &self.iterations[*iteration]) {
+                    bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
+                }
+                let items = self.start(cx, source).await?;
+                self.iterations[*iteration] = Some(Iterating { items, any: false });
+            }
+            Op::Next { iteration, targets, done } => {
+                if !self.advance(cx, *iteration, targets, false).await? {
+                    return Ok(Flow::Jump(*done));
+                }
+            }
+            Op::Finish(iteration) => {
+                let any = self.iterations[*iteration].take().is_some_and(|finished| finished.any);
+                self.set_found(any);
+            }
+            Op::Fetch(iteration, targets) => {
+                let found = self.advance(cx, *iteration, targets, true).await?;
+                self.row_count = found.into();
+                self.set_found(found);
+            }
+            Op::Close(iteration) => drop(self.iterations[*iteration].take().ok_or_else(not_open)?),
+            Op::ReturnNext(None) => self.return_next(self.outputs())?,
+            Op::ReturnNext(Some(value)) => {
+                let (value, ty) = self.evaluate(cx, value).await?;
+                self.return_next(self.result(cx, value, &ty)?)?;
+            }
+            Op::ReturnQuery(query) => self.return_query(cx, query).await?,
+            Op::ReturnFirst(query) => return self.return_first(cx, query).await.map(Flow::Return),
+            Op::Raise(raise) => self.raise(cx, raise).await?,
+            Op::Reraise => return Err(self.reraise()),
+            Op::Assert { condition, message } => self.assert(cx, condition, message.as_ref()).await?,
+            Op::Diagnostics(target, item) => {
+                let (value, ty) = self.diagnostic(*item);
+                self.assign(cx, target, value, &ty)?;
+            }
+            Op::EndTransaction { commit } => self.end_transaction(cx, *commit).await?,
+            _ => unreachable!("`step` runs the others"),
+        }
+        Ok(Flow::Next)
+    }
+
+    pub fn set_found(&mut self, found: bool) {
+        self.values[self.routine.program.found] = Value::Bool(found);
+    }
+
+    pub async fn evaluate(&mut self, cx: &mut Context, fragment: &Fragment) -> Result<(Value, Type)> {
+        let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
+        let Form::Scalar(scalar) = &variant.form else {
+            return Box::pin(self.evaluate_query(cx, fragment)).await;
+        };
+        let value = match scalar.eval_now(cx, &self.values) {
+            Some(value) => value,
+            None => Box::pin(scalar.eval(cx, &self.values)).await,
+        };
+        Ok((value?, scalar.ty.clone()))
+    }
+
+    pub async fn evaluate_as(&mut self, cx: &mut Context, fragment: &Fragment, ty: &Type) -> Result<Value> {
+        let (value, from) = self.evaluate(cx, fragment).await?;
+        convert(cx, value, &from, ty)
+    }
+
+    /// Converts what `RETURN` was given.
+    pub fn result(&self, cx: &Context, value: Value, from: &Type) -> Result<Value> {
+        if let Type::Composite(shape) = &self.routine.result {
+            match &value {
+                Value::Record(record) if record.values.len() != shape.fields.len() => {
+                    bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
+                }
+                Value::Record(_) | Value::Null => {}
+                _ => bail!(DATATYPE_MISMATCH, "cannot return non-composite value from function returning composite type"),
+            }
+        }
+        convert(cx, value, from, &self.routine.result)
+    }
+
+    fn outputs(&self) -> Value {
+        let Routine { outputs, result, is_procedure, .. } = self.routine;
+        match (&outputs[..], result) {
+            ([], _) => Value::VOID,
+            (&[only], _) if !is_procedure => self.values[only].clone(),
+            (_, Type::Composite(shape)) => {
+                let values = outputs.iter().map(|&slot| self.values[slot].clone());
+                Value::record(shape.fields.clone(), values.collect())
+            }
+            _ => Value::Null,
+        }
+    }
+
+    async fn start(&mut self, cx: &mut Context, source: &Source) -> Result<Items> {
+        match source {
+            Source::Range { from, to, by, reverse } => {
+                let mut numbers = [1; 3];
+                let parts = [(Some(from), "lower bound"), (Some(to), "upper bound"), (by.as_ref(), "BY value")];
+                for (number, (fragment, name)) in numbers.iter_mut().zip(parts) {
+                    let Some(fragment) = fragment else { continue };
+                    let value = self.evaluate_as(cx, fragment, &Type::Int4).await?.as_int();
+                    *number = value.ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null"))?;
+                }
+                let [next, last, step] = numbers;
+                if step <= 0 {
+                    bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+                }
+                Ok(Items::Range { next, last, step: if *reverse { -step } else { step } })
+            }
+            Source::Array(array) => match self.evaluate(cx, array).await? {
+                (Value::Array(array), Type::Array(element)) => {
+                    Ok(Items::Array { array, element: (*element).clone(), next: 0 })
+                }
+                (Value::Null, _) => bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"),
+                (_, ty) => bail!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}"),
+            },
+            Source::Query(query) | Source::Cursor(_, query) => {
+                self.open(cx, query, 1).await?;
+                if self.stream.columns().is_none() {
+                    bail!(INVALID_CURSOR_DEFINITION, "cannot open a query that returns no rows as a cursor");
+                }
+                Ok(Items::Rows(std::mem::take(&mut self.stream)))
+            }
+        }
+    }
+
+    /// Assigns the next item, and says whether there was one.
+    async fn advance(&mut self, cx: &mut Context, at: Iteration, targets: &[Target], fetch: bool) -> Result<bool> {
+        let mut iterating = self.iterations[at].take().ok_or_else(not_open)?;
+        let found = match &mut iterating.items {
+            Items::Range { next, last, step } => {
+                let found = if *step > 0 { next <= last } else { next >= last };
+                self.values[targets[0].slot] = Value::Int(*next);
+                *next += *step;
+                found
+            }
+            Items::Array { array, element, next } => {
+                let item = array.items().get(*next);
+                *next += 1;
+                match (item, targets) {
+                    (None, _) => {}
+                    (Some(item), [target]) => self.assign(cx, target, item.clone(), element)?,
+                    _ => return Err(SqlError::unsupported("FOREACH with several variables")),
+                }
+                item.is_some()
+            }
+            Items::Rows(stream) => {
+                let found = stream.advance(cx, usize::MAX).await?;
+                // A loop that ran leaves its last row in the variables.
+                if found || fetch || !iterating.any {
+                    let (columns, row) = stream.current();
+                    self.assign_row(cx, targets, columns, row)?;
+                }
+                found
+            }
+        };
+        iterating.any |= found;
+        self.iterations[at] = Some(iterating);
+        Ok(found)
+    }
+
+    /// Finds the handler for an error, and undoes the work of its block.
+    #[cold]
+    fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
+        let by_others = error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
+        let matches = |handler: &&Handler| {
+            let mut conditions = handler.conditions.iter();
+            conditions.any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
+        };
+        while let Some(block) = self.protected.pop()
+            && cx.session.check_interrupt().is_ok()
+        {
+            if let Some(handler) = block.handlers.iter().find(matches) {
+                self.stream.close();
+                cx.return_to(&block.savepoint);
+                self.values[block.state] = Value::text(error.state.as_str());
+                self.values[block.message] = Value::text(&error.message);
+                self.handling.truncate(block.handling);
+                self.handling.push(error);
+                return Ok(handler.start);
+            }
+        }
+        Err(error)
+    }
+
+    /// Whether a `COMMIT` here, or in what this calls, would break no one's expectations.
+    pub fn may_commit(&self) -> bool {
+        self.may_commit && self.protected.is_empty() && self.routine.language == Language::PlPgSql
+    }
+
+    /// Reads open loops to their ends, so that they outlive the transaction.
+    pub async fn detach_loops(&mut self, cx: &mut Context) -> Result<()> {
+        for iterating in self.iterations.iter_mut().flatten() {
+            if let Items::Rows(stream) = &mut iterating.items {
+                stream.materialize(cx).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_transaction(&mut self, cx: &mut Context, commit: bool) -> Result<()> {
+        if !self.may_commit() {
+            bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+        }
+        self.detach_loops(cx).await?;
+        if commit {
+            cx.commit().await?;
+        } else {
+            cx.roll_back();
+        }
+        cx.begin();
+        cx.refresh_catalog().await
+    }
+}
+
+fn not_open() -> SqlError {
+    error!(NULL_VALUE_NOT_ALLOWED, "cursor variable is null")
+}

@@ -1,0 +1,8 @@
+//! PL/pgSQL's grammar. The SQL inside it is left to PostgreSQL's parser.
+
+mod compile;
+mod statements;
+mod tokens;
+mod types;
+
+pub use compile::{Returning, compile};

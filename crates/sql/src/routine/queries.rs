@@ -1,0 +1,255 @@
+//! The steps that run SQL statements.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value, bail, error};
+use pg_query::NodeEnum;
+
+use super::ProcedureCall;
+use super::assign::{convert, record_of_row, reshape};
+use super::fragment::{Form, Fragment};
+use super::interpreter::Frame;
+use super::program::{Into, Query, Target};
+use crate::catalog::Language;
+use crate::parse::parse;
+use crate::session::{check_held_bytes, run_utility};
+use crate::{Command, Context, Plan, ResultColumn, compile};
+
+impl Frame<'_> {
+    /// Starts the statement in `self.stream`.
+    pub async fn open(&mut self, cx: &mut Context, query: &Query, first: usize) -> Result<()> {
+        match query {
+            Query::Static(fragment) => self.open_static(cx, fragment, first).await,
+            Query::Dynamic { text, using } => Box::pin(self.open_dynamic(cx, text, using, first)).await,
+        }
+    }
+
+    async fn open_static(&mut self, cx: &mut Context, fragment: &Fragment, first: usize) -> Result<()> {
+        loop {
+            let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
+            match &variant.form {
+                Form::Plan(plan) => {
+                    if self.stream.start(cx, plan, &self.values, first).await? {
+                        return Ok(());
+                    }
+                }
+                Form::Call(call) => {
+                    self.stream.close();
+                    return Box::pin(call.run(cx, &self.values, false)).await.map(drop);
+                }
+                Form::Utility => return self.utility(cx, &fragment.node).await,
+                Form::Scalar(_) => return Err(SqlError::internal("an expression lost its plan")),
+            }
+        }
+    }
+
+    async fn utility(&mut self, cx: &mut Context, node: &NodeEnum) -> Result<()> {
+        self.stream.close();
+        if cx.exec.pinned.is_some() {
+            bail!(FEATURE_NOT_SUPPORTED, "this statement is not allowed in a non-volatile function");
+        }
+        run_utility(cx, node, false).await.map(drop)
+    }
+
+    async fn open_dynamic(&mut self, cx: &mut Context, text: &Fragment, using: &[Fragment], first: usize) -> Result<()> {
+        let text = self.evaluate_as(cx, text, &Type::Text).await?;
+        let Some(text) = text.as_str() else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        };
+        let (mut params, mut types) = (Vec::new(), Vec::new());
+        for argument in using {
+            let (value, ty) = self.evaluate(cx, argument).await?;
+            params.push(value);
+            types.push(Some(if ty == Type::Unknown { Type::Text } else { ty }));
+        }
+        self.stream.close();
+        for statement in parse(text)? {
+            self.stream.finish(cx).await?;
+            match &statement.node {
+                NodeEnum::CallStmt(call) => {
+                    let call = ProcedureCall::compile(cx, call, &types, None)?;
+                    if !call.output_positions.is_empty() {
+                        return Err(SqlError::unsupported("EXECUTE of a CALL that has outputs"));
+                    }
+                    self.stream.close();
+                    call.run(cx, &params, false).await?;
+                }
+                node if Plan::accepts(node) => loop {
+                    cx.refresh_catalog().await?;
+                    let plan = Arc::new(compile(cx, node, &types, None)?);
+                    if plan.param_types.len() > params.len() {
+                        bail!(UNDEFINED_PARAMETER, "there is no parameter ${}", plan.param_types.len());
+                    } else if self.stream.start(cx, &plan, &params, first).await? {
+                        break;
+                    }
+                },
+                node => self.utility(cx, node).await?,
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn run_query(&mut self, cx: &mut Context, query: &Query, into: Option<&Into>, discard: bool) -> Result<()> {
+        let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict));
+        self.open(cx, query, first).await?;
+        self.row_count = match (into, self.stream.columns().is_some()) {
+            (None, false) => self.stream.count(),
+            (None, true) if discard => Box::pin(self.stream.finish(cx)).await?,
+            (None, true) => {
+                return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
+                    .with_hint("If you want to discard the results of a SELECT, use PERFORM instead."));
+            }
+            (Some(_), false) => bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data"),
+            (Some(into), true) => {
+                let is_write = self.stream.command() != Some(Command::Select);
+                let one_only = into.strict || (is_write && matches!(query, Query::Static(_)));
+                let (columns_of, row) = Box::pin(self.first_row(cx, one_only)).await?;
+                if into.strict && row.is_none() {
+                    bail!(NO_DATA_FOUND, "query returned no rows");
+                }
+                let (mut row, columns) = (row, columns_of.columns.as_deref().unwrap_or_default());
+                self.assign_row(cx, &into.targets, columns, row.as_deref_mut())?;
+                row.is_some().into()
+            }
+        };
+        if matches!(query, Query::Static(_)) && self.stream.command().is_some() {
+            self.set_found(self.row_count > 0);
+        }
+        Ok(())
+    }
+
+    /// Of the open stream, with the plan that describes it.
+    async fn first_row(&mut self, cx: &mut Context, one_only: bool) -> Result<(Arc<Plan>, Option<Vec<Value>>)> {
+        let plan = self.stream.plan().cloned().filter(|plan| plan.columns.is_some());
+        let plan = plan.ok_or_else(|| self.mismatch())?;
+        self.stream.advance(cx, 1).await?;
+        let row = self.stream.current().1.map(|row| row.iter_mut().map(std::mem::take).collect());
+        if one_only && row.is_some() && self.stream.advance(cx, 1).await? {
+            bail!(TOO_MANY_ROWS, "query returned more than one row");
+        }
+        Ok((plan, row))
+    }
+
+    /// An expression that needs a plan.
+    pub async fn evaluate_query(&mut self, cx: &mut Context, fragment: &Fragment) -> Result<(Value, Type)> {
+        self.open_static(cx, fragment, 2).await?;
+        let ty = match self.stream.columns().unwrap_or_default() {
+            [only] => only.ty.clone(),
+            columns => bail!(SYNTAX_ERROR, "query returned {} columns", columns.len()),
+        };
+        self.stream.advance(cx, 1).await?;
+        let value = self.stream.current().1.map(|row| std::mem::take(&mut row[0]));
+        if value.is_some() && self.stream.advance(cx, 1).await? {
+            bail!(CARDINALITY_VIOLATION, "query returned more than one row");
+        }
+        Ok((value.unwrap_or_default(), ty))
+    }
+
+    pub async fn call(&mut self, cx: &mut Context, statement: &Fragment, targets: &[Option<Target>]) -> Result<()> {
+        let variant = statement.variant(cx, &self.routine.program.namespace, &self.values)?;
+        let Form::Call(call) = &variant.form else { return Err(SqlError::internal("not a CALL")) };
+        let target = |position: &Option<usize>| targets.get((*position)?)?.as_ref();
+        let Some(targets) = call.output_positions.iter().map(target).collect::<Option<Vec<_>>>() else {
+            bail!(SYNTAX_ERROR, "an output parameter's argument is not writable");
+        };
+        if self.may_commit() {
+            self.detach_loops(cx).await?;
+        }
+        self.stream.close();
+        let values = call.run(cx, &self.values, self.may_commit()).await?;
+        for ((target, value), output) in targets.into_iter().zip(values).zip(call.procedure.outputs()) {
+            self.assign(cx, target, value, &output.ty)?;
+        }
+        Ok(())
+    }
+
+    pub async fn return_first(&mut self, cx: &mut Context, query: &Fragment) -> Result<Value> {
+        let variant = query.variant(cx, &self.routine.program.namespace, &self.values)?;
+        if let Form::Scalar(scalar) = &variant.form {
+            let (name, ty) = (String::new(), scalar.ty.clone());
+            let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0) }];
+            self.check_shape(&columns)?;
+            let value = scalar.eval(cx, &self.values).await?;
+            return self.item(cx, &columns, vec![value]);
+        }
+        self.open_static(cx, query, 1).await?;
+        let (plan, row) = self.first_row(cx, false).await?;
+        let columns = plan.columns.as_deref().unwrap_or_default();
+        self.check_shape(columns)?;
+        row.map_or(Ok(Value::Null), |row| self.item(cx, columns, row))
+    }
+
+    pub async fn return_query(&mut self, cx: &mut Context, query: &Query) -> Result<()> {
+        self.open(cx, query, usize::MAX).await?;
+        let mut stream = std::mem::take(&mut self.stream);
+        self.check_shape(stream.columns().ok_or_else(|| self.mismatch())?)?;
+        self.row_count = 0;
+        while stream.advance(cx, usize::MAX).await? {
+            let (columns, row) = stream.current();
+            let item = self.item(cx, columns, row.into_iter().flatten().map(std::mem::take).collect())?;
+            self.return_next(item)?;
+            self.row_count += 1;
+        }
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+
+    pub fn return_next(&mut self, item: Value) -> Result<()> {
+        let Some(set) = &mut self.set else {
+            bail!(FEATURE_NOT_SUPPORTED, "set-valued function called in context that cannot accept a set");
+        };
+        self.set_bytes += size_of::<Value>() + item.heap_bytes();
+        check_held_bytes(self.set_bytes)?;
+        match (item, &self.routine.result) {
+            (Value::Record(record), Type::Composite(_)) => set.push(Arc::unwrap_or_clone(record).values),
+            (_, Type::Composite(shape)) => set.push(shape.fields.iter().map(|_| Value::Null)),
+            (item, _) => set.push([item]),
+        }
+        Ok(())
+    }
+
+    /// A SQL function's columns may be cast on assignment; `RETURN QUERY` wants them exact.
+    fn check_shape(&self, columns: &[ResultColumn]) -> Result<()> {
+        let fits = |column: &ResultColumn, ty: &Type| match self.routine.language {
+            _ if column.ty == *ty => true,
+            Language::Sql => Cast::find(&column.ty, ty, Coercion::Assignment).is_some(),
+            Language::PlPgSql => false,
+        };
+        let fits = match (&self.routine.result, columns) {
+            (Type::Record, _) => true,
+            (result, [only]) if self.is_whole(only) => fits(only, result),
+            (Type::Composite(shape), _) => {
+                columns.len() == shape.fields.len()
+                    && columns.iter().zip(&*shape.fields).all(|(column, field)| fits(column, &field.ty))
+            }
+            _ => false,
+        };
+        if fits { Ok(()) } else { Err(self.mismatch()) }
+    }
+
+    /// Whether a lone column is the result itself, and not its only field.
+    fn is_whole(&self, column: &ResultColumn) -> bool {
+        use super::program::is_row;
+        !is_row(&self.routine.result) || is_row(&column.ty)
+    }
+
+    /// One row as a value of the result's type.
+    fn item(&self, cx: &Context, columns: &[ResultColumn], mut row: Vec<Value>) -> Result<Value> {
+        match (&self.routine.result, columns) {
+            (result, [only]) if self.is_whole(only) => convert(cx, row.swap_remove(0), &only.ty, result),
+            (Type::Composite(shape), _) => {
+                let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
+                Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
+            }
+            _ => Ok(record_of_row(columns, row)),
+        }
+    }
+
+    fn mismatch(&self) -> SqlError {
+        let result = &self.routine.result;
+        match self.routine.language {
+            Language::Sql => error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}"),
+            Language::PlPgSql => error!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! `DECLARE`, `FETCH` and `MOVE`.
+
+use ledgerline_value::{Result, SqlError, Value, bail, error};
+use pg_query::protobuf::{DeclareCursorStmt, FetchDirection, FetchStmt};
+
+use super::portal::{Cursor, Portal, Progress};
+use super::stream::check_held_bytes;
+use super::{Output, Session, Stream, Tag};
+use crate::Rows;
+
+// The parser's option bits.
+const BINARY: i32 = 0x1;
+const SCROLL: i32 = 0x2;
+const NO_SCROLL: i32 = 0x4;
+const HOLD: i32 = 0x20;
+
+/// Every `FETCH` is some steps of one length, each giving the row on which it lands.
+struct Walk {
+    step: i64,
+    steps: u64,
+}
+
+impl Session {
+    pub(super) async fn declare(&mut self, outer: &mut Portal, declare: &DeclareCursorStmt) -> Result<Tag> {
+        let has = |option| declare.options & option != 0;
+        if has(SCROLL) && has(NO_SCROLL) {
+            bail!(INVALID_CURSOR_DEFINITION, "cannot specify both SCROLL and NO SCROLL");
+        } else if !has(HOLD) && !self.cx.session.in_block {
+            self.require_block("DECLARE CURSOR")?;
+        }
+        let statement = outer.statement.clone().expect("an open portal has a statement");
+        let mut portal = self.portals.open(&declare.portalname, statement)?;
+        portal.params = std::mem::take(&mut outer.params);
+        self.start_plan(&mut portal, 1, true).await?;
+        // A held cursor outlives its snapshot, so it is read now; and then it may as well scroll.
+        let whole = has(HOLD) || has(SCROLL);
+        if whole {
+            portal.stream.materialize(&mut self.cx).await?;
+        }
+        portal.columns = portal.stream.columns().map(<[_]>::to_vec);
+        portal.progress = Progress::Started;
+        portal.cursor = Cursor {
+            hold: has(HOLD),
+            scroll: whole && !has(NO_SCROLL),
+            no_scroll: has(NO_SCROLL),
+            binary: has(BINARY),
+            passed: 0,
+            created: self.cx.env.statement_time,
+        };
+        self.portals.put(&declare.portalname, portal);
+        Ok(Tag::Plain("DECLARE CURSOR"))
+    }
+
+    /// Gives the tag, or `None` if it left the rows in `outer` to be sent a few at a time.
+    pub(super) async fn fetch(&mut self, outer: &mut Portal, fetch: &FetchStmt, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Option<Tag>> {
+        let walk = plan_walk(self.portals.get("cursor", &fetch.portalname)?, fetch)?;
+        let mut portal = self.portals.take("cursor", &fetch.portalname)?;
+        if portal.progress == Progress::Ready && portal.columns().is_some() {
+            self.start_plan(&mut portal, 1, false).await?;
+            portal.progress = Progress::Started;
+        }
+        let Some(columns) = portal.columns().map(<[_]>::to_vec) else {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{}\" cannot be run", fetch.portalname);
+        };
+        if describes && !fetch.ismove {
+            outer.formats.0.extend(portal.cursor.binary.then_some(true));
+            out.describe(&columns, &outer.formats);
+        }
+        let (mut kept, mut kept_bytes, mut count) = (Rows::default(), 0, 0);
+        while count < walk.steps && self.step(&mut portal, walk.step, walk.steps - count).await? {
+            count += 1;
+            if fetch.ismove {
+                continue;
+            } else if max_rows == usize::MAX {
+                self.send_current(&mut portal.stream, &columns, &outer.formats, out).await?;
+            } else if let (_, Some(row)) = portal.stream.current() {
+                kept_bytes += size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
+                check_held_bytes(kept_bytes)?;
+                kept.push(row.iter().cloned());
+            }
+        }
+        self.portals.put(&fetch.portalname, portal);
+        if fetch.ismove || max_rows == usize::MAX {
+            return Ok(Some(Tag::Counted(if fetch.ismove { "MOVE" } else { "FETCH" }, count)));
+        }
+        (outer.stream, outer.columns) = (Stream::of(kept), Some(columns));
+        Ok(None)
+    }
+
+    /// Moves by `rows`, and says whether the cursor is then on a row.
+    async fn step(&mut self, portal: &mut Portal, rows: i64, wanted: u64) -> Result<bool> {
+        if portal.cursor.scroll {
+            let to = (portal.stream.place().0 as i64).saturating_add(rows);
+            return Ok(portal.stream.seek(to));
+        }
+        for left in (0..rows as u64).rev() {
+            let ahead = usize::try_from(left.saturating_add(wanted)).unwrap_or(usize::MAX);
+            if !portal.stream.advance(&mut self.cx, ahead).await? {
+                return Ok(false);
+            }
+            portal.cursor.passed += 1;
+        }
+        Ok(portal.stream.current().1.is_some())
+    }
+}
+
+fn plan_walk(portal: &Portal, fetch: &FetchStmt) -> Result<Walk> {
+    let Cursor { scroll, no_scroll, passed, .. } = portal.cursor;
+    let (position, length) = portal.stream.place();
+    let position = if scroll { position as i64 } else { passed };
+    let count = fetch.how_many;
+    let one_row = |step| Walk { step, steps: 1 };
+    let walk = match fetch.direction() {
+        FetchDirection::FetchAbsolute if count >= 0 => one_row(count - position),
+        FetchDirection::FetchAbsolute if scroll => one_row((length as i64 + 1 - position).saturating_add(count)),
+        FetchDirection::FetchAbsolute => one_row(-1),
+        FetchDirection::FetchRelative => one_row(count),
+        _ if count == 0 => one_row(0),
+        FetchDirection::FetchBackward => Walk { step: -count.signum(), steps: count.unsigned_abs() },
+        _ => Walk { step: count.signum(), steps: count.unsigned_abs() },
+    };
+    match walk.step < 0 && !scroll {
+        true if no_scroll => Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")),
+        true => Err(SqlError::unsupported("going backward in a cursor without SCROLL")),
+        false => Ok(walk),
+    }
+}

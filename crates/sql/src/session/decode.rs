@@ -1,0 +1,271 @@
+//! The three formats of `COPY` into fields. Data may be cut anywhere, and comes a piece at a time.
+
+use std::ops::Range;
+
+use ledgerline_value::{MAX_VALUE_BYTES, Result, bail};
+
+use super::encode::BINARY_SIGNATURE;
+use super::options::{Format, Options};
+
+pub struct Decoder {
+    options: Options,
+    pub input: Vec<u8>,
+    /// Where the next row starts in `input`.
+    start: usize,
+    /// How far the search for its end has come, and whether that is inside quotes.
+    scanned: usize,
+    in_quotes: bool,
+    past_signature: bool,
+    /// The end-of-data marker has been read.
+    ended: bool,
+    /// The last row's fields, unescaped, end to end.
+    bytes: Vec<u8>,
+    fields: Vec<Option<Range<usize>>>,
+}
+
+impl Decoder {
+    pub fn new(options: Options) -> Decoder {
+        Decoder {
+            options,
+            input: Vec::new(),
+            start: 0,
+            scanned: 0,
+            in_quotes: false,
+            past_signature: false,
+            ended: false,
+            bytes: Vec::new(),
+            fields: Vec::new(),
+        }
+    }
+
+    pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
+        self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
+    }
+
+    /// Reads a row into [`Decoder::fields`]; false if that takes more input. `last` if none will come.
+    pub fn next_row(&mut self, last: bool) -> Result<bool> {
+        self.bytes.clear();
+        self.fields.clear();
+        let found = match self.options.format {
+            _ if self.ended => false,
+            Format::Binary => self.binary_row()?,
+            _ => self.text_row(last)?,
+        };
+        if !found {
+            let used = if self.ended { self.input.len() } else { self.start };
+            self.input.drain(..used);
+            (self.start, self.scanned) = (0, self.scanned.saturating_sub(used));
+            if self.input.len() > MAX_VALUE_BYTES {
+                bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY data exceeds {} MB", MAX_VALUE_BYTES >> 20);
+            } else if last && self.options.format == Format::Binary && !self.past_signature {
+                bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
+            } else if last && !self.input.is_empty() {
+                bail!(BAD_COPY_FILE_FORMAT, "unexpected EOF in COPY data");
+            }
+        }
+        Ok(found)
+    }
+
+    fn text_row(&mut self, last: bool) -> Result<bool> {
+        let end = match self.find_line_end() {
+            Some(end) => end,
+            None if last && self.in_quotes && self.scanned >= self.input.len() => {
+                bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field")
+            }
+            None if last && self.start < self.input.len() => self.input.len(),
+            None => return Ok(false),
+        };
+        let input = std::mem::take(&mut self.input);
+        let line = &input[self.start..end];
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        self.start = input.len().min(end + 1);
+        self.scanned = self.start;
+        self.ended = line == b"\\.";
+        let split = match self.options.format {
+            _ if self.ended => Ok(()),
+            Format::Csv => self.split_csv(line),
+            _ => self.split_text(line),
+        };
+        self.input = input;
+        split.map(|()| !self.ended)
+    }
+
+    fn find_line_end(&mut self) -> Option<usize> {
+        let Options { format, quote, escape, .. } = self.options;
+        while let Some(&byte) = self.input.get(self.scanned) {
+            let escapes = match format {
+                Format::Csv => self.in_quotes && byte == escape && escape != quote,
+                _ => byte == b'\\',
+            };
+            if escapes {
+                // What is escaped may not have come yet.
+                self.input.get(self.scanned + 1)?;
+                self.scanned += 1;
+            } else if format == Format::Csv && byte == quote {
+                self.in_quotes = !self.in_quotes;
+            } else if byte == b'\n' && !self.in_quotes {
+                return Some(self.scanned);
+            }
+            self.scanned += 1;
+        }
+        None
+    }
+
+    fn split_text(&mut self, mut rest: &[u8]) -> Result<()> {
+        loop {
+            let (raw, start) = (rest, self.bytes.len());
+            while let Some((&byte, after)) = rest.split_first().filter(|(byte, _)| **byte != self.options.delimiter) {
+                rest = after;
+                match byte {
+                    b'\\' => self.bytes.extend(unescape(&mut rest)?),
+                    b'\r' => bail!(BAD_COPY_FILE_FORMAT, "literal carriage return found in data"),
+                    _ => self.bytes.push(byte),
+                }
+            }
+            let is_null = raw[..raw.len() - rest.len()] == *self.options.null.as_bytes();
+            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+            let Some((_, after)) = rest.split_first() else { return Ok(()) };
+            rest = after;
+        }
+    }
+
+    fn split_csv(&mut self, mut rest: &[u8]) -> Result<()> {
+        let Options { delimiter, quote, escape, .. } = self.options;
+        loop {
+            let (start, mut in_quotes, mut was_quoted) = (self.bytes.len(), false, false);
+            while let Some((&byte, after)) = rest.split_first().filter(|(byte, _)| in_quotes || **byte != delimiter) {
+                rest = after;
+                match rest.split_first() {
+                    Some((&next, after)) if in_quotes && byte == escape && [quote, escape].contains(&next) => {
+                        self.bytes.push(next);
+                        rest = after;
+                    }
+                    _ if byte == quote => (in_quotes, was_quoted) = (!in_quotes, true),
+                    _ if byte == b'\r' && !in_quotes => bail!(BAD_COPY_FILE_FORMAT, "unquoted carriage return found in data"),
+                    _ => self.bytes.push(byte),
+                }
+            }
+            if in_quotes {
+                bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field");
+            }
+            let forced = |flags: &[bool]| flags.get(self.fields.len()).is_some_and(|flag| *flag);
+            let may_be_null = if was_quoted { forced(&self.options.force_null) } else { !forced(&self.options.force_not_null) };
+            let is_null = may_be_null && self.bytes[start..] == *self.options.null.as_bytes();
+            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+            let Some((_, after)) = rest.split_first() else { return Ok(()) };
+            rest = after;
+        }
+    }
+
+    fn binary_row(&mut self) -> Result<bool> {
+        let mut rest = &self.input[self.start..];
+        if !self.past_signature {
+            let Some(signature) = rest.split_off(..BINARY_SIGNATURE.len()) else { return Ok(false) };
+            let (Some(flags), Some(extension)) = (take_i32(&mut rest), take_i32(&mut rest)) else {
+                return Ok(false);
+            };
+            if signature != BINARY_SIGNATURE || flags >> 16 != 0 || extension < 0 {
+                bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
+            } else if rest.split_off(..extension as usize).is_none() {
+                return Ok(false);
+            }
+            (self.past_signature, self.start) = (true, self.input.len() - rest.len());
+        }
+        let Some(&[high, low]) = rest.split_off(..2) else { return Ok(false) };
+        let (count, row) = (i16::from_be_bytes([high, low]), rest);
+        self.ended = count == -1;
+        for _ in 0..count {
+            let field = match take_i32(&mut rest) {
+                Some(-1) => None,
+                Some(..-1) => bail!(BAD_COPY_FILE_FORMAT, "invalid field size"),
+                Some(length) if rest.split_off(..length as usize).is_some() => {
+                    let end = row.len() - rest.len();
+                    Some(end - length as usize..end)
+                }
+                _ => return Ok(false),
+            };
+            self.fields.push(field);
+        }
+        self.bytes.extend(&row[..row.len() - rest.len()]);
+        self.start = self.input.len() - rest.len();
+        Ok(!self.ended)
+    }
+}
+
+fn take_i32(rest: &mut &[u8]) -> Option<i32> {
+    rest.split_off(..4)?.try_into().ok().map(i32::from_be_bytes)
+}
+
+/// Reads what follows a backslash.
+fn unescape(rest: &mut &[u8]) -> Result<Option<u8>> {
+    let (first, hex_follows) = (rest.first().copied(), rest.get(1).is_some_and(u8::is_ascii_hexdigit));
+    let mut number = |skip: usize, radix: u32, most: usize| {
+        let digits = rest[skip..].iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
+        let (count, value) = digits.fold((0, 0), |(count, value), digit| (count + 1, value * radix + digit));
+        *rest = &rest[skip + count..];
+        value as u8
+    };
+    Ok(match first {
+        None => None,
+        Some(b'0'..=b'7') => Some(number(0, 8, 3)),
+        Some(b'x') if hex_follows => Some(number(1, 16, 2)),
+        Some(b'.') => bail!(BAD_COPY_FILE_FORMAT, "end-of-copy marker corrupt"),
+        Some(letter) => {
+            *rest = &rest[1..];
+            Some(b"btnvfr".iter().position(|&known| known == letter).map_or(letter, |at| at as u8 + 8))
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_value::{Context, Type, Value};
+    use proptest::prelude::*;
+
+    use super::super::encode::Encoder;
+    use super::*;
+    use crate::ResultColumn;
+
+    type Row = Vec<Option<Vec<u8>>>;
+
+    fn decode(format: Format, data: &[u8], piece: usize) -> Result<Vec<Row>> {
+        let (mut decoder, mut rows) = (Decoder::new(Options::new(format, 2)), Vec::new());
+        for piece in data.chunks(piece).chain([&[][..]]) {
+            decoder.input.extend(piece);
+            while decoder.next_row(piece.is_empty())? {
+                rows.push(decoder.fields().map(|field| field.map(<[u8]>::to_vec)).collect());
+            }
+        }
+        Ok(rows)
+    }
+
+    fn formats() -> impl Strategy<Value = Format> {
+        prop::sample::select(vec![Format::Text, Format::Csv, Format::Binary])
+    }
+
+    proptest! {
+        #[test]
+        fn rows_survive_each_format_however_the_data_is_cut(
+            format in formats(),
+            rows in prop::collection::vec([prop::option::of("[aN.,\"\\\\\t\r\né]{0,5}"), prop::option::of("[\\\\.\"]{0,2}")], 0..6),
+            piece in 1..9usize,
+        ) {
+            let column = ResultColumn { name: String::new(), ty: Type::Text, typmod: -1, origin: (0, 0) };
+            let (mut encoder, mut data) = (Encoder::new(Options::new(format, 2)), Vec::new());
+            if format == Format::Binary {
+                data = [BINARY_SIGNATURE, &[0; 8]].concat();
+            }
+            for row in &rows {
+                let columns = [column.clone(), column.clone()];
+                encoder.row(&Context::new(), &columns, &row.clone().map(Value::from), &mut data).unwrap();
+            }
+            let expected = rows.into_iter().map(|row| row.map(|field| field.map(String::into_bytes)).to_vec());
+            prop_assert_eq!(decode(format, &data, piece).unwrap(), expected.collect::<Vec<_>>());
+        }
+
+        #[test]
+        fn arbitrary_bytes_never_panic(format in formats(), data: Vec<u8>, piece in 1..9usize) {
+            let _ = decode(format, &[BINARY_SIGNATURE, &[0; 8], &data].concat(), piece);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Making a session, and the settings that its client is kept told of.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use ledgerline_engine::Isolation;
+use ledgerline_value::{Result, bail};
+
+use super::settings::table::REPORTED;
+use super::{Block, Node, Session, Severity, State};
+use crate::catalog::{Privileges, ScramVerifier};
+use crate::{Context, EngineResult};
+
+#[derive(Default)]
+pub(super) struct Reported {
+    /// The settings' version, and whether this node was a standby.
+    as_of: Option<(u64, bool)>,
+    values: [Option<Box<str>>; REPORTED.len()],
+}
+
+impl Session {
+    /// It can do nothing until [`Session::log_in`].
+    pub fn new(node: &Arc<Node>, address: Option<SocketAddr>) -> Result<Session> {
+        let backend = node.admit(address)?;
+        let txn = backend.client.begin(Isolation::ReadCommitted);
+        Ok(Session {
+            cx: Context::new(txn, State::new(node.clone(), backend)),
+            block: Block::None,
+            savepoints: Vec::new(),
+            prepared: Default::default(),
+            portals: Default::default(),
+            statements_run: 0,
+            reveals: false,
+            revealed_catalog: 0,
+            text: None,
+            is_active: false,
+            began_on_writer: false,
+            reported: Reported::default(),
+        })
+    }
+
+    /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
+    /// cannot serve, which sends a client on to its next host.
+    pub async fn verifier(&mut self, user: &str) -> Result<Option<ScramVerifier>> {
+        self.cx.session.node.engine.check_readable().sql()?;
+        self.cx.begin();
+        let refreshed = self.cx.refresh_catalog().await;
+        self.cx.roll_back();
+        refreshed?;
+        Ok(self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone()))
+    }
+
+    /// Call once the client has proved that it is `user`.
+    pub async fn log_in(&mut self, user: &str, database: &str, settings: &[(String, String)]) -> Result<()> {
+        let (catalog, cx) = (self.cx.catalog.clone(), &mut self.cx);
+        let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
+            bail!(INVALID_AUTHORIZATION_SPECIFICATION, "role \"{user}\" is not permitted to log in");
+        };
+        if database != catalog.database().name {
+            bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
+        }
+        catalog.require(role.oid, &**catalog.database(), Privileges::CONNECT)?;
+
+        cx.begin();
+        self.began_on_writer = !cx.is_standby();
+        cx.session.login_role = role.oid;
+        cx.session.backend.activity.lock().role = role.oid;
+        cx.session.settings.set_roles(role.oid, None, false)?;
+        for (name, value) in &role.settings {
+            if let Err(error) = cx.set_setting(name, Some(value), false).await {
+                cx.session.notice(Severity::Warning, error);
+            }
+        }
+        for (name, value) in settings {
+            cx.set_setting(name, Some(value), false).await?;
+        }
+        cx.commit().await?;
+        cx.session.settings.finish_login();
+        Ok(())
+    }
+}
+
+impl Reported {
+    #[inline]
+    pub fn update(&mut self, cx: &Context, mut report: impl FnMut(&str, &str)) {
+        let now = Some((cx.session.settings.version(), cx.is_standby()));
+        if std::mem::replace(&mut self.as_of, now) == now {
+            return;
+        }
+        for (name, told) in REPORTED.into_iter().zip(&mut self.values) {
+            let value = cx.setting(name).unwrap_or_default();
+            if told.as_deref() != Some(&value) {
+                report(name, &value);
+                *told = Some(value.into());
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What a session needs from the connection that it serves.
+
+use std::fmt;
+
+use ledgerline_engine::Ticket;
+use ledgerline_value::{self as value, Result, Value};
+use smallvec::SmallVec;
+
+use super::Notice;
+use crate::{Command, ResultColumn};
+
+/// Replies are only written down here. They may leave once [`Output::release`] has been given a
+/// clearance for them, and that clearance's ticket is ready (R2).
+pub trait Output: Send {
+    fn describe(&mut self, columns: &[ResultColumn], formats: &Formats);
+    fn row(&mut self, env: &value::Context, columns: &[ResultColumn], formats: &Formats, row: &[Value]) -> Result<()>;
+    fn complete(&mut self, tag: &Tag);
+    fn notice(&mut self, notice: &Notice);
+
+    /// Whether enough is written down that it should be released before more is.
+    fn is_full(&self) -> bool;
+    /// Hands over all that is written down, then waits until there is room for more.
+    fn release(&mut self, clearance: Clearance) -> impl Future<Output = Result<()>> + Send;
+
+    fn start_copy(&mut self, from_client: bool, binary: bool, columns: usize);
+    fn copy_out(&mut self, data: &[u8]);
+    fn end_copy_out(&mut self);
+    /// Appends the client's next piece of data; false once it has sent all.
+    fn copy_in(&mut self, data: &mut Vec<u8>) -> impl Future<Output = Result<bool>> + Send;
+}
+
+/// All that some replies depend on.
+#[derive(Default)]
+pub struct Clearance {
+    pub ticket: Ticket,
+    /// Whether a commit with a place in the order is among it. If so, nothing may be reported in
+    /// these replies' stead but that the outcome is unknown.
+    pub has_commit: bool,
+}
+
+/// Which values are in binary: as on the wire, none, all alike, or one flag for each.
+#[derive(Clone, Debug, Default)]
+pub struct Formats(pub SmallVec<[bool; 16]>);
+
+/// How a statement ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Tag {
+    /// There was no statement.
+    Empty,
+    /// The portal gave as many rows as were asked for.
+    Suspended,
+    Counted(&'static str, u64),
+    Plain(&'static str),
+    Other(String),
+}
+
+impl Formats {
+    #[inline]
+    pub fn is_binary(&self, index: usize) -> bool {
+        self.0.get(index).or(self.0.first()).is_some_and(|binary| *binary)
+    }
+
+    pub(super) fn suits(&self, count: usize) -> bool {
+        self.0.len() <= 1 || self.0.len() == count
+    }
+}
+
+pub(crate) fn verb(command: Command) -> &'static str {
+    match command {
+        Command::Select => "SELECT",
+        Command::Insert => "INSERT",
+        Command::Update => "UPDATE",
+        Command::Delete => "DELETE",
+        Command::Merge => "MERGE",
+        Command::Explain => "EXPLAIN",
+    }
+}
+
+impl Tag {
+    pub(super) fn of(command: Command, count: u64) -> Tag {
+        match command {
+            Command::Explain => Tag::Plain("EXPLAIN"),
+            Command::Insert => Tag::Counted("INSERT 0", count),
+            other => Tag::Counted(verb(other), count),
+        }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Tag::Empty | Tag::Suspended => Ok(()),
+            Tag::Counted(verb, count) => write!(f, "{verb} {count}"),
+            Tag::Plain(tag) => f.write_str(tag),
+            Tag::Other(tag) => f.write_str(tag),
+        }
+    }
+}

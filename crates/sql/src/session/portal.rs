@@ -1,0 +1,150 @@
+//! Portals: statements with their parameters, and how far each has run. Cursors are portals too.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Value, bail, error};
+use rustc_hash::FxHashMap;
+
+use super::{Formats, Statement, Stream};
+use crate::ResultColumn;
+
+/// Each may hold a snapshot and a query's memory.
+const MAX_PORTALS: usize = 1000;
+
+#[derive(Default)]
+pub(super) struct Portal {
+    /// `None` once closed.
+    pub statement: Option<Arc<Statement>>,
+    pub params: Vec<Value>,
+    pub formats: Formats,
+    pub progress: Progress,
+    pub stream: Stream,
+    /// The columns, if the statement does not know them.
+    pub columns: Option<Vec<ResultColumn>>,
+    pub cursor: Cursor,
+    /// Orders it against savepoints.
+    number: u64,
+    /// Held, and its transaction has committed.
+    lasting: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Progress {
+    #[default]
+    Ready,
+    /// Its rows are in the stream.
+    Started,
+    Done,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cursor {
+    pub hold: bool,
+    pub scroll: bool,
+    pub no_scroll: bool,
+    pub binary: bool,
+    /// Rows passed so far, if it cannot scroll.
+    pub passed: i64,
+    pub created: i64,
+}
+
+/// A portal is taken out while it runs, and put back after.
+#[derive(Default)]
+pub(super) struct Portals {
+    /// Stays allocated when closed, with its buffers.
+    unnamed: Option<Box<Portal>>,
+    named: FxHashMap<String, Box<Portal>>,
+    opened: u64,
+    /// Counts closings, so that a portal that ended its own transaction is not put back.
+    pub closings: u64,
+}
+
+impl Portal {
+    pub fn close(&mut self) {
+        (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
+        self.params.clear();
+        self.stream.close();
+    }
+
+    pub fn columns(&self) -> Option<&[ResultColumn]> {
+        self.columns.as_deref().or_else(|| self.statement.as_ref()?.columns())
+    }
+}
+
+impl Portals {
+    pub fn next_number(&self) -> u64 {
+        self.opened
+    }
+
+    /// The caller puts it under `name` once it is filled in.
+    pub fn open(&mut self, name: &str, statement: Arc<Statement>) -> Result<Box<Portal>> {
+        let mut portal = if name.is_empty() {
+            self.unnamed.take().unwrap_or_default()
+        } else if self.named.contains_key(name) {
+            bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
+        } else if self.named.len() >= MAX_PORTALS {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "a connection can have {MAX_PORTALS} open cursors");
+        } else {
+            Box::default()
+        };
+        portal.close();
+        (portal.statement, portal.number, portal.cursor) = (Some(statement), self.opened, Cursor::default());
+        self.opened += 1;
+        Ok(portal)
+    }
+
+    /// `noun` is what the client calls it.
+    pub fn get(&self, noun: &str, name: &str) -> Result<&Portal> {
+        let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
+        let portal = portal.map(Box::as_ref).filter(|portal| portal.statement.is_some());
+        portal.ok_or_else(|| missing(noun, name))
+    }
+
+    pub fn take(&mut self, noun: &str, name: &str) -> Result<Box<Portal>> {
+        let portal = if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) };
+        portal.filter(|portal| portal.statement.is_some()).ok_or_else(|| missing(noun, name))
+    }
+
+    pub fn put(&mut self, name: &str, portal: Box<Portal>) {
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+        } else if portal.statement.is_some() {
+            self.named.insert(name.to_owned(), portal);
+        }
+    }
+
+    pub fn named(&self) -> impl Iterator<Item = (&String, &Portal)> {
+        self.named.iter().map(|(name, portal)| (name, &**portal))
+    }
+
+    fn close_if(&mut self, closes: impl Fn(&Portal) -> bool) {
+        self.closings += 1;
+        if let Some(portal) = self.unnamed.as_mut().filter(|portal| closes(portal)) {
+            portal.close();
+        }
+        if !self.named.is_empty() {
+            self.named.retain(|_, portal| !closes(portal));
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        self.close_if(|_| true);
+    }
+
+    /// Closes those that a rollback undoes.
+    pub fn close_since(&mut self, number: u64) {
+        self.close_if(|portal| portal.number >= number && !portal.lasting);
+    }
+
+    pub fn close_unheld(&mut self) {
+        self.close_if(|portal| !portal.cursor.hold);
+    }
+
+    pub fn keep_held(&mut self) {
+        self.named.values_mut().for_each(|portal| portal.lasting = true);
+    }
+}
+
+fn missing(noun: &str, name: &str) -> ledgerline_value::SqlError {
+    error!(INVALID_CURSOR_NAME, "{noun} \"{name}\" does not exist")
+}

@@ -1,0 +1,282 @@
+//! The requests of the simple and the extended protocol. After an error from any of them, the
+//! connection calls [`Session::fail`].
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use ledgerline_value::{Oid, Result, Type, bail, error, wire};
+use pg_query::NodeEnum;
+
+use super::portal::Progress;
+use super::statement::ends_failure;
+use super::timeout::Deadline;
+use super::{Block, Formats, Output, Session, Statement, Tag};
+use crate::ResultColumn;
+use crate::parse::parse;
+
+/// Bounds a connection's memory. Drivers keep a few hundred.
+const MAX_PREPARED: usize = 10_000;
+
+pub(super) struct Prepared {
+    pub statement: Arc<Statement>,
+    pub from_sql: bool,
+    pub created: i64,
+}
+
+impl Session {
+    /// Runs a query string, and commits unless it leaves a block open.
+    pub async fn query(&mut self, text: &str, out: &mut impl Output) -> Result<()> {
+        self.start_request();
+        self.prepared.remove("");
+        if let Some(statement) = Statement::cached(text, &[]) {
+            self.enter(&statement.text, statement.node.as_deref())?;
+            let statement = self.renew(statement).await?;
+            return self.run_simple(statement, true, out).await;
+        }
+        Box::pin(self.parse_and_run(text.into(), out)).await
+    }
+
+    async fn parse_and_run(&mut self, text: Arc<str>, out: &mut impl Output) -> Result<()> {
+        self.show_activity(&text);
+        let statements = parse(&text)?;
+        let count = statements.len();
+        if count == 0 {
+            out.complete(&Tag::Empty);
+            return self.sync().await;
+        }
+        for (index, parsed) in statements.into_iter().enumerate() {
+            self.enter(&text, Some(&parsed.node))?;
+            self.cx.session.in_block |= count > 1;
+            let statement = self.compile(text.clone(), count == 1, Some(parsed.node), &[]).await?;
+            statement.share_if_seen_before();
+            self.run_simple(statement, index + 1 == count, out).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_simple(&mut self, statement: Arc<Statement>, last: bool, out: &mut impl Output) -> Result<()> {
+        if !statement.param_types.is_empty() {
+            bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+        }
+        let mut portal = self.portals.open("", statement)?;
+        portal.formats.0.clear();
+        let deadline = Deadline::of(&self.cx);
+        let tag = deadline.bound(pin!(self.run(&mut portal, usize::MAX, true, out))).await;
+        portal.close();
+        self.portals.put("", portal);
+        let tag = tag?;
+        // The commit comes first, so that a client gets either the tag or the commit's error.
+        if last {
+            self.sync().await?;
+        }
+        self.send_notices(out);
+        out.complete(&tag);
+        Ok(())
+    }
+
+    /// A type of 0 is to be inferred.
+    pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
+        self.start_request();
+        if name.is_empty() {
+            self.prepared.remove(name);
+        }
+        if types.iter().any(|&oid| oid >= crate::catalog::FIRST_USER_OID) {
+            self.enter(&text.into(), None)?;
+            self.cx.refresh_catalog().await?;
+        }
+        let declared = types.iter().map(|&oid| self.declared_type(oid)).collect::<Result<Vec<_>>>()?;
+        let statement = match Statement::cached(text, &declared) {
+            Some(statement) => {
+                self.enter(&statement.text, statement.node.as_deref())?;
+                self.renew(statement).await?
+            }
+            None => Box::pin(self.parse_anew(text.into(), &declared)).await?,
+        };
+        self.note_catalog_revealed();
+        self.keep_prepared(name, statement, false)
+    }
+
+    async fn parse_anew(&mut self, text: Arc<str>, declared: &[Option<Type>]) -> Result<Arc<Statement>> {
+        self.show_activity(&text);
+        let mut statements = parse(&text)?;
+        if statements.len() > 1 {
+            bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        let node = statements.pop().map(|statement| statement.node);
+        self.enter(&text, node.as_ref())?;
+        let statement = self.compile(text, true, node, declared).await?;
+        statement.share();
+        Ok(statement)
+    }
+
+    fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
+        match self.cx.catalog.type_by_oid(oid) {
+            None if oid != 0 => bail!(FEATURE_NOT_SUPPORTED, "the type with OID {oid} is not supported"),
+            ty => Ok(ty.filter(|ty| *ty != Type::Unknown)),
+        }
+    }
+
+    pub(super) async fn compile(
+        &mut self,
+        text: Arc<str>,
+        is_whole: bool,
+        node: Option<NodeEnum>,
+        declared: &[Option<Type>],
+    ) -> Result<Arc<Statement>> {
+        if node.as_ref().is_some_and(Statement::needs_catalog) {
+            self.cx.refresh_catalog().await?;
+        }
+        Statement::compile(&self.cx, text, is_whole, node.map(Arc::new), declared).map(Arc::new)
+    }
+
+    /// What compiling a cached statement's text would give now.
+    async fn renew(&mut self, cached: Arc<Statement>) -> Result<Arc<Statement>> {
+        if cached.is_bound() {
+            self.cx.refresh_catalog().await?;
+        }
+        if cached.is_current(&self.cx) { Ok(cached) } else { cached.compile_again(&self.cx) }
+    }
+
+    pub(super) fn keep_prepared(&mut self, name: &str, statement: Arc<Statement>, from_sql: bool) -> Result<()> {
+        if self.prepared.contains_key(name) {
+            bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
+        } else if self.prepared.len() >= MAX_PREPARED {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "a connection can have {MAX_PREPARED} prepared statements");
+        }
+        let created = self.cx.env.statement_time;
+        self.prepared.insert(name.to_owned(), Prepared { statement, from_sql, created });
+        Ok(())
+    }
+
+    pub(super) fn prepared(&self, name: &str) -> Result<&Arc<Statement>> {
+        match self.prepared.get(name) {
+            Some(prepared) => Ok(&prepared.statement),
+            None if name.is_empty() => bail!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist"),
+            None => bail!(INVALID_SQL_STATEMENT_NAME, "prepared statement \"{name}\" does not exist"),
+        }
+    }
+
+    /// Compiles a prepared statement again if the catalog has changed under it.
+    pub(super) async fn current_prepared(&mut self, name: &str, mut statement: Arc<Statement>) -> Result<Arc<Statement>> {
+        if statement.is_bound() {
+            self.cx.refresh_catalog().await?;
+        }
+        if !statement.is_current(&self.cx) {
+            statement = statement.recompile_with_same_columns(&self.cx)?;
+            self.note_catalog_revealed();
+            if let Some(prepared) = self.prepared.get_mut(name) {
+                prepared.statement = statement.clone();
+            }
+        }
+        Ok(statement)
+    }
+
+    async fn enter_prepared(&mut self, name: &str) -> Result<Arc<Statement>> {
+        self.start_request();
+        let statement = self.prepared(name)?.clone();
+        self.enter(&statement.text, statement.node.as_deref())?;
+        self.current_prepared(name, statement).await
+    }
+
+    pub async fn bind(
+        &mut self,
+        portal_name: &str,
+        name: &str,
+        params: &[Option<&[u8]>],
+        param_formats: &Formats,
+        formats: Formats,
+    ) -> Result<()> {
+        let statement = self.enter_prepared(name).await?;
+        let (given, wanted) = (params.len(), statement.param_types.len());
+        if !param_formats.suits(given) {
+            let count = param_formats.0.len();
+            bail!(PROTOCOL_VIOLATION, "bind message has {count} parameter formats but {given} parameters");
+        } else if given != wanted {
+            bail!(
+                PROTOCOL_VIOLATION,
+                "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {wanted}"
+            );
+        }
+        let mut portal = self.portals.open(portal_name, statement.clone())?;
+        for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
+            let value = match param {
+                None => Ok(ledgerline_value::Value::Null),
+                Some(bytes) if param_formats.is_binary(index) => wire::parse_binary(&self.cx.env, ty, bytes),
+                Some(bytes) => wire::check_text(bytes).and_then(|text| wire::parse_text(&self.cx.env, ty, text)),
+            };
+            portal.params.push(value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?);
+        }
+        portal.columns = self.utility_columns(&statement);
+        if let Some(columns) = portal.columns().filter(|columns| !formats.suits(columns.len())) {
+            let (given, wanted) = (formats.0.len(), columns.len());
+            bail!(PROTOCOL_VIOLATION, "bind message has {given} result formats but query has {wanted} columns");
+        }
+        portal.formats = formats;
+        self.portals.put(portal_name, portal);
+        Ok(())
+    }
+
+    /// The parameters' types, and the columns if there are any.
+    pub async fn describe_statement(&mut self, name: &str) -> Result<(Vec<Type>, Option<Vec<ResultColumn>>)> {
+        let statement = self.enter_prepared(name).await?;
+        let columns = self.utility_columns(&statement).or_else(|| statement.columns().map(<[_]>::to_vec));
+        Ok((statement.param_types.clone(), columns))
+    }
+
+    pub fn describe_portal(&self, name: &str) -> Result<Option<(&[ResultColumn], &Formats)>> {
+        let portal = self.portals.get("portal", name)?;
+        Ok(portal.columns().map(|columns| (columns, &portal.formats)))
+    }
+
+    pub async fn execute(&mut self, name: &str, max_rows: usize, out: &mut impl Output) -> Result<()> {
+        let mut portal = self.portals.take("portal", name)?;
+        if let Some(statement) = &portal.statement {
+            self.enter(&statement.text, statement.node.as_deref())?;
+        }
+        let (deadline, closings) = (Deadline::of(&self.cx), self.portals.closings);
+        let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
+        if tag.is_err() || (self.portals.closings != closings && portal.progress == Progress::Done) {
+            portal.close();
+        }
+        self.portals.put(name, portal);
+        self.send_notices(out);
+        out.complete(&tag?);
+        Ok(())
+    }
+
+    pub fn close_statement(&mut self, name: &str) {
+        self.prepared.remove(name);
+    }
+
+    pub fn close_portal(&mut self, name: &str) {
+        drop(self.portals.take("portal", name));
+    }
+
+    /// Commits, unless a block is open.
+    pub async fn sync(&mut self) -> Result<()> {
+        if self.block != Block::None || !self.cx.session.in_transaction {
+            return Ok(());
+        }
+        self.cx.session.in_block = false;
+        let deadline = Deadline::of(&self.cx);
+        deadline.bound(pin!(self.commit())).await
+    }
+
+    /// Opens a transaction for the statement if none is open, unless the block has failed.
+    #[inline]
+    pub(super) fn enter(&mut self, text: &Arc<str>, node: Option<&NodeEnum>) -> Result<()> {
+        if self.block == Block::Failed {
+            if !ends_failure(node) {
+                return Err(error!(
+                    IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block"
+                ));
+            }
+        } else if !self.cx.session.in_transaction {
+            self.cx.begin();
+            self.statements_run = 0;
+        }
+        self.show_activity(text);
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! Running a portal, and sending what it gives.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, Value, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{DiscardMode, ExecuteStmt, PrepareStmt};
+
+use super::portal::{Portal, Progress};
+use super::statement::{Kind, inner};
+use super::{Formats, Output, Session, Statement, Stream, Tag};
+use crate::{Command, Context, ResultColumn, Rows, Scalar, ddl, resolve_type, routine};
+
+impl Session {
+    /// `describes` in the simple protocol, where the columns come with the rows.
+    pub(super) async fn run(&mut self, portal: &mut Portal, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Tag> {
+        if portal.progress == Progress::Ready {
+            self.statements_run += 1;
+            portal.progress = Progress::Done;
+            let statement = portal.statement.as_ref().expect("an open portal has a statement");
+            match (&statement.kind, statement.node.as_deref()) {
+                (Kind::Plan(_), _) => self.start_plan(portal, max_rows, describes).await?,
+                (Kind::Control, Some(NodeEnum::TransactionStmt(control))) => return self.control(control).await,
+                _ => {
+                    if let Some(tag) = Box::pin(self.start_other(portal, max_rows, describes, out)).await? {
+                        self.reveals = true;
+                        return Ok(tag);
+                    }
+                }
+            }
+            portal.progress = Progress::Started;
+        } else if portal.columns().is_none() {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
+        }
+
+        let statement = portal.statement.as_ref().expect("an open portal has a statement");
+        let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
+            let (command, count) = (portal.stream.command().unwrap_or(Command::Select), portal.stream.count());
+            // R2's one exception. The tag says that rows were changed, which binds nobody until
+            // the transaction's end is acknowledged, and that reply waits for all that it saw.
+            self.reveals |= count == 0;
+            return Ok(Tag::of(command, count));
+        };
+        self.reveals = true;
+        if describes {
+            out.describe(columns, &portal.formats);
+        }
+        let mut sent = 0;
+        while sent < max_rows && portal.stream.advance(&mut self.cx, max_rows - sent).await? {
+            self.send_current(&mut portal.stream, columns, &portal.formats, out).await?;
+            sent += 1;
+        }
+        Ok(match (portal.stream.command(), statement.node.as_deref()) {
+            _ if sent == max_rows => Tag::Suspended,
+            (Some(command), _) => Tag::of(command, sent as u64),
+            (_, Some(NodeEnum::CallStmt(_))) => Tag::Plain("CALL"),
+            (_, Some(NodeEnum::FetchStmt(_))) => Tag::Counted("FETCH", sent as u64),
+            _ => Tag::Plain("SHOW"),
+        })
+    }
+
+    #[inline]
+    pub(super) async fn send_current(&mut self, stream: &mut Stream, columns: &[ResultColumn], formats: &Formats, out: &mut impl Output) -> Result<()> {
+        self.send_notices(out);
+        out.row(&self.cx.env, columns, formats, stream.current().1.unwrap_or_default())?;
+        if out.is_full() { Box::pin(self.release(out)).await } else { Ok(()) }
+    }
+
+    /// Lets rows go in the middle of a statement, and waits if the client is not taking them.
+    pub(crate) async fn release(&mut self, out: &mut impl Output) -> Result<()> {
+        self.reveals = true;
+        let clearance = self.take_clearance();
+        self.reveals = true;
+        self.cx.session.backend.interruptible(out.release(clearance)).await??;
+        self.cx.breathe().await
+    }
+
+    /// `flexible` if the client has not been told the columns yet.
+    pub(super) async fn start_plan(&mut self, portal: &mut Portal, first: usize, flexible: bool) -> Result<()> {
+        loop {
+            let statement = portal.statement.as_ref().expect("an open portal has a statement");
+            let (Kind::Plan(plan) | Kind::Cursor(plan)) = &statement.kind else {
+                return Err(SqlError::internal("a statement lost its plan"));
+            };
+            if statement.is_current(&self.cx) && portal.stream.start(&mut self.cx, plan, &portal.params, first).await? {
+                return Ok(());
+            }
+            let recompile = if flexible { Statement::recompile } else { Statement::recompile_with_same_columns };
+            portal.statement = Some(recompile(statement, &self.cx)?);
+        }
+    }
+
+    /// Gives the tag, or `None` if it left the portal's stream to be read.
+    async fn start_other(&mut self, portal: &mut Portal, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Option<Tag>> {
+        let statement = portal.statement.clone().expect("an open portal has a statement");
+        let Some(node) = statement.node.as_deref() else { return Ok(Some(Tag::Empty)) };
+        let may_commit = !self.cx.session.in_block && self.statements_run == 1;
+        let mut rows = Rows::default();
+        match (&statement.kind, node) {
+            (Kind::Call(call, columns), _) => {
+                rows.push(call.run(&mut self.cx, &portal.params, may_commit).await?);
+                if columns.is_none() {
+                    return Ok(Some(Tag::Plain("CALL")));
+                }
+            }
+            (_, NodeEnum::VariableShowStmt(show)) => {
+                rows = self.cx.show(&show.name).await?;
+                portal.columns = self.utility_columns(&statement);
+            }
+            (_, NodeEnum::ExecuteStmt(execute)) => {
+                return self.execute_prepared(portal, execute, max_rows).await.map(|()| None);
+            }
+            (_, NodeEnum::FetchStmt(fetch)) => {
+                return self.fetch(portal, fetch, max_rows, describes, out).await;
+            }
+            (_, NodeEnum::DeclareCursorStmt(cursor)) => return self.declare(portal, cursor).await.map(Some),
+            (_, NodeEnum::CopyStmt(copy)) => return crate::copy::run(self, copy, out).await.map(Some),
+            _ => return self.run_command(&statement, node, may_commit).await.map(Some),
+        }
+        portal.stream = Stream::of(rows);
+        Ok(None)
+    }
+
+    /// The statements that give no rows.
+    async fn run_command(&mut self, statement: &Statement, node: &NodeEnum, may_commit: bool) -> Result<Tag> {
+        let tag = match node {
+            NodeEnum::PrepareStmt(prepare) => self.prepare(statement, prepare).await.map(|()| "PREPARE")?,
+            NodeEnum::DeallocateStmt(all) if all.isall => {
+                self.prepared.retain(|name, _| name.is_empty());
+                "DEALLOCATE ALL"
+            }
+            NodeEnum::DeallocateStmt(one) => {
+                self.prepared(&one.name)?;
+                self.prepared.remove(&one.name);
+                "DEALLOCATE"
+            }
+            NodeEnum::ClosePortalStmt(all) if all.portalname.is_empty() => {
+                self.portals.close_all();
+                "CLOSE CURSOR ALL"
+            }
+            NodeEnum::ClosePortalStmt(one) => self.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?,
+            NodeEnum::DiscardStmt(discard) => self.discard(discard.target())?,
+            // Connection pools send this; with no LISTEN there is nothing to undo.
+            NodeEnum::UnlistenStmt(_) => "UNLISTEN",
+            _ => return run_utility(&mut self.cx, node, may_commit).await,
+        };
+        Ok(Tag::Plain(tag))
+    }
+
+    async fn prepare(&mut self, outer: &Statement, prepare: &PrepareStmt) -> Result<()> {
+        self.cx.refresh_catalog().await?;
+        let mut declared = Vec::new();
+        for name in &prepare.argtypes {
+            if let Some(NodeEnum::TypeName(name)) = &name.node {
+                declared.push(Some(resolve_type(&self.cx, name)?.0).filter(|ty| *ty != Type::Unknown));
+            }
+        }
+        let query = Some(inner(&prepare.query)?.clone());
+        let statement = self.compile(outer.text.clone(), false, query, &declared).await?;
+        self.keep_prepared(&prepare.name, statement, true)
+    }
+
+    /// Turns the portal into one for the prepared statement.
+    async fn execute_prepared(&mut self, portal: &mut Portal, execute: &ExecuteStmt, first: usize) -> Result<()> {
+        let name = &execute.name;
+        let statement = self.current_prepared(name, self.prepared(name)?.clone()).await?;
+        if !matches!(statement.kind, Kind::Plan(_)) {
+            return Err(SqlError::unsupported("EXECUTE of this kind of statement"));
+        } else if execute.params.len() != statement.param_types.len() {
+            bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
+        }
+        let mut params: Vec<Value> = Vec::new();
+        for (node, ty) in execute.params.iter().zip(&statement.param_types) {
+            let given = Scalar::compile_for_table(&self.cx, node, None, "EXECUTE parameter")?;
+            let (number, from) = (params.len() + 1, given.ty.clone());
+            let cast = given.cast(&self.cx, ty, NO_TYPMOD, Coercion::Assignment)?.ok_or_else(|| {
+                error!(DATATYPE_MISMATCH, "parameter ${number} of type {from} cannot be coerced to the expected type {ty}")
+            })?;
+            params.push(cast.eval(&mut self.cx, &[]).await?);
+        }
+        let oids = |columns: &[ResultColumn]| columns.iter().map(|c| c.ty.oid()).collect::<Vec<_>>();
+        if portal.columns.as_deref().is_some_and(|told| Some(oids(told)) != statement.columns().map(oids)) {
+            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        (portal.statement, portal.params, portal.columns) = (Some(statement), params, None);
+        self.start_plan(portal, first, false).await
+    }
+
+    fn discard(&mut self, what: DiscardMode) -> Result<&'static str> {
+        Ok(match what {
+            DiscardMode::DiscardAll => {
+                if self.cx.session.in_block {
+                    bail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+                }
+                self.portals.close_all();
+                self.prepared.retain(|name, _| name.is_empty());
+                let session = &mut self.cx.session;
+                session.backend.client.unlock_all_for_session();
+                session.settings.reset_all()?;
+                session.settings.set_roles(session.login_role, None, false)?;
+                self.cx.apply_settings();
+                "DISCARD ALL"
+            }
+            DiscardMode::DiscardSequences => "DISCARD SEQUENCES",
+            DiscardMode::DiscardTemp => "DISCARD TEMP",
+            DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
+        })
+    }
+
+    /// The columns of a `SHOW`, a `FETCH` or an `EXECUTE`.
+    #[inline]
+    pub(super) fn utility_columns(&self, statement: &Arc<Statement>) -> Option<Vec<ResultColumn>> {
+        if !matches!(statement.kind, Kind::Utility) {
+            return None;
+        }
+        let columns = match statement.node.as_deref()? {
+            NodeEnum::VariableShowStmt(show) => return Some(super::set::show_columns(&show.name)),
+            NodeEnum::ExecuteStmt(execute) => self.prepared(&execute.name).ok()?.columns(),
+            NodeEnum::FetchStmt(fetch) if !fetch.ismove => self.portals.get("cursor", &fetch.portalname).ok()?.columns(),
+            _ => None,
+        };
+        columns.map(<[_]>::to_vec)
+    }
+}
+
+/// The statements that a routine may run too.
+pub(crate) fn run_utility<'a>(cx: &'a mut Context, node: &'a NodeEnum, may_commit: bool) -> BoxFuture<'a, Result<Tag>> {
+    Box::pin(async move {
+        match node {
+            NodeEnum::VariableSetStmt(set) => return cx.set(set).await.map(Tag::Plain),
+            NodeEnum::TransactionStmt(_) => bail!(FEATURE_NOT_SUPPORTED, "this transaction command is not allowed in a function"),
+            // These take no snapshot, so that REPEATABLE READ can take its own after them.
+            NodeEnum::LockStmt(_) => {}
+            _ => cx.refresh_catalog().await?,
+        }
+        if let NodeEnum::DoStmt(block) = node {
+            return routine::run_inline(cx, block, may_commit).await.map(|()| Tag::Plain("DO"));
+        }
+        let tag = ddl::execute(cx, node).await;
+        cx.resolve_path();
+        tag.map(Tag::Other)
+    })
+}

@@ -1,0 +1,225 @@
+//! `SET`, `RESET` and `SHOW`, with the settings that are more than a stored value.
+
+use std::time::Duration;
+
+use ledgerline_engine::Role;
+use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{DefElem, Node, VariableSetKind, VariableSetStmt, a_const::Val};
+
+use super::Severity;
+use super::settings::table::{self, DEFINITIONS, Kind, on_off};
+use super::statement::column;
+use crate::{Context, EngineResult, ResultColumn, Rows};
+
+/// As long as a replica may lag before it refuses anyway.
+const MIN_LSN_WAIT: Duration = Duration::from_secs(1);
+
+impl Context {
+    pub(super) async fn set(&mut self, set: &VariableSetStmt) -> Result<&'static str> {
+        let name = set.name.as_str();
+        if !self.session.in_block && self.session.call_depth == 0 && (set.is_local || name == "TRANSACTION") {
+            let what = if set.is_local { "LOCAL" } else { name };
+            let warning = error!(NO_ACTIVE_SQL_TRANSACTION, "SET {what} can only be used in transaction blocks");
+            self.session.notice(Severity::Warning, warning);
+        }
+        match set.kind() {
+            VariableSetKind::VarSetValue => self.set_setting(name, Some(&joined(name, &set.args)?), set.is_local).await?,
+            VariableSetKind::VarSetCurrent => self.set_setting(name, Some(&self.setting(name)?), set.is_local).await?,
+            VariableSetKind::VarSetDefault | VariableSetKind::VarReset => self.set_setting(name, None, set.is_local).await?,
+            VariableSetKind::VarResetAll => self.session.settings.reset_all()?,
+            _ if name == "TRANSACTION" => self.set_modes(&set.args)?,
+            _ if name == "SESSION CHARACTERISTICS" => {
+                for (name, value) in modes(&set.args) {
+                    self.set_setting(&format!("default_{name}"), Some(&value), set.is_local).await?;
+                }
+            }
+            _ => return Err(SqlError::unsupported(format!("SET {name}"))),
+        }
+        self.apply_settings();
+        let resets = matches!(set.kind(), VariableSetKind::VarReset | VariableSetKind::VarResetAll);
+        Ok(if resets { "RESET" } else { "SET" })
+    }
+
+    /// `None` resets it.
+    pub(crate) async fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        match (table::find(name).map_or(name, |known| known.name), value) {
+            (name @ ("transaction_isolation" | "transaction_read_only" | "transaction_deferrable"), _) => {
+                let default = self.setting(&format!("default_{name}"))?;
+                self.set_mode(name, value.unwrap_or(&default))?;
+            }
+            (name @ ("role" | "session_authorization"), _) => self.set_role(name, value, local).await?,
+            ("ledgerline.min_lsn", Some(lsn)) => {
+                self.reach(lsn).await?;
+                self.session.settings.set(name, value, local)?;
+            }
+            _ => self.session.settings.set(name, value, local)?,
+        }
+        self.apply_settings();
+        Ok(())
+    }
+
+    /// Waits until this node's reads include a position that the client brought from another.
+    async fn reach(&mut self, position: &str) -> Result<()> {
+        let Ok(lsn) = position.parse() else {
+            bail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"ledgerline.min_lsn\": \"{position}\"");
+        };
+        if self.session.has_queried && self.txn.isolation() != ledgerline_engine::Isolation::ReadCommitted {
+            bail!(ACTIVE_SQL_TRANSACTION, "SET ledgerline.min_lsn must be called before any query");
+        }
+        let engine = &self.session.node.engine;
+        self.session.backend.interruptible(engine.wait_for(lsn, MIN_LSN_WAIT)).await?.map_err(|_| {
+            error!(CANNOT_CONNECT_NOW, "this node is at {}, and has not reached {lsn}", engine.position())
+                .with_hint("Retry, or connect to another node.")
+        })
+    }
+
+    async fn set_role(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if self.session.definer.is_some() {
+            bail!(INSUFFICIENT_PRIVILEGE, "cannot set parameter \"{name}\" within security-definer function");
+        }
+        let (login, session) = (self.session.login_role, self.session.settings.session_role);
+        let Some(wanted) = value.filter(|&value| name != "role" || value != "none") else {
+            return self.session.settings.set_roles(if name == "role" { session } else { login }, None, local);
+        };
+        self.refresh_catalog().await?;
+        let Some(role) = self.catalog.role_named(wanted).map(|role| role.oid) else {
+            bail!(INVALID_PARAMETER_VALUE, "role \"{wanted}\" does not exist");
+        };
+        match name {
+            "role" if self.catalog.is_member_of(session, role) => self.session.settings.set_roles(session, Some(role), local),
+            "role" => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\""),
+            _ if role == login || self.catalog.is_superuser(login) => self.session.settings.set_roles(role, None, local),
+            _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set session authorization \"{wanted}\""),
+        }
+    }
+
+    pub(super) fn set_modes(&mut self, options: &[Node]) -> Result<()> {
+        modes(options).try_for_each(|(name, value)| self.set_mode(name, &value))
+    }
+
+    fn set_mode(&mut self, name: &str, value: &str) -> Result<()> {
+        let definition = table::find(name).ok_or_else(|| table::unrecognized(name))?;
+        let (old, mut new) = (self.session.modes, self.session.modes);
+        new.set(name, &definition.normalize(value)?);
+        if self.session.has_queried && new.isolation != old.isolation {
+            bail!(ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        } else if self.session.has_queried && old.read_only && !new.read_only {
+            bail!(ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+        } else if new.isolation != old.isolation {
+            self.txn.set_isolation(new.engine_isolation());
+        }
+        (self.session.modes, self.exec.read_only) = (new, new.read_only);
+        Ok(())
+    }
+
+    /// Brings up to date all that is derived from settings.
+    #[inline]
+    pub(crate) fn apply_settings(&mut self) {
+        if self.session.applied_settings != self.session.settings.version() {
+            self.apply_changed_settings();
+        }
+    }
+
+    fn apply_changed_settings(&mut self) {
+        let session = &mut self.session;
+        session.applied_settings = session.settings.version();
+        self.env.time_zone = session.settings.time_zone.clone();
+        session.backend.client.set_lock_timeout(session.settings.lock_timeout);
+        let application = session.settings.get("application_name").unwrap_or_default();
+        application.clone_into(&mut session.backend.activity.lock().application);
+        self.resolve_path();
+    }
+
+    pub(crate) fn is_standby(&self) -> bool {
+        self.session.node.engine.role() != Role::Writer
+    }
+
+    pub(crate) fn setting(&self, name: &str) -> Result<String> {
+        let (session, settings) = (&self.session, &self.session.settings);
+        let role_name = |oid| self.catalog.role(oid).map_or("", |role| &role.name);
+        let value = match table::find(name).map_or(name, |known| known.name) {
+            "transaction_isolation" => session.modes.isolation,
+            "transaction_read_only" => on_off(session.modes.read_only || self.is_standby()),
+            "transaction_deferrable" => on_off(session.modes.deferrable),
+            "in_hot_standby" => on_off(self.is_standby()),
+            "is_superuser" => on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role))),
+            "role" => settings.role.map_or("none", role_name),
+            "session_authorization" => role_name(settings.session_role),
+            "max_connections" => return Ok(session.node.max_connections.to_string()),
+            "ledgerline.lsn" => return Ok(session.node.engine.position().to_string()),
+            _ => settings.get(name).ok_or_else(|| table::unrecognized(name))?,
+        };
+        Ok(value.to_owned())
+    }
+
+    /// The same, but the position waits until it covers all that this client has done.
+    pub(crate) async fn current_setting(&mut self, name: &str) -> Result<String> {
+        if !name.eq_ignore_ascii_case("ledgerline.lsn") {
+            return self.setting(name);
+        }
+        let backend = &self.session.backend;
+        Ok(backend.interruptible(backend.client.position()).await?.sql()?.to_string())
+    }
+
+    pub(super) async fn show(&mut self, name: &str) -> Result<Rows> {
+        let mut rows = Rows::default();
+        if name != "all" {
+            rows.push([Value::text(self.current_setting(name).await?)]);
+            return Ok(rows);
+        }
+        for known in DEFINITIONS {
+            rows.push([known.name, &self.setting(known.name)?, ""].map(Value::text));
+        }
+        Ok(rows)
+    }
+}
+
+pub(super) fn show_columns(name: &str) -> Vec<ResultColumn> {
+    let names = match name {
+        "all" => &["name", "setting", "description"][..],
+        _ => &[table::find(name).map_or(name, |known| known.name)],
+    };
+    names.iter().map(|name| column(name, &Type::Text)).collect()
+}
+
+fn modes(options: &[Node]) -> impl Iterator<Item = (&str, String)> {
+    options.iter().filter_map(|option| match &option.node {
+        Some(NodeEnum::DefElem(option)) => Some((option.defname.as_str(), option_text(option)?)),
+        _ => None,
+    })
+}
+
+/// A `SET`'s arguments as one value.
+pub(crate) fn joined(name: &str, arguments: &[Node]) -> Result<String> {
+    let is_names = table::find(name).is_some_and(|known| matches!(known.kind, Kind::Names));
+    if arguments.len() > 1 && !is_names && !name.eq_ignore_ascii_case("datestyle") {
+        bail!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument");
+    }
+    let text = |argument| {
+        let text = node_text(argument).ok_or_else(|| SqlError::unsupported(format!("this value for {name}")))?;
+        let plain = text.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_');
+        Ok(if is_names && (!plain || text.is_empty()) { format!("\"{}\"", text.replace('"', "\"\"")) } else { text })
+    };
+    Ok(arguments.iter().map(text).collect::<Result<Vec<_>>>()?.join(", "))
+}
+
+pub(crate) fn option_text(option: &DefElem) -> Option<String> {
+    node_text(option.arg.as_deref()?)
+}
+
+/// The text of a constant or a name.
+pub(crate) fn node_text(node: &Node) -> Option<String> {
+    Some(match node.node.as_ref()? {
+        NodeEnum::String(string) => string.sval.clone(),
+        NodeEnum::Integer(integer) => integer.ival.to_string(),
+        NodeEnum::Boolean(flag) => flag.boolval.to_string(),
+        NodeEnum::AConst(constant) => match constant.val.as_ref()? {
+            Val::Sval(string) => string.sval.clone(),
+            Val::Ival(integer) => integer.ival.to_string(),
+            Val::Fval(number) => number.fval.clone(),
+            _ => return None,
+        },
+        _ => return None,
+    })
+}

@@ -1,0 +1,230 @@
+//! A statement made ready to run, and the cache that lets sessions share it.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::TransactionStmtKind;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::Scope;
+use crate::routine::ProcedureCall;
+use crate::{Context, Plan, ResultColumn, compile};
+
+/// The text in each half of a thread's cache. Trees and plans are some 100 times their text.
+const MAX_CACHED_TEXT_BYTES: usize = 64 << 10;
+const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
+const SIGHTINGS: usize = 1024;
+
+pub struct Statement {
+    /// The whole string that it came from.
+    pub text: Arc<str>,
+    /// Whether `text` is this statement alone, and so can name it in the cache.
+    is_whole: bool,
+    pub(super) node: Option<Arc<NodeEnum>>,
+    declared: Vec<Option<Type>>,
+    pub param_types: Vec<Type>,
+    scope: Scope,
+    pub(super) kind: Kind,
+}
+
+pub(super) enum Kind {
+    Empty,
+    Plan(Arc<Plan>),
+    /// `DECLARE`, with its query.
+    Cursor(Arc<Plan>),
+    Call(ProcedureCall, Option<Vec<ResultColumn>>),
+    Control,
+    Utility,
+}
+
+/// Two generations: a hit moves a statement to `young`, and `old` is dropped when `young` is full.
+#[derive(Default)]
+struct Cache {
+    young: FxHashMap<Arc<str>, Arc<Statement>>,
+    old: FxHashMap<Arc<str>, Arc<Statement>>,
+    young_bytes: usize,
+    /// Hashes of query strings seen lately. Most have their values written in, and never recur.
+    sightings: Vec<u64>,
+}
+
+thread_local! {
+    // Kept by thread so that reference counts stay in one core's cache.
+    static CACHE: RefCell<Cache> = RefCell::default();
+}
+
+impl Statement {
+    /// Whether [`Statement::compile`] will look at the catalog.
+    pub(super) fn needs_catalog(node: &NodeEnum) -> bool {
+        Plan::accepts(node) || matches!(node, NodeEnum::DeclareCursorStmt(_) | NodeEnum::CallStmt(_))
+    }
+
+    pub(super) fn compile(
+        cx: &Context,
+        text: Arc<str>,
+        is_whole: bool,
+        node: Option<Arc<NodeEnum>>,
+        declared: &[Option<Type>],
+    ) -> Result<Statement> {
+        let plan = |node| compile(cx, node, declared, None).map(Arc::new);
+        let kind = match node.as_deref() {
+            None => Kind::Empty,
+            Some(node) if Plan::accepts(node) => Kind::Plan(plan(node)?),
+            Some(NodeEnum::DeclareCursorStmt(cursor)) => Kind::Cursor(plan(inner(&cursor.query)?)?),
+            Some(NodeEnum::CallStmt(call)) => {
+                let call = ProcedureCall::compile(cx, call, declared, None)?;
+                let columns = match call.output_type() {
+                    Type::Composite(shape) => {
+                        Some(shape.fields.iter().map(|field| column(&field.name, &field.ty)).collect())
+                    }
+                    _ => None,
+                };
+                Kind::Call(call, columns)
+            }
+            Some(NodeEnum::TransactionStmt(_)) => Kind::Control,
+            Some(_) => Kind::Utility,
+        };
+        let param_types = match &kind {
+            Kind::Plan(plan) | Kind::Cursor(plan) => plan.param_types.clone(),
+            Kind::Call(call, _) => all_known(&call.param_types)?,
+            _ => all_known(declared)?,
+        };
+        let (declared, scope) = (declared.to_vec(), cx.scope());
+        Ok(Statement { text, is_whole, node, declared, param_types, scope, kind })
+    }
+
+    /// Whether its names still mean what they meant when it was compiled.
+    #[inline]
+    pub(super) fn is_current(&self, cx: &Context) -> bool {
+        !self.is_bound() || self.scope == cx.scope()
+    }
+
+    pub(super) fn is_bound(&self) -> bool {
+        matches!(self.kind, Kind::Plan(_) | Kind::Cursor(_) | Kind::Call(..))
+    }
+
+    /// What its text means now.
+    pub(super) fn compile_again(&self, cx: &Context) -> Result<Arc<Statement>> {
+        let cached = self.is_whole.then(|| Statement::cached(&self.text, &self.declared)).flatten();
+        if let Some(cached) = cached.filter(|cached| cached.is_current(cx)) {
+            return Ok(cached);
+        }
+        let fresh = self.compile_with(cx, self.declared.iter().map(Option::as_ref))?;
+        fresh.share();
+        Ok(fresh)
+    }
+
+    /// The same, with the parameters' types as the client was told them.
+    pub(super) fn recompile(&self, cx: &Context) -> Result<Arc<Statement>> {
+        match self.compile_again(cx) {
+            Ok(fresh) if fresh.param_types == self.param_types => Ok(fresh),
+            _ => self.compile_with(cx, self.param_types.iter().map(Some)),
+        }
+    }
+
+    /// The same, for a client that has been told the columns too.
+    pub(super) fn recompile_with_same_columns(&self, cx: &Context) -> Result<Arc<Statement>> {
+        let fresh = self.recompile(cx)?;
+        let shape = |statement: &Statement| {
+            let columns = statement.columns().into_iter().flatten();
+            columns.map(|column| (column.name.clone(), column.ty.oid(), column.typmod)).collect::<Vec<_>>()
+        };
+        if shape(self) != shape(&fresh) {
+            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        Ok(fresh)
+    }
+
+    fn compile_with<'a>(&self, cx: &Context, types: impl Iterator<Item = Option<&'a Type>>) -> Result<Arc<Statement>> {
+        // An enum's labels and a row's fields are part of their types, and may have changed.
+        let renewed = |ty: &Type| cx.catalog.type_by_oid(ty.oid()).unwrap_or_else(|| ty.clone());
+        let types: Vec<_> = types.map(|ty| ty.map(renewed)).collect();
+        Statement::compile(cx, self.text.clone(), self.is_whole, self.node.clone(), &types).map(Arc::new)
+    }
+
+    /// `None` also for `SHOW`, `FETCH` and `EXECUTE`, whose columns the session knows.
+    #[inline]
+    pub(super) fn columns(&self) -> Option<&[ResultColumn]> {
+        match &self.kind {
+            Kind::Plan(plan) => plan.columns.as_deref(),
+            Kind::Call(_, columns) => columns.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// It may be out of date; see [`Statement::is_current`].
+    pub(super) fn cached(text: &str, declared: &[Option<Type>]) -> Option<Arc<Statement>> {
+        let found = CACHE.with_borrow_mut(|cache| match cache.young.get(text) {
+            Some(statement) => Some(statement.clone()),
+            None => cache.old.remove(text).inspect(|statement| cache.insert(statement)),
+        });
+        found.filter(|statement| statement.declared == declared)
+    }
+
+    pub(super) fn share(self: &Arc<Self>) {
+        if self.is_whole && self.text.len() <= MAX_CACHED_STATEMENT_BYTES && !names_the_present(&self.text) {
+            CACHE.with_borrow_mut(|cache| cache.insert(self));
+        }
+    }
+
+    pub(super) fn share_if_seen_before(self: &Arc<Self>) {
+        let hash = FxBuildHasher.hash_one(&*self.text);
+        let seen = CACHE.with_borrow_mut(|cache| {
+            cache.sightings.resize(SIGHTINGS, 0);
+            std::mem::replace(&mut cache.sightings[hash as usize % SIGHTINGS], hash) == hash
+        });
+        if seen {
+            self.share();
+        }
+    }
+}
+
+impl Cache {
+    fn insert(&mut self, statement: &Arc<Statement>) {
+        self.young_bytes += statement.text.len();
+        if self.young_bytes > MAX_CACHED_TEXT_BYTES {
+            self.old = std::mem::take(&mut self.young);
+            self.young_bytes = statement.text.len();
+        }
+        self.young.insert(statement.text.clone(), statement.clone());
+    }
+}
+
+/// A literal such as `'now'` is read when the statement is compiled, so its plan cannot be shared.
+fn names_the_present(text: &str) -> bool {
+    let Some(quote) = text.find(['\'', '$']) else { return false };
+    let text = text[quote..].to_ascii_lowercase().replace("now()", "");
+    ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
+}
+
+/// Whether a failed transaction block may still run it.
+pub(super) fn ends_failure(node: Option<&NodeEnum>) -> bool {
+    use TransactionStmtKind::{TransStmtCommit, TransStmtRollback, TransStmtRollbackTo};
+    match node {
+        Some(NodeEnum::TransactionStmt(control)) => {
+            matches!(control.kind(), TransStmtCommit | TransStmtRollback | TransStmtRollbackTo)
+        }
+        other => other.is_none(),
+    }
+}
+
+fn all_known(types: &[Option<Type>]) -> Result<Vec<Type>> {
+    let known = |(ty, number): (&Option<Type>, usize)| {
+        ty.clone().ok_or_else(|| error!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${number}"))
+    };
+    types.iter().zip(1..).map(known).collect()
+}
+
+pub(super) fn inner(query: &Option<Box<pg_query::Node>>) -> Result<&NodeEnum> {
+    match query.as_ref().and_then(|query| query.node.as_ref()) {
+        Some(node) if Plan::accepts(node) => Ok(node),
+        Some(_) => Err(SqlError::unsupported("this statement inside another")),
+        None => bail!(SYNTAX_ERROR, "a query is missing"),
+    }
+}
+
+pub(super) fn column(name: &str, ty: &Type) -> ResultColumn {
+    ResultColumn { name: name.to_owned(), ty: ty.clone(), typmod: -1, origin: (0, 0) }
+}

@@ -1,0 +1,140 @@
+//! A started statement's rows, one at a time.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Value, error};
+
+use crate::{Command, Context, Outcome, Plan, Portal, ResultColumn, Rows, execute};
+
+/// Bounds a result that must be held whole: a set-returning function's, or a held cursor's.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// An idle connection keeps a buffer of no more rows than this.
+const MAX_IDLE_ROWS: usize = 32;
+
+/// Reusable, so that a short statement allocates nothing here.
+#[derive(Default)]
+pub struct Stream {
+    plan: Option<Arc<Plan>>,
+    rows: Rows,
+    /// The current row, counted from 1; one past the last once they have run out.
+    position: usize,
+    rest: Option<Portal>,
+    count: u64,
+}
+
+pub fn check_held_bytes(bytes: usize) -> Result<()> {
+    if bytes <= MAX_HELD_BYTES {
+        return Ok(());
+    }
+    Err(error!(OUT_OF_MEMORY, "a result that must be held whole exceeds {} MB", MAX_HELD_BYTES >> 20)
+        .with_hint("Read it with a plain query, or with a forward cursor inside a transaction."))
+}
+
+impl Stream {
+    /// Reads up to `first` rows ahead. False if the plan is stale, and nothing ran.
+    pub async fn start(&mut self, cx: &mut Context, plan: &Arc<Plan>, params: &[Value], first: usize) -> Result<bool> {
+        (self.position, self.rest, self.count) = (0, None, 0);
+        match execute(cx, plan, params, &mut self.rows, first).await? {
+            Outcome::Done(count) => self.count = count,
+            Outcome::More(portal) => self.rest = Some(portal),
+            Outcome::Stale => return Ok(false),
+        }
+        self.plan = Some(plan.clone());
+        Ok(true)
+    }
+
+    /// Rows that no plan gave.
+    pub fn of(rows: Rows) -> Stream {
+        Stream { rows, ..Stream::default() }
+    }
+
+    pub fn close(&mut self) {
+        if self.rows.len() > MAX_IDLE_ROWS || self.count > MAX_IDLE_ROWS as u64 {
+            self.rows = Rows::default();
+        }
+        self.rows.clear();
+        (self.plan, self.position, self.rest, self.count) = (None, 0, None, 0);
+    }
+
+    pub fn plan(&self) -> Option<&Arc<Plan>> {
+        self.plan.as_ref()
+    }
+
+    pub fn command(&self) -> Option<Command> {
+        self.plan.as_ref().map(|plan| plan.command)
+    }
+
+    pub fn columns(&self) -> Option<&[ResultColumn]> {
+        self.plan.as_ref()?.columns.as_deref()
+    }
+
+    /// Of rows returned or written; known once the stream has run out.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Moves to the next row, reading up to `ahead` if none is at hand. False at the end.
+    #[inline]
+    pub async fn advance(&mut self, cx: &mut Context, ahead: usize) -> Result<bool> {
+        while self.position >= self.rows.len() && self.rest.is_some() {
+            Box::pin(self.refill(cx, ahead)).await?;
+        }
+        self.position = self.position.min(self.rows.len()) + 1;
+        Ok(self.position <= self.rows.len())
+    }
+
+    async fn refill(&mut self, cx: &mut Context, ahead: usize) -> Result<()> {
+        let Some(mut portal) = self.rest.take() else { return Ok(()) };
+        self.position = 0;
+        match portal.fetch(cx, &mut self.rows, ahead).await.inspect_err(|_| self.rows.clear())? {
+            Some(count) => self.count = count,
+            None => self.rest = Some(portal),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn current(&mut self) -> (&[ResultColumn], Option<&mut [Value]>) {
+        let columns = self.plan.as_ref().and_then(|plan| plan.columns.as_deref());
+        let on_row = (1..=self.rows.len()).contains(&self.position);
+        (columns.unwrap_or_default(), on_row.then(|| self.rows.row_mut(self.position - 1)))
+    }
+
+    /// Runs to the end, and gives the count.
+    pub async fn finish(&mut self, cx: &mut Context) -> Result<u64> {
+        while self.rest.is_some() {
+            self.refill(cx, usize::MAX).await?;
+        }
+        Ok(self.count)
+    }
+
+    /// Reads all the remaining rows, after which the stream needs no transaction.
+    pub async fn materialize(&mut self, cx: &mut Context) -> Result<()> {
+        let (mut batch, mut bytes) = (Rows::default(), 0);
+        while let Some(mut portal) = self.rest.take() {
+            match portal.fetch(cx, &mut batch, usize::MAX).await? {
+                Some(count) => self.count = count,
+                None => self.rest = Some(portal),
+            }
+            for index in 0..batch.len() {
+                let row = batch.row(index);
+                bytes += size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
+                self.rows.push(batch.take_row(index));
+            }
+            check_held_bytes(bytes)?;
+        }
+        Ok(())
+    }
+
+    /// For a stream that was materialized before its first row was read: the current row's number,
+    /// and how many rows there are.
+    pub fn place(&self) -> (usize, usize) {
+        (self.position, self.rows.len())
+    }
+
+    /// Also only for such a stream. False if there is no such row.
+    pub fn seek(&mut self, position: i64) -> bool {
+        self.position = position.clamp(0, self.rows.len() as i64 + 1) as usize;
+        (1..=self.rows.len()).contains(&self.position)
+    }
+}

@@ -1,0 +1,52 @@
+//! `statement_timeout`, and waits that a cancel can end.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+
+use ledgerline_value::Result;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::{Backend, Interrupt};
+use crate::Context;
+
+/// Costs nothing without a timeout, and takes a timer only if the statement has to wait.
+pub(super) struct Deadline(Option<(Instant, Arc<Backend>)>);
+
+impl Deadline {
+    #[inline]
+    pub fn of(cx: &Context) -> Deadline {
+        let limit = cx.session.settings.statement_timeout;
+        Deadline(limit.map(|limit| (Instant::now() + limit, cx.session.backend.clone())))
+    }
+
+    /// The work is told to stop and never dropped, since it may be a commit.
+    pub fn bound<F: Future>(mut self, mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        let mut timer: Option<Pin<Box<Sleep>>> = None;
+        poll_fn(move |task| {
+            let polled = work.as_mut().poll(task);
+            if let (Poll::Pending, Some((at, backend))) = (&polled, &self.0)
+                && (Instant::now() >= *at
+                    || timer.get_or_insert_with(|| Box::pin(sleep_until(*at))).as_mut().poll(task).is_ready())
+            {
+                backend.interrupt(Interrupt::Timeout);
+                self.0 = None;
+            }
+            polled
+        })
+    }
+}
+
+impl Backend {
+    /// For a wait that the engine cannot cancel, and that may be dropped.
+    pub async fn interruptible<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = pin!(wait);
+        poll_fn(|task| {
+            self.watch(task.waker());
+            self.check_interrupt()?;
+            wait.as_mut().poll(task).map(Ok)
+        })
+        .await
+    }
+}

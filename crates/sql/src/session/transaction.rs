@@ -1,0 +1,225 @@
+//! Beginning and ending transactions, and the statements that ask for it.
+
+use ledgerline_engine::{self as engine, Isolation, Transaction};
+use ledgerline_value::{Result, SqlError, bail, error};
+use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
+
+use super::settings::{Mark, Modes};
+use super::{Session, Severity, Tag};
+use crate::{Context, EngineResult};
+
+/// Bounds a transaction's memory, which the engine's own limit on writes does not.
+const MAX_SAVEPOINTS: usize = 100_000;
+
+/// Where the client's transaction block stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Block {
+    /// There is none: the transaction ends with the query string, or at the next Sync.
+    None,
+    Open,
+    /// Its work since the last savepoint is undone, and it takes nothing but a rollback.
+    Failed,
+}
+
+pub struct Savepoint {
+    writes: engine::Savepoint,
+    settings: Mark,
+    modes: Modes,
+}
+
+pub(super) struct NamedSavepoint {
+    name: String,
+    savepoint: Savepoint,
+    /// Portals with this number or a higher one were opened after it.
+    portals: u64,
+}
+
+impl Modes {
+    pub(super) fn engine_isolation(&self) -> Isolation {
+        match self.isolation {
+            "serializable" => Isolation::Serializable,
+            "repeatable read" => Isolation::RepeatableRead,
+            _ => Isolation::ReadCommitted,
+        }
+    }
+}
+
+impl Context {
+    /// The engine's transaction is begun afresh, so that it has this node's present role.
+    pub(crate) fn begin(&mut self) {
+        let session = &mut self.session;
+        session.modes = session.settings.default_modes;
+        (session.in_transaction, session.has_queried) = (true, false);
+        self.txn = session.backend.client.begin(session.modes.engine_isolation());
+        self.exec.read_only = session.modes.read_only;
+        self.env.transaction_time = self.env.statement_time;
+    }
+
+    /// Returns once the commit has its place in the order; the clearance covers the rest.
+    pub(crate) async fn commit(&mut self) -> Result<()> {
+        if let Err(error) = self.check_deferred().await {
+            self.roll_back();
+            return Err(error);
+        }
+        let txn = self.end();
+        let (wrote, seen) = (txn.has_writes(), txn.ticket());
+        let committed = txn.commit().await.sql();
+        let session = &mut self.session;
+        let result = match committed {
+            Ok(ticket) => {
+                session.owed.ticket.merge(ticket);
+                session.owed.has_commit |= wrote;
+                session.settings.commit();
+                Ok(())
+            }
+            Err(error) => {
+                session.owed.ticket.merge(seen);
+                session.settings.roll_back();
+                Err(error)
+            }
+        };
+        self.apply_settings();
+        result
+    }
+
+    pub(crate) fn roll_back(&mut self) {
+        let ticket = self.end().rollback();
+        self.session.owed.ticket.merge(ticket);
+        self.session.settings.roll_back();
+        self.apply_settings();
+    }
+
+    fn end(&mut self) -> Transaction {
+        self.exec.reset();
+        self.session.in_transaction = false;
+        let idle = self.session.backend.client.begin(Isolation::ReadCommitted);
+        std::mem::replace(&mut self.txn, idle)
+    }
+
+    pub(crate) fn savepoint(&mut self) -> Savepoint {
+        let (settings, modes) = (self.session.settings.mark(), self.session.modes);
+        Savepoint { writes: self.txn.savepoint(), settings, modes }
+    }
+
+    pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
+        self.txn.rollback_to(savepoint.writes);
+        self.session.settings.return_to(savepoint.settings.clone());
+        self.session.modes.read_only = savepoint.modes.read_only;
+        self.exec.read_only = savepoint.modes.read_only;
+        self.apply_settings();
+    }
+}
+
+impl Session {
+    pub(super) async fn control(&mut self, statement: &TransactionStmt) -> Result<Tag> {
+        let name = &statement.savepoint_name;
+        match statement.kind() {
+            kind @ (Kind::TransStmtBegin | Kind::TransStmtStart) => {
+                if self.block == Block::Open {
+                    self.warn(error!(ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+                }
+                self.cx.set_modes(&statement.options)?;
+                self.set_block(Block::Open);
+                Ok(Tag::Plain(if kind == Kind::TransStmtBegin { "BEGIN" } else { "START TRANSACTION" }))
+            }
+            Kind::TransStmtCommit => self.end_block(self.block != Block::Failed, statement.chain).await,
+            Kind::TransStmtRollback => self.end_block(false, statement.chain).await,
+            Kind::TransStmtSavepoint => {
+                self.require_block("SAVEPOINT")?;
+                if self.savepoints.len() >= MAX_SAVEPOINTS {
+                    bail!(PROGRAM_LIMIT_EXCEEDED, "a transaction can have {MAX_SAVEPOINTS} savepoints");
+                }
+                let (savepoint, portals) = (self.cx.savepoint(), self.portals.next_number());
+                self.savepoints.push(NamedSavepoint { name: name.clone(), savepoint, portals });
+                Ok(Tag::Plain("SAVEPOINT"))
+            }
+            Kind::TransStmtRelease => {
+                let depth = self.find_savepoint("RELEASE SAVEPOINT", name)?;
+                self.savepoints.truncate(depth);
+                Ok(Tag::Plain("RELEASE"))
+            }
+            Kind::TransStmtRollbackTo => {
+                let depth = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
+                self.savepoints.truncate(depth + 1);
+                self.undo_innermost();
+                self.set_block(Block::Open);
+                self.reveals = true;
+                Ok(Tag::Plain("ROLLBACK"))
+            }
+            _ => Err(SqlError::unsupported("two-phase commit")),
+        }
+    }
+
+    async fn end_block(&mut self, commit: bool, chain: bool) -> Result<Tag> {
+        let word = if commit { "COMMIT" } else { "ROLLBACK" };
+        if chain {
+            self.require_block(&format!("{word} AND CHAIN"))?;
+        } else if self.block == Block::None {
+            self.warn(error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+        }
+        let modes = self.cx.session.modes;
+        self.set_block(Block::None);
+        if commit {
+            self.commit().await?;
+        } else {
+            self.roll_back();
+        }
+        if chain {
+            self.cx.begin();
+            self.cx.session.modes = modes;
+            self.cx.txn.set_isolation(modes.engine_isolation());
+            self.cx.exec.read_only = modes.read_only;
+            self.set_block(Block::Open);
+        }
+        Ok(Tag::Plain(word))
+    }
+
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        self.savepoints.clear();
+        self.portals.close_unheld();
+        self.cx.commit().await?;
+        self.portals.keep_held();
+        Ok(())
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        self.savepoints.clear();
+        self.portals.close_since(0);
+        if self.cx.session.in_transaction {
+            self.cx.roll_back();
+        }
+    }
+
+    /// After an error. Locks are freed now and not at `ROLLBACK`, or a deadlock would go on.
+    pub(super) fn undo_innermost(&mut self) {
+        match self.savepoints.last() {
+            Some(innermost) => {
+                self.portals.close_since(innermost.portals);
+                self.cx.return_to(&innermost.savepoint);
+            }
+            None => self.roll_back(),
+        }
+    }
+
+    fn set_block(&mut self, block: Block) {
+        self.block = block;
+        self.cx.session.in_block = block != Block::None;
+    }
+
+    pub(super) fn require_block(&self, statement: &str) -> Result<()> {
+        if self.block == Block::None {
+            bail!(NO_ACTIVE_SQL_TRANSACTION, "{statement} can only be used in transaction blocks");
+        }
+        Ok(())
+    }
+
+    fn find_savepoint(&self, statement: &str, name: &str) -> Result<usize> {
+        self.require_block(statement)?;
+        let depth = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        depth.ok_or_else(|| error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist"))
+    }
+
+    fn warn(&mut self, warning: SqlError) {
+        self.cx.session.notice(Severity::Warning, warning);
+    }
+}
