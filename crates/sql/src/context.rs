@@ -31,10 +31,30 @@ pub struct ExecState {
     pub pinned: Option<Snapshot>,
 }
 
+impl ExecState {
+    /// Forgets the transaction that has ended.
+    pub fn reset(&mut self) {
+        self.pinned = None;
+    }
+}
+
 impl Context {
+    pub(crate) fn new(txn: Transaction, session: crate::session::State) -> Context {
+        Context {
+            txn,
+            catalog: Arc::default(),
+            catalogs: session.node.catalogs.clone(),
+            path: SearchPath::default(),
+            env: value::Context::new(),
+            exec: ExecState::default(),
+            session,
+        }
+    }
+
     /// Makes `catalog` the one that the next statement sees, and `path` match it.
     pub async fn refresh_catalog(&mut self) -> Result<()> {
         let generation = self.catalog.generation();
+        self.session.has_queried = true;
         self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
@@ -46,6 +66,7 @@ impl Context {
     pub fn resolve_path(&mut self) {
         self.path =
             self.catalog.search_path(self.session.role(), &self.session.settings.search_path);
+        self.update_scope();
         self.env.names = Some(Arc::new(self.namer()));
     }
 

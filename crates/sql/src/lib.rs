@@ -3,6 +3,7 @@
 
 pub mod catalog;
 mod context;
+mod copy;
 pub mod ddl;
 pub mod parse;
 mod routine;

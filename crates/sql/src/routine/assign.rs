@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, error, wire,
+    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail,
+    error, wire,
 };
 
 use super::interpreter::Frame;
@@ -53,7 +54,13 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Value {
 }
 
 impl Frame<'_> {
-    pub fn assign(&mut self, cx: &Context, target: &Target, value: Value, from: &Type) -> Result<()> {
+    pub fn assign(
+        &mut self,
+        cx: &Context,
+        target: &Target,
+        value: Value,
+        from: &Type,
+    ) -> Result<()> {
         let variable = &self.routine.program.namespace.variables[target.slot];
         if target.field.is_some() || !target.subscripts.is_empty() {
             return self.assign_part(cx, target, value, from);
@@ -73,19 +80,30 @@ impl Frame<'_> {
         Ok(())
     }
 
-    fn assign_part(&mut self, cx: &Context, target: &Target, value: Value, from: &Type) -> Result<()> {
+    fn assign_part(
+        &mut self,
+        cx: &Context,
+        target: &Target,
+        value: Value,
+        from: &Type,
+    ) -> Result<()> {
         let variable = &self.routine.program.namespace.variables[target.slot];
         let subscripts = target.subscripts.iter().map(|&slot| self.values[slot].as_int());
         let Some(subscripts) = subscripts.collect::<Option<Vec<_>>>() else {
             bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
         };
-        let (mut place, mut ty, mut typmod) = (&mut self.values[target.slot], &variable.ty, variable.typmod);
+        let (mut place, mut ty, mut typmod) =
+            (&mut self.values[target.slot], &variable.ty, variable.typmod);
         if let Some(name) = &target.field {
             if let (Value::Null, Type::Composite(shape)) = (&*place, ty) {
                 *place = Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()]);
             }
             let Value::Record(record) = place else {
-                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{}\" is not assigned yet", variable.name);
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "record \"{}\" is not assigned yet",
+                    variable.name
+                );
             };
             let Record { fields, values } = Arc::make_mut(record);
             let Some(at) = fields.iter().position(|field| field.name == *name) else {
@@ -98,8 +116,13 @@ impl Frame<'_> {
             return Ok(());
         }
         let element = ty.element().ok_or_else(|| match ty {
-            Type::Jsonb => error!(FEATURE_NOT_SUPPORTED, "assignment to a subscript of jsonb is not supported"),
-            _ => error!(DATATYPE_MISMATCH, "cannot subscript type {ty} because it does not support subscripting"),
+            Type::Jsonb => {
+                error!(FEATURE_NOT_SUPPORTED, "assignment to a subscript of jsonb is not supported")
+            }
+            _ => error!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {ty} because it does not support subscripting"
+            ),
         })?;
         let value = apply_typmod(convert(cx, value, from, element)?, element, typmod, false)?;
         match place {
@@ -119,7 +142,8 @@ impl Frame<'_> {
         columns: &[ResultColumn],
         row: Option<&mut [Value]>,
     ) -> Result<()> {
-        let mut values = row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
+        let mut values =
+            row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
         if let [only] = targets
             && self.takes_row(only)
         {

@@ -53,14 +53,20 @@ thread_local! {
 }
 
 impl Routine {
-    pub fn cached(cx: &Context, function: &Function, table: Option<&Relation>) -> Result<Arc<Routine>> {
+    pub fn cached(
+        cx: &Context,
+        function: &Function,
+        table: Option<&Relation>,
+    ) -> Result<Arc<Routine>> {
         let key = (function.oid, table.map(|table| table.oid), cx.scope());
         if let Some(routine) = CACHE.with_borrow(|cache| cache.get(&key).cloned()) {
             return Ok(routine);
         }
         // A statement that began before some DDL may hold an older definition than the key names.
-        let is_current = cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
-            && table.is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
+        let is_current =
+            cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
+                && table
+                    .is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
         let routine = Arc::new(Routine::compile(cx, function, table.map(Relation::row_type))?);
         if is_current {
             CACHE.with_borrow_mut(|cache| {
@@ -152,12 +158,20 @@ pub fn in_body(mut error: SqlError, frame: String) -> SqlError {
 }
 
 /// A SQL function is a program without jumps, whose last statement gives its result.
-fn compile_sql(function: &Function, mut namespace: Namespace, returning: Returning) -> Result<Program> {
+fn compile_sql(
+    function: &Function,
+    mut namespace: Namespace,
+    returning: Returning,
+) -> Result<Program> {
     namespace.conflict = Conflict::UseColumn;
     let statements = parse(&function.body)?;
     let count = statements.len();
     if count == 0 && returning != Returning::Nothing {
-        bail!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {}", function.returns);
+        bail!(
+            INVALID_FUNCTION_DEFINITION,
+            "return type mismatch in function declared to return {}",
+            function.returns
+        );
     }
     let ops = statements.into_iter().enumerate().map(|(index, statement)| {
         let gives = if index + 1 == count { returning } else { Returning::Nothing };
@@ -165,10 +179,13 @@ fn compile_sql(function: &Function, mut namespace: Namespace, returning: Returni
         match gives {
             Returning::Value => Op::ReturnFirst(fragment),
             Returning::Set { .. } => Op::ReturnQuery(Query::Static(fragment)),
-            Returning::Nothing => Op::Run { query: Query::Static(fragment), into: None, discard: true },
+            Returning::Nothing => {
+                Op::Run { query: Query::Static(fragment), into: None, discard: true }
+            }
         }
     });
-    let steps = ops.chain([Op::End]).zip(1..).map(|(op, line)| Step { op, line, what: "" }).collect();
+    let steps =
+        ops.chain([Op::End]).zip(1..).map(|(op, line)| Step { op, line, what: "" }).collect();
     let found = namespace.add(Variable::new("", Type::Bool));
     Ok(Program { namespace, steps, iterations: 0, found })
 }

@@ -126,7 +126,9 @@ impl Namespace {
     /// The variable that a dotted name starts with, and how many of its parts that took.
     pub fn find(&self, visible: Option<usize>, names: &[String]) -> Option<(Slot, usize)> {
         let labelled = names.get(1).and_then(|name| self.look_up(visible, Some(&names[0]), name));
-        labelled.map(|slot| (slot, 2)).or_else(|| Some((self.look_up(visible, None, &names[0])?, 1)))
+        labelled
+            .map(|slot| (slot, 2))
+            .or_else(|| Some((self.look_up(visible, None, &names[0])?, 1)))
     }
 }
 
@@ -144,14 +146,24 @@ impl Fragment {
     }
 
     #[inline]
-    pub fn variant(&self, cx: &Context, names: &Namespace, frame: &[Value]) -> Result<VariantRef<'_>> {
+    pub fn variant(
+        &self,
+        cx: &Context,
+        names: &Namespace,
+        frame: &[Value],
+    ) -> Result<VariantRef<'_>> {
         match self.first.get() {
             Some(first) if first.fits(cx, frame) => Ok(VariantRef::First(first)),
             _ => self.other_variant(cx, names, frame),
         }
     }
 
-    fn other_variant(&self, cx: &Context, names: &Namespace, frame: &[Value]) -> Result<VariantRef<'_>> {
+    fn other_variant(
+        &self,
+        cx: &Context,
+        names: &Namespace,
+        frame: &[Value],
+    ) -> Result<VariantRef<'_>> {
         if let Some(known) = self.others.lock().iter().find(|variant| variant.fits(cx, frame)) {
             return Ok(VariantRef::Other(known.clone()));
         }
@@ -177,8 +189,12 @@ impl Fragment {
             return Ok(Form::Scalar(scalar));
         }
         Ok(match &self.node {
-            NodeEnum::CallStmt(call) => Form::Call(ProcedureCall::compile(cx, call, &params, Some(view))?),
-            node if Plan::accepts(node) => Form::Plan(Arc::new(compile(cx, node, &params, Some(view))?)),
+            NodeEnum::CallStmt(call) => {
+                Form::Call(ProcedureCall::compile(cx, call, &params, Some(view))?)
+            }
+            node if Plan::accepts(node) => {
+                Form::Plan(Arc::new(compile(cx, node, &params, Some(view))?))
+            }
             _ => Form::Utility,
         })
     }
@@ -204,7 +220,8 @@ fn lone_expression(node: &NodeEnum) -> Option<&Node> {
         op: select.op,
         ..SelectStmt::default()
     };
-    let star = |fields: &[Node]| matches!(fields.last()?.node, Some(NodeEnum::AStar(_))).then_some(());
+    let star =
+        |fields: &[Node]| matches!(fields.last()?.node, Some(NodeEnum::AStar(_))).then_some(());
     let expands = match target.val.as_ref()?.node.as_ref()? {
         NodeEnum::ColumnRef(column) => star(&column.fields),
         NodeEnum::AIndirection(indirection) => star(&indirection.indirection),

@@ -129,18 +129,29 @@ impl<'a> Frame<'a> {
                     return Ok(Flow::Jump(*to));
                 }
             }
-            Op::Run { query, into, discard } => self.run_query(cx, query, into.as_ref(), *discard).await?,
+            Op::Run { query, into, discard } => {
+                self.run_query(cx, query, into.as_ref(), *discard).await?
+            }
             Op::Return(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
                 return self.result(cx, value, &ty).map(Flow::Return);
             }
             Op::End if !self.routine.may_fall_off => {
-                bail!(FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "control reached end of function without RETURN")
+                bail!(
+                    FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                    "control reached end of function without RETURN"
+                )
             }
             Op::Return(None) | Op::End => return Ok(Flow::Return(self.outputs())),
             Op::EnterProtected { handlers, state, message } => {
                 let (savepoint, handling) = (cx.savepoint(), self.handling.len());
-                self.protected.push(Protected { savepoint, handlers, state: *state, message: *message, handling });
+                self.protected.push(Protected {
+                    savepoint,
+                    handlers,
+                    state: *state,
+                    message: *message,
+                    handling,
+                });
             }
             Op::LeaveProtected => drop(self.protected.pop()),
             Op::LeaveHandler => drop(self.handling.pop()),
@@ -183,7 +194,9 @@ impl<'a> Frame<'a> {
             Op::ReturnFirst(query) => return self.return_first(cx, query).await.map(Flow::Return),
             Op::Raise(raise) => self.raise(cx, raise).await?,
             Op::Reraise => return Err(self.reraise()),
-            Op::Assert { condition, message } => self.assert(cx, condition, message.as_ref()).await?,
+            Op::Assert { condition, message } => {
+                self.assert(cx, condition, message.as_ref()).await?
+            }
             Op::Diagnostics(target, item) => {
                 let (value, ty) = self.diagnostic(*item);
                 self.assign(cx, target, value, &ty)?;
@@ -198,7 +211,11 @@ impl<'a> Frame<'a> {
         self.values[self.routine.program.found] = Value::Bool(found);
     }
 
-    pub async fn evaluate(&mut self, cx: &mut Context, fragment: &Fragment) -> Result<(Value, Type)> {
+    pub async fn evaluate(
+        &mut self,
+        cx: &mut Context,
+        fragment: &Fragment,
+    ) -> Result<(Value, Type)> {
         let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
         let Form::Scalar(scalar) = &variant.form else {
             return Box::pin(self.evaluate_query(cx, fragment)).await;
@@ -210,7 +227,12 @@ impl<'a> Frame<'a> {
         Ok((value?, scalar.ty.clone()))
     }
 
-    pub async fn evaluate_as(&mut self, cx: &mut Context, fragment: &Fragment, ty: &Type) -> Result<Value> {
+    pub async fn evaluate_as(
+        &mut self,
+        cx: &mut Context,
+        fragment: &Fragment,
+        ty: &Type,
+    ) -> Result<Value> {
         let (value, from) = self.evaluate(cx, fragment).await?;
         convert(cx, value, &from, ty)
     }
@@ -220,10 +242,16 @@ impl<'a> Frame<'a> {
         if let Type::Composite(shape) = &self.routine.result {
             match &value {
                 Value::Record(record) if record.values.len() != shape.fields.len() => {
-                    bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
+                    bail!(
+                        DATATYPE_MISMATCH,
+                        "returned record type does not match expected record type"
+                    )
                 }
                 Value::Record(_) | Value::Null => {}
-                _ => bail!(DATATYPE_MISMATCH, "cannot return non-composite value from function returning composite type"),
+                _ => bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot return non-composite value from function returning composite type"
+                ),
             }
         }
         convert(cx, value, from, &self.routine.result)
@@ -246,15 +274,24 @@ impl<'a> Frame<'a> {
         match source {
             Source::Range { from, to, by, reverse } => {
                 let mut numbers = [1; 3];
-                let parts = [(Some(from), "lower bound"), (Some(to), "upper bound"), (by.as_ref(), "BY value")];
+                let parts = [
+                    (Some(from), "lower bound"),
+                    (Some(to), "upper bound"),
+                    (by.as_ref(), "BY value"),
+                ];
                 for (number, (fragment, name)) in numbers.iter_mut().zip(parts) {
                     let Some(fragment) = fragment else { continue };
                     let value = self.evaluate_as(cx, fragment, &Type::Int4).await?.as_int();
-                    *number = value.ok_or_else(|| error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null"))?;
+                    *number = value.ok_or_else(|| {
+                        error!(NULL_VALUE_NOT_ALLOWED, "{name} of FOR loop cannot be null")
+                    })?;
                 }
                 let [next, last, step] = numbers;
                 if step <= 0 {
-                    bail!(INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "BY value of FOR loop must be greater than zero"
+                    );
                 }
                 Ok(Items::Range { next, last, step: if *reverse { -step } else { step } })
             }
@@ -262,13 +299,21 @@ impl<'a> Frame<'a> {
                 (Value::Array(array), Type::Array(element)) => {
                     Ok(Items::Array { array, element: (*element).clone(), next: 0 })
                 }
-                (Value::Null, _) => bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"),
-                (_, ty) => bail!(DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type {ty}"),
+                (Value::Null, _) => {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null")
+                }
+                (_, ty) => bail!(
+                    DATATYPE_MISMATCH,
+                    "FOREACH expression must yield an array, not type {ty}"
+                ),
             },
             Source::Query(query) | Source::Cursor(_, query) => {
                 self.open(cx, query, 1).await?;
                 if self.stream.columns().is_none() {
-                    bail!(INVALID_CURSOR_DEFINITION, "cannot open a query that returns no rows as a cursor");
+                    bail!(
+                        INVALID_CURSOR_DEFINITION,
+                        "cannot open a query that returns no rows as a cursor"
+                    );
                 }
                 Ok(Items::Rows(std::mem::take(&mut self.stream)))
             }
@@ -276,7 +321,13 @@ impl<'a> Frame<'a> {
     }
 
     /// Assigns the next item, and says whether there was one.
-    async fn advance(&mut self, cx: &mut Context, at: Iteration, targets: &[Target], fetch: bool) -> Result<bool> {
+    async fn advance(
+        &mut self,
+        cx: &mut Context,
+        at: Iteration,
+        targets: &[Target],
+        fetch: bool,
+    ) -> Result<bool> {
         let mut iterating = self.iterations[at].take().ok_or_else(not_open)?;
         let found = match &mut iterating.items {
             Items::Range { next, last, step } => {
@@ -313,10 +364,12 @@ impl<'a> Frame<'a> {
     /// Finds the handler for an error, and undoes the work of its block.
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
-        let by_others = error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
+        let by_others =
+            error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
         let matches = |handler: &&Handler| {
             let mut conditions = handler.conditions.iter();
-            conditions.any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
+            conditions
+                .any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
         };
         while let Some(block) = self.protected.pop()
             && cx.session.check_interrupt().is_ok()

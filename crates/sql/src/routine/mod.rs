@@ -199,8 +199,10 @@ async fn run(
     let result = {
         // Each level of calls is polled from the one outside it, on the same stack.
         let mut body = pin!(frame.run(cx));
-        poll_fn(|task| stacker::maybe_grow(STACK_RESERVE, 8 * STACK_RESERVE, || body.as_mut().poll(task)))
-            .await
+        poll_fn(|task| {
+            stacker::maybe_grow(STACK_RESERVE, 8 * STACK_RESERVE, || body.as_mut().poll(task))
+        })
+        .await
     };
     cx.session.spare_buffers = Some(frame.into_buffers());
     cx.session.call_depth -= 1;

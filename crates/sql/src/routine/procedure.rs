@@ -30,10 +30,13 @@ pub struct ProcedureCall {
 /// A record of the procedure's outputs, even if it has just one; `void` if it has none.
 pub fn output_type(procedure: &Function) -> Type {
     let fields = procedure.outputs().zip(1..).map(|(output, number)| {
-        let name = if output.name.is_empty() { format!("column{number}") } else { output.name.clone() };
+        let name =
+            if output.name.is_empty() { format!("column{number}") } else { output.name.clone() };
         Field { name, ty: output.ty.clone() }
     });
-    Some(fields.collect::<Vec<_>>()).filter(|all| !all.is_empty()).map_or(Type::Void, Type::record_of)
+    Some(fields.collect::<Vec<_>>())
+        .filter(|all| !all.is_empty())
+        .map_or(Type::Void, Type::record_of)
 }
 
 impl ProcedureCall {
@@ -43,14 +46,16 @@ impl ProcedureCall {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<ProcedureCall> {
-        let call = statement.funccall.as_deref().ok_or_else(|| SqlError::internal("an empty CALL"))?;
+        let call =
+            statement.funccall.as_deref().ok_or_else(|| SqlError::internal("an empty CALL"))?;
         if call.agg_star || call.agg_distinct || call.func_variadic || !call.agg_order.is_empty() {
             return Err(SqlError::unsupported("this form of CALL"));
         }
         let given: Vec<(Option<&str>, &Node)> = call.args.iter().map(split_name).collect();
         let scalar = |node: &Node, params: &[Option<Type>]| {
-            Scalar::compile(cx, node, params, variables)?
-                .ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument"))
+            Scalar::compile(cx, node, params, variables)?.ok_or_else(|| {
+                error!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument")
+            })
         };
         let untyped = |node: &Node| match &node.node {
             Some(NodeEnum::ParamRef(param)) => (param.number as usize)
@@ -94,13 +99,19 @@ impl ProcedureCall {
     }
 
     /// Gives the values of the outputs.
-    pub async fn run(&self, cx: &mut Context, params: &[Value], may_commit: bool) -> Result<Vec<Value>> {
+    pub async fn run(
+        &self,
+        cx: &mut Context,
+        params: &[Value],
+        may_commit: bool,
+    ) -> Result<Vec<Value>> {
         let mut args = Vec::with_capacity(self.arguments.len());
         for argument in &self.arguments {
             args.push(argument.eval(cx, params).await?);
         }
         let (function, args) = (&*self.procedure, &mut args[..]);
-        let result = invoke(cx, Invocation { function, args, table: None, set: None, may_commit }).await?;
+        let result =
+            invoke(cx, Invocation { function, args, table: None, set: None, may_commit }).await?;
         Ok(match result {
             Value::Record(record) => Arc::unwrap_or_clone(record).values,
             _ => vec![Value::Null; self.output_positions.len()],
@@ -110,7 +121,9 @@ impl ProcedureCall {
 
 fn split_name(argument: &Node) -> (Option<&str>, &Node) {
     match &argument.node {
-        Some(NodeEnum::NamedArgExpr(named)) => (Some(&named.name), named.arg.as_deref().unwrap_or(argument)),
+        Some(NodeEnum::NamedArgExpr(named)) => {
+            (Some(&named.name), named.arg.as_deref().unwrap_or(argument))
+        }
         _ => (None, argument),
     }
 }
@@ -127,7 +140,8 @@ fn choose(
     let mut candidates = Vec::new();
     for function in cx.catalog.find_functions(&cx.path, &schema, &name)? {
         if let Some(order) = match_arguments(function, given) {
-            let params: Vec<_> = order.iter().map(|&at| function.parameters[at].ty.clone()).collect();
+            let params: Vec<_> =
+                order.iter().map(|&at| function.parameters[at].ty.clone()).collect();
             candidates.push((function, order, Signature::new(params, Type::Void)));
         }
     }

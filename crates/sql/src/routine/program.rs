@@ -30,12 +30,23 @@ pub enum Op {
     Assign(Target, Option<Fragment>),
     Jump(StepIndex),
     JumpUnless(Fragment, StepIndex),
-    Run { query: Query, into: Option<Into>, discard: bool },
+    Run {
+        query: Query,
+        into: Option<Into>,
+        discard: bool,
+    },
     /// `outputs` holds, for each argument, the variable that it is, if it is one.
-    Call { statement: Fragment, outputs: Vec<Option<Target>> },
+    Call {
+        statement: Fragment,
+        outputs: Vec<Option<Target>>,
+    },
     Start(Iteration, Source),
     /// Assigns the next item, or jumps if there is none.
-    Next { iteration: Iteration, targets: Vec<Target>, done: StepIndex },
+    Next {
+        iteration: Iteration,
+        targets: Vec<Target>,
+        done: StepIndex,
+    },
     /// Ends a `FOR` or `FOREACH` loop, and sets `FOUND`.
     Finish(Iteration),
     Fetch(Iteration, Vec<Target>),
@@ -49,12 +60,21 @@ pub enum Op {
     End,
     Raise(Box<Raise>),
     Reraise,
-    Assert { condition: Fragment, message: Option<Fragment> },
+    Assert {
+        condition: Fragment,
+        message: Option<Fragment>,
+    },
     Diagnostics(Target, Diagnostic),
-    EnterProtected { handlers: Vec<Handler>, state: Slot, message: Slot },
+    EnterProtected {
+        handlers: Vec<Handler>,
+        state: Slot,
+        message: Slot,
+    },
     LeaveProtected,
     LeaveHandler,
-    EndTransaction { commit: bool },
+    EndTransaction {
+        commit: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -76,7 +96,12 @@ pub enum Query {
 }
 
 pub enum Source {
-    Range { from: Fragment, to: Fragment, by: Option<Fragment>, reverse: bool },
+    Range {
+        from: Fragment,
+        to: Fragment,
+        by: Option<Fragment>,
+        reverse: bool,
+    },
     Array(Fragment),
     Query(Query),
     /// As `Query`, but it is an error if the cursor is open already.

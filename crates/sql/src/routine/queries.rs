@@ -20,11 +20,18 @@ impl Frame<'_> {
     pub async fn open(&mut self, cx: &mut Context, query: &Query, first: usize) -> Result<()> {
         match query {
             Query::Static(fragment) => self.open_static(cx, fragment, first).await,
-            Query::Dynamic { text, using } => Box::pin(self.open_dynamic(cx, text, using, first)).await,
+            Query::Dynamic { text, using } => {
+                Box::pin(self.open_dynamic(cx, text, using, first)).await
+            }
         }
     }
 
-    async fn open_static(&mut self, cx: &mut Context, fragment: &Fragment, first: usize) -> Result<()> {
+    async fn open_static(
+        &mut self,
+        cx: &mut Context,
+        fragment: &Fragment,
+        first: usize,
+    ) -> Result<()> {
         loop {
             let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
             match &variant.form {
@@ -46,12 +53,21 @@ impl Frame<'_> {
     async fn utility(&mut self, cx: &mut Context, node: &NodeEnum) -> Result<()> {
         self.stream.close();
         if cx.exec.pinned.is_some() {
-            bail!(FEATURE_NOT_SUPPORTED, "this statement is not allowed in a non-volatile function");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "this statement is not allowed in a non-volatile function"
+            );
         }
         run_utility(cx, node, false).await.map(drop)
     }
 
-    async fn open_dynamic(&mut self, cx: &mut Context, text: &Fragment, using: &[Fragment], first: usize) -> Result<()> {
+    async fn open_dynamic(
+        &mut self,
+        cx: &mut Context,
+        text: &Fragment,
+        using: &[Fragment],
+        first: usize,
+    ) -> Result<()> {
         let text = self.evaluate_as(cx, text, &Type::Text).await?;
         let Some(text) = text.as_str() else {
             bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
@@ -78,7 +94,11 @@ impl Frame<'_> {
                     cx.refresh_catalog().await?;
                     let plan = Arc::new(compile(cx, node, &types, None)?);
                     if plan.param_types.len() > params.len() {
-                        bail!(UNDEFINED_PARAMETER, "there is no parameter ${}", plan.param_types.len());
+                        bail!(
+                            UNDEFINED_PARAMETER,
+                            "there is no parameter ${}",
+                            plan.param_types.len()
+                        );
                     } else if self.stream.start(cx, &plan, &params, first).await? {
                         break;
                     }
@@ -89,7 +109,13 @@ impl Frame<'_> {
         Ok(())
     }
 
-    pub async fn run_query(&mut self, cx: &mut Context, query: &Query, into: Option<&Into>, discard: bool) -> Result<()> {
+    pub async fn run_query(
+        &mut self,
+        cx: &mut Context,
+        query: &Query,
+        into: Option<&Into>,
+        discard: bool,
+    ) -> Result<()> {
         let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict));
         self.open(cx, query, first).await?;
         self.row_count = match (into, self.stream.columns().is_some()) {
@@ -97,9 +123,13 @@ impl Frame<'_> {
             (None, true) if discard => Box::pin(self.stream.finish(cx)).await?,
             (None, true) => {
                 return Err(error!(SYNTAX_ERROR, "query has no destination for result data")
-                    .with_hint("If you want to discard the results of a SELECT, use PERFORM instead."));
+                    .with_hint(
+                        "If you want to discard the results of a SELECT, use PERFORM instead.",
+                    ));
             }
-            (Some(_), false) => bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data"),
+            (Some(_), false) => {
+                bail!(SYNTAX_ERROR, "INTO used with a command that cannot return data")
+            }
             (Some(into), true) => {
                 let is_write = self.stream.command() != Some(Command::Select);
                 let one_only = into.strict || (is_write && matches!(query, Query::Static(_)));
@@ -119,7 +149,11 @@ impl Frame<'_> {
     }
 
     /// Of the open stream, with the plan that describes it.
-    async fn first_row(&mut self, cx: &mut Context, one_only: bool) -> Result<(Arc<Plan>, Option<Vec<Value>>)> {
+    async fn first_row(
+        &mut self,
+        cx: &mut Context,
+        one_only: bool,
+    ) -> Result<(Arc<Plan>, Option<Vec<Value>>)> {
         let plan = self.stream.plan().cloned().filter(|plan| plan.columns.is_some());
         let plan = plan.ok_or_else(|| self.mismatch())?;
         self.stream.advance(cx, 1).await?;
@@ -131,7 +165,11 @@ impl Frame<'_> {
     }
 
     /// An expression that needs a plan.
-    pub async fn evaluate_query(&mut self, cx: &mut Context, fragment: &Fragment) -> Result<(Value, Type)> {
+    pub async fn evaluate_query(
+        &mut self,
+        cx: &mut Context,
+        fragment: &Fragment,
+    ) -> Result<(Value, Type)> {
         self.open_static(cx, fragment, 2).await?;
         let ty = match self.stream.columns().unwrap_or_default() {
             [only] => only.ty.clone(),
@@ -145,11 +183,17 @@ impl Frame<'_> {
         Ok((value.unwrap_or_default(), ty))
     }
 
-    pub async fn call(&mut self, cx: &mut Context, statement: &Fragment, targets: &[Option<Target>]) -> Result<()> {
+    pub async fn call(
+        &mut self,
+        cx: &mut Context,
+        statement: &Fragment,
+        targets: &[Option<Target>],
+    ) -> Result<()> {
         let variant = statement.variant(cx, &self.routine.program.namespace, &self.values)?;
         let Form::Call(call) = &variant.form else { return Err(SqlError::internal("not a CALL")) };
         let target = |position: &Option<usize>| targets.get((*position)?)?.as_ref();
-        let Some(targets) = call.output_positions.iter().map(target).collect::<Option<Vec<_>>>() else {
+        let Some(targets) = call.output_positions.iter().map(target).collect::<Option<Vec<_>>>()
+        else {
             bail!(SYNTAX_ERROR, "an output parameter's argument is not writable");
         };
         if self.may_commit() {
@@ -157,7 +201,9 @@ impl Frame<'_> {
         }
         self.stream.close();
         let values = call.run(cx, &self.values, self.may_commit()).await?;
-        for ((target, value), output) in targets.into_iter().zip(values).zip(call.procedure.outputs()) {
+        for ((target, value), output) in
+            targets.into_iter().zip(values).zip(call.procedure.outputs())
+        {
             self.assign(cx, target, value, &output.ty)?;
         }
         Ok(())
@@ -186,7 +232,8 @@ impl Frame<'_> {
         self.row_count = 0;
         while stream.advance(cx, usize::MAX).await? {
             let (columns, row) = stream.current();
-            let item = self.item(cx, columns, row.into_iter().flatten().map(std::mem::take).collect())?;
+            let item =
+                self.item(cx, columns, row.into_iter().flatten().map(std::mem::take).collect())?;
             self.return_next(item)?;
             self.row_count += 1;
         }
@@ -196,12 +243,17 @@ impl Frame<'_> {
 
     pub fn return_next(&mut self, item: Value) -> Result<()> {
         let Some(set) = &mut self.set else {
-            bail!(FEATURE_NOT_SUPPORTED, "set-valued function called in context that cannot accept a set");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "set-valued function called in context that cannot accept a set"
+            );
         };
         self.set_bytes += size_of::<Value>() + item.heap_bytes();
         check_held_bytes(self.set_bytes)?;
         match (item, &self.routine.result) {
-            (Value::Record(record), Type::Composite(_)) => set.push(Arc::unwrap_or_clone(record).values),
+            (Value::Record(record), Type::Composite(_)) => {
+                set.push(Arc::unwrap_or_clone(record).values)
+            }
             (_, Type::Composite(shape)) => set.push(shape.fields.iter().map(|_| Value::Null)),
             (item, _) => set.push([item]),
         }
@@ -220,7 +272,10 @@ impl Frame<'_> {
             (result, [only]) if self.is_whole(only) => fits(only, result),
             (Type::Composite(shape), _) => {
                 columns.len() == shape.fields.len()
-                    && columns.iter().zip(&*shape.fields).all(|(column, field)| fits(column, &field.ty))
+                    && columns
+                        .iter()
+                        .zip(&*shape.fields)
+                        .all(|(column, field)| fits(column, &field.ty))
             }
             _ => false,
         };
@@ -236,7 +291,9 @@ impl Frame<'_> {
     /// One row as a value of the result's type.
     fn item(&self, cx: &Context, columns: &[ResultColumn], mut row: Vec<Value>) -> Result<Value> {
         match (&self.routine.result, columns) {
-            (result, [only]) if self.is_whole(only) => convert(cx, row.swap_remove(0), &only.ty, result),
+            (result, [only]) if self.is_whole(only) => {
+                convert(cx, row.swap_remove(0), &only.ty, result)
+            }
             (Type::Composite(shape), _) => {
                 let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
                 Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
@@ -248,8 +305,13 @@ impl Frame<'_> {
     fn mismatch(&self) -> SqlError {
         let result = &self.routine.result;
         match self.routine.language {
-            Language::Sql => error!(INVALID_FUNCTION_DEFINITION, "return type mismatch in function declared to return {result}"),
-            Language::PlPgSql => error!(DATATYPE_MISMATCH, "structure of query does not match function result type"),
+            Language::Sql => error!(
+                INVALID_FUNCTION_DEFINITION,
+                "return type mismatch in function declared to return {result}"
+            ),
+            Language::PlPgSql => {
+                error!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+            }
         }
     }
 }

@@ -27,7 +27,9 @@ impl Frame<'_> {
             };
             let repeated = match option {
                 Diagnostic::State => {
-                    let Some(state) = SqlState::parse(&text).or(SqlState::from_condition_name(&text)) else {
+                    let Some(state) =
+                        SqlState::parse(&text).or(SqlState::from_condition_name(&text))
+                    else {
                         bail!(UNDEFINED_OBJECT, "unrecognized exception condition \"{text}\"");
                     };
                     condition.replace((state, text)).is_some()
@@ -54,7 +56,12 @@ impl Frame<'_> {
         Ok(())
     }
 
-    async fn format(&mut self, cx: &mut Context, format: &str, arguments: &[Fragment]) -> Result<String> {
+    async fn format(
+        &mut self,
+        cx: &mut Context,
+        format: &str,
+        arguments: &[Fragment],
+    ) -> Result<String> {
         let (mut text, mut arguments, mut rest) = (String::new(), arguments.iter(), format);
         while let Some((before, after)) = rest.split_once('%') {
             text.push_str(before);
@@ -76,7 +83,12 @@ impl Frame<'_> {
         })
     }
 
-    pub async fn assert(&mut self, cx: &mut Context, condition: &Fragment, message: Option<&Fragment>) -> Result<()> {
+    pub async fn assert(
+        &mut self,
+        cx: &mut Context,
+        condition: &Fragment,
+        message: Option<&Fragment>,
+    ) -> Result<()> {
         if !cx.session.settings.is_on("plpgsql.check_asserts")
             || self.evaluate_as(cx, condition, &Type::Bool).await?.is_true()
         {
@@ -91,10 +103,14 @@ impl Frame<'_> {
 
     pub fn diagnostic(&mut self, item: Diagnostic) -> (Value, Type) {
         let text = match (item, self.handling.last_mut()) {
-            (Diagnostic::RowCount, _) | (_, None) => return (Value::Int(self.row_count as i64), Type::Int8),
+            (Diagnostic::RowCount, _) | (_, None) => {
+                return (Value::Int(self.row_count as i64), Type::Int8);
+            }
             (Diagnostic::State, Some(error)) => Value::text(error.state.as_str()),
             (Diagnostic::Message, Some(error)) => Value::text(&error.message),
-            (other, Some(error)) => Value::text(optional_field(error, other).as_deref().unwrap_or("")),
+            (other, Some(error)) => {
+                Value::text(optional_field(error, other).as_deref().unwrap_or(""))
+            }
         };
         (text, Type::Text)
     }

@@ -21,7 +21,11 @@ struct Walk {
 }
 
 impl Session {
-    pub(super) async fn declare(&mut self, outer: &mut Portal, declare: &DeclareCursorStmt) -> Result<Tag> {
+    pub(super) async fn declare(
+        &mut self,
+        outer: &mut Portal,
+        declare: &DeclareCursorStmt,
+    ) -> Result<Tag> {
         let has = |option| declare.options & option != 0;
         if has(SCROLL) && has(NO_SCROLL) {
             bail!(INVALID_CURSOR_DEFINITION, "cannot specify both SCROLL and NO SCROLL");
@@ -52,7 +56,14 @@ impl Session {
     }
 
     /// Gives the tag, or `None` if it left the rows in `outer` to be sent a few at a time.
-    pub(super) async fn fetch(&mut self, outer: &mut Portal, fetch: &FetchStmt, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Option<Tag>> {
+    pub(super) async fn fetch(
+        &mut self,
+        outer: &mut Portal,
+        fetch: &FetchStmt,
+        max_rows: usize,
+        describes: bool,
+        out: &mut impl Output,
+    ) -> Result<Option<Tag>> {
         let walk = plan_walk(self.portals.get("cursor", &fetch.portalname)?, fetch)?;
         let mut portal = self.portals.take("cursor", &fetch.portalname)?;
         if portal.progress == Progress::Ready && portal.columns().is_some() {
@@ -60,7 +71,11 @@ impl Session {
             portal.progress = Progress::Started;
         }
         let Some(columns) = portal.columns().map(<[_]>::to_vec) else {
-            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{}\" cannot be run", fetch.portalname);
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "portal \"{}\" cannot be run",
+                fetch.portalname
+            );
         };
         if describes && !fetch.ismove {
             outer.formats.0.extend(portal.cursor.binary.then_some(true));
@@ -112,15 +127,21 @@ fn plan_walk(portal: &Portal, fetch: &FetchStmt) -> Result<Walk> {
     let one_row = |step| Walk { step, steps: 1 };
     let walk = match fetch.direction() {
         FetchDirection::FetchAbsolute if count >= 0 => one_row(count - position),
-        FetchDirection::FetchAbsolute if scroll => one_row((length as i64 + 1 - position).saturating_add(count)),
+        FetchDirection::FetchAbsolute if scroll => {
+            one_row((length as i64 + 1 - position).saturating_add(count))
+        }
         FetchDirection::FetchAbsolute => one_row(-1),
         FetchDirection::FetchRelative => one_row(count),
         _ if count == 0 => one_row(0),
-        FetchDirection::FetchBackward => Walk { step: -count.signum(), steps: count.unsigned_abs() },
+        FetchDirection::FetchBackward => {
+            Walk { step: -count.signum(), steps: count.unsigned_abs() }
+        }
         _ => Walk { step: count.signum(), steps: count.unsigned_abs() },
     };
     match walk.step < 0 && !scroll {
-        true if no_scroll => Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")),
+        true if no_scroll => {
+            Err(error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward"))
+        }
         true => Err(SqlError::unsupported("going backward in a cursor without SCROLL")),
         false => Ok(walk),
     }

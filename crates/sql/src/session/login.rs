@@ -51,10 +51,18 @@ impl Session {
     }
 
     /// Call once the client has proved that it is `user`.
-    pub async fn log_in(&mut self, user: &str, database: &str, settings: &[(String, String)]) -> Result<()> {
+    pub async fn log_in(
+        &mut self,
+        user: &str,
+        database: &str,
+        settings: &[(String, String)],
+    ) -> Result<()> {
         let (catalog, cx) = (self.cx.catalog.clone(), &mut self.cx);
         let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
-            bail!(INVALID_AUTHORIZATION_SPECIFICATION, "role \"{user}\" is not permitted to log in");
+            bail!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "role \"{user}\" is not permitted to log in"
+            );
         };
         if database != catalog.database().name {
             bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");

@@ -1,195 +1,209 @@
-//! `COPY` between a table or a query and the client.
+//! One client's conversation: transactions, settings, prepared statements and portals.
+//!
+//! crates/server/README.md argues that it keeps rule R2.
 
-mod decode;
-mod encode;
-mod options;
+mod backend;
+mod cursor;
+mod login;
+mod notice;
+mod output;
+mod portal;
+mod requests;
+mod run;
+mod set;
+pub mod settings;
+mod state;
+mod statement;
+mod stream;
+mod timeout;
+mod transaction;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ledgerline_engine::{LockMode, LockName, Wait};
-use ledgerline_value::{Result, SqlError, Value, bail, error, wire};
-use pg_query::NodeEnum;
-use pg_query::protobuf::{CopyStmt, RangeVar};
+pub use backend::{Backend, Interrupt, Node};
+use ledgerline_value::{SqlError, datetime, state as code};
+pub use notice::{Notice, Severity};
+pub(crate) use output::verb;
+pub use output::{Clearance, Formats, Output, Tag};
+pub(crate) use run::run_utility;
+use rustc_hash::FxHashMap;
+pub(crate) use set::{node_text, option_text};
+pub use state::{Scope, State};
+use statement::Statement;
+pub(crate) use stream::{Stream, check_held_bytes};
+pub use transaction::Block;
+pub(crate) use transaction::Savepoint;
 
-use self::decode::Decoder;
-use self::encode::{BINARY_SIGNATURE, Encoder};
-use self::options::{Format, Header, Options};
-use crate::catalog::{ColumnId, Privileges, Relation};
-use crate::parse::parse;
-use crate::session::{Output, Session, Stream, Tag, node_text};
-use crate::{Context, EngineResult, Plan, TableWriter, compile};
+use crate::Context;
 
-pub(crate) async fn run(session: &mut Session, copy: &CopyStmt, out: &mut impl Output) -> Result<Tag> {
-    if copy.is_program || !copy.filename.is_empty() {
-        return Err(SqlError::unsupported("COPY with a file or a program on the server")
-            .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
-    } else if copy.where_clause.is_some() {
-        return Err(SqlError::unsupported("COPY … WHERE"));
-    }
-    let count = match &copy.relation {
-        Some(name) if copy.is_from => from_client(session, copy, name, out).await?,
-        _ => to_client(session, copy, out).await?,
-    };
-    Ok(Tag::Counted("COPY", count))
+/// How much of its last statement an idle connection keeps, for `pg_stat_activity`.
+const MAX_IDLE_TEXT_BYTES: usize = 1024;
+
+pub struct Session {
+    pub(crate) cx: Context,
+    block: Block,
+    savepoints: Vec<transaction::NamedSavepoint>,
+    prepared: FxHashMap<String, requests::Prepared>,
+    portals: portal::Portals,
+    /// In this transaction.
+    statements_run: u64,
+    /// Whether a reply since the last clearance tells the client something that the open
+    /// transaction has read, and so must wait for it to be durable (R2).
+    reveals: bool,
+    /// The catalog that earlier clearances cover.
+    revealed_catalog: u64,
+    /// The statement at hand, which errors' positions point into.
+    text: Option<Arc<str>>,
+    is_active: bool,
+    began_on_writer: bool,
+    reported: login::Reported,
 }
 
-/// The table, and the columns that are copied.
-fn resolve(cx: &Context, copy: &CopyStmt, name: &RangeVar) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
-    let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
-    if table.view().is_some() || table.sequence().is_some() || (copy.is_from && table.table().is_none()) {
-        let direction = if copy.is_from { "to" } else { "from" };
-        bail!(WRONG_OBJECT_TYPE, "cannot copy {direction} {} \"{}\"", table.noun(), table.name);
+/// An error as the client gets it.
+pub struct Failure {
+    /// Its position counts characters from 1.
+    pub error: SqlError,
+    /// The connection ends with it.
+    pub is_fatal: bool,
+}
+
+impl Session {
+    pub fn backend(&self) -> &Arc<Backend> {
+        &self.cx.session.backend
     }
-    let mut ids = Vec::new();
-    for column in copy.attlist.iter().filter_map(node_text) {
-        match table.column_id(&column) {
-            None => bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{}\" does not exist", table.name),
-            Some(id) if ids.contains(&id) => bail!(DUPLICATE_COLUMN, "column \"{column}\" specified more than once"),
-            Some(id) if table.columns[id].generated => bail!(INVALID_COLUMN_REFERENCE, "column \"{column}\" is a generated column"),
-            Some(id) => ids.push(id),
+
+    pub fn block(&self) -> Block {
+        self.block
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.cx.session.in_transaction || self.block != Block::None
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        self.cx.session.settings.statement_timeout
+    }
+
+    /// How long the client may now be silent.
+    #[inline]
+    pub fn idle_limit(&self) -> Option<Duration> {
+        let settings = &self.cx.session.settings;
+        if self.in_transaction() {
+            settings.idle_in_transaction_timeout
+        } else {
+            settings.idle_session_timeout
         }
     }
-    if ids.is_empty() {
-        ids.extend(table.live_columns().filter(|(_, column)| !column.generated).map(|(id, _)| id));
-    }
-    Ok((table.clone(), ids))
-}
 
-fn source_plan(cx: &Context, copy: &CopyStmt) -> Result<Plan> {
-    let query = match (&copy.relation, copy.query.as_ref().and_then(|query| query.node.as_ref())) {
-        (Some(name), _) => {
-            let (table, ids) = resolve(cx, copy, name)?;
-            let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
-            let columns: Vec<_> = ids.iter().map(|&id| quoted(&table.columns[id].name)).collect();
-            let schema = quoted(cx.catalog.schema_name(table.schema));
-            &parse(&format!("SELECT {} FROM {schema}.{}", columns.join(", "), quoted(&table.name)))?.remove(0).node
-        }
-        (None, Some(query)) if Plan::accepts(query) && !matches!(query, NodeEnum::ExplainStmt(_)) => query,
-        _ => return Err(SqlError::unsupported("COPY of this kind of statement")),
-    };
-    let plan = compile(cx, query, &[], None)?;
-    if plan.columns.is_none() {
-        bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
-    } else if !plan.param_types.is_empty() {
-        bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+    /// What ends the connection once it has been silent for that long.
+    pub fn idle_error(&self) -> SqlError {
+        let (state, which) = match self.in_transaction() {
+            true => (code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
+            false => (code::IDLE_SESSION_TIMEOUT, "idle-session"),
+        };
+        SqlError::new(state, format!("terminating connection due to {which} timeout"))
     }
-    Ok(plan)
-}
 
-async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output) -> Result<u64> {
-    let mut stream = Stream::default();
-    session.cx.refresh_catalog().await?;
-    let (plan, options) = loop {
-        let plan = Arc::new(source_plan(&session.cx, copy)?);
-        let names: Vec<_> = plan.columns.iter().flatten().map(|column| column.name.as_str()).collect();
-        let options = Options::parse(copy, &names)?;
-        if stream.start(&mut session.cx, &plan, &[], usize::MAX).await? {
-            break (plan, options);
+    /// What the replies written since the last call depend on.
+    #[inline]
+    pub fn take_clearance(&mut self) -> Clearance {
+        let mut clearance = std::mem::take(&mut self.cx.session.owed);
+        if std::mem::take(&mut self.reveals) && self.cx.session.in_transaction {
+            clearance.ticket.merge(self.cx.txn.ticket());
         }
-    };
-    let (columns, is_binary) = (plan.columns.as_deref().unwrap_or_default(), options.format == Format::Binary);
-    let (mut encoder, mut line, mut count) = (Encoder::new(options), Vec::new(), 0);
-    out.start_copy(false, is_binary, columns.len());
-    if is_binary {
-        line = [BINARY_SIGNATURE, &[0; 8]].concat();
-    } else if encoder.options.header != Header::None {
-        encoder.header(columns, &mut line);
-        out.copy_out(&std::mem::take(&mut line));
+        clearance
     }
-    while stream.advance(&mut session.cx, usize::MAX).await? {
-        encoder.row(&session.cx.env, columns, stream.current().1.unwrap_or_default(), &mut line)?;
-        out.copy_out(&line);
-        line.clear();
-        count += 1;
-        if out.is_full() {
-            session.release(out).await?;
+
+    /// A reply that says no more than that a statement compiled still shows the catalog.
+    fn note_catalog_revealed(&mut self) {
+        let generation = self.cx.catalog.generation();
+        self.reveals |= std::mem::replace(&mut self.revealed_catalog, generation) != generation;
+    }
+
+    #[inline]
+    pub fn send_notices(&mut self, out: &mut impl Output) {
+        let state = &mut self.cx.session;
+        if !state.notices.is_empty() {
+            std::mem::take(&mut state.notices).iter().for_each(|notice| out.notice(notice));
+            (state.notice_bytes, self.reveals) = (0, true);
         }
     }
-    if is_binary {
-        out.copy_out(&[&line[..], &(-1i16).to_be_bytes()].concat());
-    }
-    out.end_copy_out();
-    Ok(count)
-}
 
-async fn lock_target(cx: &mut Context, copy: &CopyStmt, name: &RangeVar) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
-    if cx.exec.read_only {
-        bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
-    }
-    cx.txn.check_writable().sql()?;
-    let mut locked = None;
-    loop {
-        cx.refresh_catalog().await?;
-        let (table, ids) = resolve(cx, copy, name)?;
-        cx.catalog.require(cx.path.role, &*table, Privileges::INSERT)?;
-        if locked.replace(table.oid) == Some(table.oid) {
-            cx.catalog.confirm_unaltered(&mut cx.txn, table.oid).await?;
-            return Ok((table, ids));
+    /// Undoes what the error spoils.
+    #[cold]
+    pub fn fail(&mut self, mut error: SqlError) -> Failure {
+        let backend = &self.cx.session.backend;
+        if let (code::QUERY_CANCELED, Err(why)) = (error.state, backend.check_interrupt()) {
+            (error.state, error.message) = (why.state, why.message.clone());
         }
-        let lock = LockName::Object(table.oid.into());
-        cx.txn.lock(lock, LockMode::RowExclusive, Wait::Block).await.sql()?;
+        backend.forget_cancel();
+        // A pool that wants the writer would keep this connection for good. Closing it sends the
+        // client back to its list of hosts.
+        let demoted = error.state == code::READ_ONLY_SQL_TRANSACTION
+            && self.began_on_writer
+            && self.cx.is_standby();
+        let is_fatal = demoted || backend.is_terminated();
+
+        self.reveals = true;
+        self.cx.exec.pinned = None;
+        self.undo_innermost();
+        match self.block {
+            Block::None => self.cx.session.in_block = false,
+            _ => self.block = Block::Failed,
+        }
+        let before = |offset| self.text.as_deref()?.get(..offset as usize);
+        error.position =
+            error.position.and_then(before).map(|text| text.chars().count() as u32 + 1);
+        Failure { error, is_fatal }
     }
-}
 
-async fn from_client(session: &mut Session, copy: &CopyStmt, name: &RangeVar, out: &mut impl Output) -> Result<u64> {
-    let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
-    let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
-    let options = Options::parse(copy, &names)?;
-    let (format, header) = (options.format, options.header);
-    let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
-    out.start_copy(true, format == Format::Binary, ids.len());
-    session.release(out).await?;
+    #[inline]
+    fn start_request(&mut self) {
+        self.cx.env.statement_time = datetime::now();
+    }
 
-    let cx = &mut session.cx;
-    let (mut decoder, mut values) = (Decoder::new(options), Vec::new());
-    let (mut line, mut count, mut more) = (0u64, 0, true);
-    while more {
-        more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
-        let place = |line| format!("COPY {}, line {line}", table.name);
-        while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
-            line += 1;
-            let stored = if line == 1 && header != Header::None {
-                check_header(&decoder, &names, header).map(|()| false)
-            } else {
-                match parse_row(cx, &decoder, format, &table, &ids, &mut values) {
-                    Ok(()) => writer.insert(cx, &values).await,
-                    Err(error) => Err(error),
-                }
-            };
-            count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
-            cx.breathe().await?;
+    #[inline]
+    fn show_activity(&mut self, text: &Arc<str>) {
+        let same = self.text.as_ref().is_some_and(|known| Arc::ptr_eq(known, text));
+        if !std::mem::replace(&mut self.is_active, true) {
+            self.cx.session.backend.forget_cancel();
+        } else if same {
+            return;
+        }
+        let mut activity = self.cx.session.backend.activity.lock();
+        if !same {
+            (self.text, activity.query) = (Some(text.clone()), Some(text.clone()));
+        }
+        let env = &self.cx.env;
+        activity.state = "active";
+        activity.query_started = Some(env.statement_time);
+        let in_transaction = self.cx.session.in_transaction;
+        activity.transaction_started =
+            Some(if in_transaction { env.transaction_time } else { env.statement_time });
+    }
+
+    /// Call before each ReadyForQuery. `report` is given the settings that the client must be told.
+    #[inline]
+    pub fn become_idle(&mut self, report: impl FnMut(&str, &str)) {
+        self.is_active = false;
+        self.reported.update(&self.cx, report);
+        let mut activity = self.cx.session.backend.activity.lock();
+        activity.state = match self.block {
+            Block::None => "idle",
+            Block::Open => "idle in transaction",
+            Block::Failed => "idle in transaction (aborted)",
+        };
+        activity.transaction_started.take_if(|_| self.block == Block::None);
+        if let Some(text) = self.text.take_if(|text| text.len() > MAX_IDLE_TEXT_BYTES) {
+            activity.query =
+                Some(String::from_utf8_lossy(&text.as_bytes()[..MAX_IDLE_TEXT_BYTES]).into());
         }
     }
-    writer.finish(cx).await.map(|()| count)
 }
 
-fn check_header(decoder: &Decoder, names: &[&str], header: Header) -> Result<()> {
-    if header == Header::Match && !decoder.fields().eq(names.iter().map(|name| Some(name.as_bytes()))) {
-        bail!(BAD_COPY_FILE_FORMAT, "the header line does not match the columns");
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.cx.session.node.forget(self.cx.session.backend.pid);
     }
-    Ok(())
-}
-
-fn parse_row(
-    cx: &Context,
-    decoder: &Decoder,
-    format: Format,
-    table: &Relation,
-    ids: &[ColumnId],
-    values: &mut Vec<Value>,
-) -> Result<()> {
-    let mut fields = decoder.fields();
-    if fields.len() > ids.len() {
-        bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
-    }
-    values.clear();
-    for column in ids.iter().map(|&id| &table.columns[id]) {
-        values.push(match fields.next() {
-            None => return Err(error!(BAD_COPY_FILE_FORMAT, "missing data for column \"{}\"", column.name)),
-            Some(None) => Value::Null,
-            Some(Some(bytes)) if format == Format::Binary => wire::parse_binary(&cx.env, &column.ty, bytes)?,
-            Some(Some(bytes)) => wire::parse_text(&cx.env, &column.ty, wire::check_text(bytes)?)?,
-        });
-    }
-    Ok(())
 }

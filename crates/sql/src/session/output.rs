@@ -13,7 +13,13 @@ use crate::{Command, ResultColumn};
 /// clearance for them, and that clearance's ticket is ready (R2).
 pub trait Output: Send {
     fn describe(&mut self, columns: &[ResultColumn], formats: &Formats);
-    fn row(&mut self, env: &value::Context, columns: &[ResultColumn], formats: &Formats, row: &[Value]) -> Result<()>;
+    fn row(
+        &mut self,
+        env: &value::Context,
+        columns: &[ResultColumn],
+        formats: &Formats,
+        row: &[Value],
+    ) -> Result<()>;
     fn complete(&mut self, tag: &Tag);
     fn notice(&mut self, notice: &Notice);
 

@@ -88,7 +88,8 @@ impl Portals {
             Box::default()
         };
         portal.close();
-        (portal.statement, portal.number, portal.cursor) = (Some(statement), self.opened, Cursor::default());
+        (portal.statement, portal.number, portal.cursor) =
+            (Some(statement), self.opened, Cursor::default());
         self.opened += 1;
         Ok(portal)
     }

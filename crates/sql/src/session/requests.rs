@@ -54,7 +54,12 @@ impl Session {
         Ok(())
     }
 
-    async fn run_simple(&mut self, statement: Arc<Statement>, last: bool, out: &mut impl Output) -> Result<()> {
+    async fn run_simple(
+        &mut self,
+        statement: Arc<Statement>,
+        last: bool,
+        out: &mut impl Output,
+    ) -> Result<()> {
         if !statement.param_types.is_empty() {
             bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
         }
@@ -84,7 +89,8 @@ impl Session {
             self.enter(&text.into(), None)?;
             self.cx.refresh_catalog().await?;
         }
-        let declared = types.iter().map(|&oid| self.declared_type(oid)).collect::<Result<Vec<_>>>()?;
+        let declared =
+            types.iter().map(|&oid| self.declared_type(oid)).collect::<Result<Vec<_>>>()?;
         let statement = match Statement::cached(text, &declared) {
             Some(statement) => {
                 self.enter(&statement.text, statement.node.as_deref())?;
@@ -96,7 +102,11 @@ impl Session {
         self.keep_prepared(name, statement, false)
     }
 
-    async fn parse_anew(&mut self, text: Arc<str>, declared: &[Option<Type>]) -> Result<Arc<Statement>> {
+    async fn parse_anew(
+        &mut self,
+        text: Arc<str>,
+        declared: &[Option<Type>],
+    ) -> Result<Arc<Statement>> {
         self.show_activity(&text);
         let mut statements = parse(&text)?;
         if statements.len() > 1 {
@@ -111,7 +121,9 @@ impl Session {
 
     fn declared_type(&self, oid: Oid) -> Result<Option<Type>> {
         match self.cx.catalog.type_by_oid(oid) {
-            None if oid != 0 => bail!(FEATURE_NOT_SUPPORTED, "the type with OID {oid} is not supported"),
+            None if oid != 0 => {
+                bail!(FEATURE_NOT_SUPPORTED, "the type with OID {oid} is not supported")
+            }
             ty => Ok(ty.filter(|ty| *ty != Type::Unknown)),
         }
     }
@@ -137,11 +149,19 @@ impl Session {
         if cached.is_current(&self.cx) { Ok(cached) } else { cached.compile_again(&self.cx) }
     }
 
-    pub(super) fn keep_prepared(&mut self, name: &str, statement: Arc<Statement>, from_sql: bool) -> Result<()> {
+    pub(super) fn keep_prepared(
+        &mut self,
+        name: &str,
+        statement: Arc<Statement>,
+        from_sql: bool,
+    ) -> Result<()> {
         if self.prepared.contains_key(name) {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
         } else if self.prepared.len() >= MAX_PREPARED {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "a connection can have {MAX_PREPARED} prepared statements");
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a connection can have {MAX_PREPARED} prepared statements"
+            );
         }
         let created = self.cx.env.statement_time;
         self.prepared.insert(name.to_owned(), Prepared { statement, from_sql, created });
@@ -151,13 +171,21 @@ impl Session {
     pub(super) fn prepared(&self, name: &str) -> Result<&Arc<Statement>> {
         match self.prepared.get(name) {
             Some(prepared) => Ok(&prepared.statement),
-            None if name.is_empty() => bail!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist"),
-            None => bail!(INVALID_SQL_STATEMENT_NAME, "prepared statement \"{name}\" does not exist"),
+            None if name.is_empty() => {
+                bail!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist")
+            }
+            None => {
+                bail!(INVALID_SQL_STATEMENT_NAME, "prepared statement \"{name}\" does not exist")
+            }
         }
     }
 
     /// Compiles a prepared statement again if the catalog has changed under it.
-    pub(super) async fn current_prepared(&mut self, name: &str, mut statement: Arc<Statement>) -> Result<Arc<Statement>> {
+    pub(super) async fn current_prepared(
+        &mut self,
+        name: &str,
+        mut statement: Arc<Statement>,
+    ) -> Result<Arc<Statement>> {
         if statement.is_bound() {
             self.cx.refresh_catalog().await?;
         }
@@ -190,7 +218,10 @@ impl Session {
         let (given, wanted) = (params.len(), statement.param_types.len());
         if !param_formats.suits(given) {
             let count = param_formats.0.len();
-            bail!(PROTOCOL_VIOLATION, "bind message has {count} parameter formats but {given} parameters");
+            bail!(
+                PROTOCOL_VIOLATION,
+                "bind message has {count} parameter formats but {given} parameters"
+            );
         } else if given != wanted {
             bail!(
                 PROTOCOL_VIOLATION,
@@ -201,15 +232,23 @@ impl Session {
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
             let value = match param {
                 None => Ok(ledgerline_value::Value::Null),
-                Some(bytes) if param_formats.is_binary(index) => wire::parse_binary(&self.cx.env, ty, bytes),
-                Some(bytes) => wire::check_text(bytes).and_then(|text| wire::parse_text(&self.cx.env, ty, text)),
+                Some(bytes) if param_formats.is_binary(index) => {
+                    wire::parse_binary(&self.cx.env, ty, bytes)
+                }
+                Some(bytes) => wire::check_text(bytes)
+                    .and_then(|text| wire::parse_text(&self.cx.env, ty, text)),
             };
-            portal.params.push(value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?);
+            portal.params.push(
+                value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
+            );
         }
         portal.columns = self.utility_columns(&statement);
         if let Some(columns) = portal.columns().filter(|columns| !formats.suits(columns.len())) {
             let (given, wanted) = (formats.0.len(), columns.len());
-            bail!(PROTOCOL_VIOLATION, "bind message has {given} result formats but query has {wanted} columns");
+            bail!(
+                PROTOCOL_VIOLATION,
+                "bind message has {given} result formats but query has {wanted} columns"
+            );
         }
         portal.formats = formats;
         self.portals.put(portal_name, portal);
@@ -217,9 +256,13 @@ impl Session {
     }
 
     /// The parameters' types, and the columns if there are any.
-    pub async fn describe_statement(&mut self, name: &str) -> Result<(Vec<Type>, Option<Vec<ResultColumn>>)> {
+    pub async fn describe_statement(
+        &mut self,
+        name: &str,
+    ) -> Result<(Vec<Type>, Option<Vec<ResultColumn>>)> {
         let statement = self.enter_prepared(name).await?;
-        let columns = self.utility_columns(&statement).or_else(|| statement.columns().map(<[_]>::to_vec));
+        let columns =
+            self.utility_columns(&statement).or_else(|| statement.columns().map(<[_]>::to_vec));
         Ok((statement.param_types.clone(), columns))
     }
 
@@ -228,14 +271,20 @@ impl Session {
         Ok(portal.columns().map(|columns| (columns, &portal.formats)))
     }
 
-    pub async fn execute(&mut self, name: &str, max_rows: usize, out: &mut impl Output) -> Result<()> {
+    pub async fn execute(
+        &mut self,
+        name: &str,
+        max_rows: usize,
+        out: &mut impl Output,
+    ) -> Result<()> {
         let mut portal = self.portals.take("portal", name)?;
         if let Some(statement) = &portal.statement {
             self.enter(&statement.text, statement.node.as_deref())?;
         }
         let (deadline, closings) = (Deadline::of(&self.cx), self.portals.closings);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
-        if tag.is_err() || (self.portals.closings != closings && portal.progress == Progress::Done) {
+        if tag.is_err() || (self.portals.closings != closings && portal.progress == Progress::Done)
+        {
             portal.close();
         }
         self.portals.put(name, portal);

@@ -14,16 +14,26 @@ use crate::{Command, Context, ResultColumn, Rows, Scalar, ddl, resolve_type, rou
 
 impl Session {
     /// `describes` in the simple protocol, where the columns come with the rows.
-    pub(super) async fn run(&mut self, portal: &mut Portal, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Tag> {
+    pub(super) async fn run(
+        &mut self,
+        portal: &mut Portal,
+        max_rows: usize,
+        describes: bool,
+        out: &mut impl Output,
+    ) -> Result<Tag> {
         if portal.progress == Progress::Ready {
             self.statements_run += 1;
             portal.progress = Progress::Done;
             let statement = portal.statement.as_ref().expect("an open portal has a statement");
             match (&statement.kind, statement.node.as_deref()) {
                 (Kind::Plan(_), _) => self.start_plan(portal, max_rows, describes).await?,
-                (Kind::Control, Some(NodeEnum::TransactionStmt(control))) => return self.control(control).await,
+                (Kind::Control, Some(NodeEnum::TransactionStmt(control))) => {
+                    return self.control(control).await;
+                }
                 _ => {
-                    if let Some(tag) = Box::pin(self.start_other(portal, max_rows, describes, out)).await? {
+                    if let Some(tag) =
+                        Box::pin(self.start_other(portal, max_rows, describes, out)).await?
+                    {
                         self.reveals = true;
                         return Ok(tag);
                     }
@@ -36,7 +46,8 @@ impl Session {
 
         let statement = portal.statement.as_ref().expect("an open portal has a statement");
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
-            let (command, count) = (portal.stream.command().unwrap_or(Command::Select), portal.stream.count());
+            let (command, count) =
+                (portal.stream.command().unwrap_or(Command::Select), portal.stream.count());
             // R2's one exception. The tag says that rows were changed, which binds nobody until
             // the transaction's end is acknowledged, and that reply waits for all that it saw.
             self.reveals |= count == 0;
@@ -61,7 +72,13 @@ impl Session {
     }
 
     #[inline]
-    pub(super) async fn send_current(&mut self, stream: &mut Stream, columns: &[ResultColumn], formats: &Formats, out: &mut impl Output) -> Result<()> {
+    pub(super) async fn send_current(
+        &mut self,
+        stream: &mut Stream,
+        columns: &[ResultColumn],
+        formats: &Formats,
+        out: &mut impl Output,
+    ) -> Result<()> {
         self.send_notices(out);
         out.row(&self.cx.env, columns, formats, stream.current().1.unwrap_or_default())?;
         if out.is_full() { Box::pin(self.release(out)).await } else { Ok(()) }
@@ -77,22 +94,39 @@ impl Session {
     }
 
     /// `flexible` if the client has not been told the columns yet.
-    pub(super) async fn start_plan(&mut self, portal: &mut Portal, first: usize, flexible: bool) -> Result<()> {
+    pub(super) async fn start_plan(
+        &mut self,
+        portal: &mut Portal,
+        first: usize,
+        flexible: bool,
+    ) -> Result<()> {
         loop {
             let statement = portal.statement.as_ref().expect("an open portal has a statement");
             let (Kind::Plan(plan) | Kind::Cursor(plan)) = &statement.kind else {
                 return Err(SqlError::internal("a statement lost its plan"));
             };
-            if statement.is_current(&self.cx) && portal.stream.start(&mut self.cx, plan, &portal.params, first).await? {
+            if statement.is_current(&self.cx)
+                && portal.stream.start(&mut self.cx, plan, &portal.params, first).await?
+            {
                 return Ok(());
             }
-            let recompile = if flexible { Statement::recompile } else { Statement::recompile_with_same_columns };
+            let recompile = if flexible {
+                Statement::recompile
+            } else {
+                Statement::recompile_with_same_columns
+            };
             portal.statement = Some(recompile(statement, &self.cx)?);
         }
     }
 
     /// Gives the tag, or `None` if it left the portal's stream to be read.
-    async fn start_other(&mut self, portal: &mut Portal, max_rows: usize, describes: bool, out: &mut impl Output) -> Result<Option<Tag>> {
+    async fn start_other(
+        &mut self,
+        portal: &mut Portal,
+        max_rows: usize,
+        describes: bool,
+        out: &mut impl Output,
+    ) -> Result<Option<Tag>> {
         let statement = portal.statement.clone().expect("an open portal has a statement");
         let Some(node) = statement.node.as_deref() else { return Ok(Some(Tag::Empty)) };
         let may_commit = !self.cx.session.in_block && self.statements_run == 1;
@@ -114,8 +148,12 @@ impl Session {
             (_, NodeEnum::FetchStmt(fetch)) => {
                 return self.fetch(portal, fetch, max_rows, describes, out).await;
             }
-            (_, NodeEnum::DeclareCursorStmt(cursor)) => return self.declare(portal, cursor).await.map(Some),
-            (_, NodeEnum::CopyStmt(copy)) => return crate::copy::run(self, copy, out).await.map(Some),
+            (_, NodeEnum::DeclareCursorStmt(cursor)) => {
+                return self.declare(portal, cursor).await.map(Some);
+            }
+            (_, NodeEnum::CopyStmt(copy)) => {
+                return crate::copy::run(self, copy, out).await.map(Some);
+            }
             _ => return self.run_command(&statement, node, may_commit).await.map(Some),
         }
         portal.stream = Stream::of(rows);
@@ -123,9 +161,16 @@ impl Session {
     }
 
     /// The statements that give no rows.
-    async fn run_command(&mut self, statement: &Statement, node: &NodeEnum, may_commit: bool) -> Result<Tag> {
+    async fn run_command(
+        &mut self,
+        statement: &Statement,
+        node: &NodeEnum,
+        may_commit: bool,
+    ) -> Result<Tag> {
         let tag = match node {
-            NodeEnum::PrepareStmt(prepare) => self.prepare(statement, prepare).await.map(|()| "PREPARE")?,
+            NodeEnum::PrepareStmt(prepare) => {
+                self.prepare(statement, prepare).await.map(|()| "PREPARE")?
+            }
             NodeEnum::DeallocateStmt(all) if all.isall => {
                 self.prepared.retain(|name, _| name.is_empty());
                 "DEALLOCATE ALL"
@@ -139,7 +184,9 @@ impl Session {
                 self.portals.close_all();
                 "CLOSE CURSOR ALL"
             }
-            NodeEnum::ClosePortalStmt(one) => self.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?,
+            NodeEnum::ClosePortalStmt(one) => {
+                self.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?
+            }
             NodeEnum::DiscardStmt(discard) => self.discard(discard.target())?,
             // Connection pools send this; with no LISTEN there is nothing to undo.
             NodeEnum::UnlistenStmt(_) => "UNLISTEN",
@@ -153,7 +200,8 @@ impl Session {
         let mut declared = Vec::new();
         for name in &prepare.argtypes {
             if let Some(NodeEnum::TypeName(name)) = &name.node {
-                declared.push(Some(resolve_type(&self.cx, name)?.0).filter(|ty| *ty != Type::Unknown));
+                declared
+                    .push(Some(resolve_type(&self.cx, name)?.0).filter(|ty| *ty != Type::Unknown));
             }
         }
         let query = Some(inner(&prepare.query)?.clone());
@@ -162,7 +210,12 @@ impl Session {
     }
 
     /// Turns the portal into one for the prepared statement.
-    async fn execute_prepared(&mut self, portal: &mut Portal, execute: &ExecuteStmt, first: usize) -> Result<()> {
+    async fn execute_prepared(
+        &mut self,
+        portal: &mut Portal,
+        execute: &ExecuteStmt,
+        first: usize,
+    ) -> Result<()> {
         let name = &execute.name;
         let statement = self.current_prepared(name, self.prepared(name)?.clone()).await?;
         if !matches!(statement.kind, Kind::Plan(_)) {
@@ -179,8 +232,13 @@ impl Session {
             })?;
             params.push(cast.eval(&mut self.cx, &[]).await?);
         }
-        let oids = |columns: &[ResultColumn]| columns.iter().map(|c| c.ty.oid()).collect::<Vec<_>>();
-        if portal.columns.as_deref().is_some_and(|told| Some(oids(told)) != statement.columns().map(oids)) {
+        let oids =
+            |columns: &[ResultColumn]| columns.iter().map(|c| c.ty.oid()).collect::<Vec<_>>();
+        if portal
+            .columns
+            .as_deref()
+            .is_some_and(|told| Some(oids(told)) != statement.columns().map(oids))
+        {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
         (portal.statement, portal.params, portal.columns) = (Some(statement), params, None);
@@ -191,7 +249,10 @@ impl Session {
         Ok(match what {
             DiscardMode::DiscardAll => {
                 if self.cx.session.in_block {
-                    bail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+                    bail!(
+                        ACTIVE_SQL_TRANSACTION,
+                        "DISCARD ALL cannot run inside a transaction block"
+                    );
                 }
                 self.portals.close_all();
                 self.prepared.retain(|name, _| name.is_empty());
@@ -217,7 +278,9 @@ impl Session {
         let columns = match statement.node.as_deref()? {
             NodeEnum::VariableShowStmt(show) => return Some(super::set::show_columns(&show.name)),
             NodeEnum::ExecuteStmt(execute) => self.prepared(&execute.name).ok()?.columns(),
-            NodeEnum::FetchStmt(fetch) if !fetch.ismove => self.portals.get("cursor", &fetch.portalname).ok()?.columns(),
+            NodeEnum::FetchStmt(fetch) if !fetch.ismove => {
+                self.portals.get("cursor", &fetch.portalname).ok()?.columns()
+            }
             _ => None,
         };
         columns.map(<[_]>::to_vec)
@@ -225,11 +288,18 @@ impl Session {
 }
 
 /// The statements that a routine may run too.
-pub(crate) fn run_utility<'a>(cx: &'a mut Context, node: &'a NodeEnum, may_commit: bool) -> BoxFuture<'a, Result<Tag>> {
+pub(crate) fn run_utility<'a>(
+    cx: &'a mut Context,
+    node: &'a NodeEnum,
+    may_commit: bool,
+) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
         match node {
             NodeEnum::VariableSetStmt(set) => return cx.set(set).await.map(Tag::Plain),
-            NodeEnum::TransactionStmt(_) => bail!(FEATURE_NOT_SUPPORTED, "this transaction command is not allowed in a function"),
+            NodeEnum::TransactionStmt(_) => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "this transaction command is not allowed in a function"
+            ),
             // These take no snapshot, so that REPEATABLE READ can take its own after them.
             NodeEnum::LockStmt(_) => {}
             _ => cx.refresh_catalog().await?,

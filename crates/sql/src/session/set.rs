@@ -18,20 +18,33 @@ const MIN_LSN_WAIT: Duration = Duration::from_secs(1);
 impl Context {
     pub(super) async fn set(&mut self, set: &VariableSetStmt) -> Result<&'static str> {
         let name = set.name.as_str();
-        if !self.session.in_block && self.session.call_depth == 0 && (set.is_local || name == "TRANSACTION") {
+        if !self.session.in_block
+            && self.session.call_depth == 0
+            && (set.is_local || name == "TRANSACTION")
+        {
             let what = if set.is_local { "LOCAL" } else { name };
-            let warning = error!(NO_ACTIVE_SQL_TRANSACTION, "SET {what} can only be used in transaction blocks");
+            let warning = error!(
+                NO_ACTIVE_SQL_TRANSACTION,
+                "SET {what} can only be used in transaction blocks"
+            );
             self.session.notice(Severity::Warning, warning);
         }
         match set.kind() {
-            VariableSetKind::VarSetValue => self.set_setting(name, Some(&joined(name, &set.args)?), set.is_local).await?,
-            VariableSetKind::VarSetCurrent => self.set_setting(name, Some(&self.setting(name)?), set.is_local).await?,
-            VariableSetKind::VarSetDefault | VariableSetKind::VarReset => self.set_setting(name, None, set.is_local).await?,
+            VariableSetKind::VarSetValue => {
+                self.set_setting(name, Some(&joined(name, &set.args)?), set.is_local).await?
+            }
+            VariableSetKind::VarSetCurrent => {
+                self.set_setting(name, Some(&self.setting(name)?), set.is_local).await?
+            }
+            VariableSetKind::VarSetDefault | VariableSetKind::VarReset => {
+                self.set_setting(name, None, set.is_local).await?
+            }
             VariableSetKind::VarResetAll => self.session.settings.reset_all()?,
             _ if name == "TRANSACTION" => self.set_modes(&set.args)?,
             _ if name == "SESSION CHARACTERISTICS" => {
                 for (name, value) in modes(&set.args) {
-                    self.set_setting(&format!("default_{name}"), Some(&value), set.is_local).await?;
+                    self.set_setting(&format!("default_{name}"), Some(&value), set.is_local)
+                        .await?;
                 }
             }
             _ => return Err(SqlError::unsupported(format!("SET {name}"))),
@@ -42,13 +55,25 @@ impl Context {
     }
 
     /// `None` resets it.
-    pub(crate) async fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+    pub(crate) async fn set_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+    ) -> Result<()> {
         match (table::find(name).map_or(name, |known| known.name), value) {
-            (name @ ("transaction_isolation" | "transaction_read_only" | "transaction_deferrable"), _) => {
+            (
+                name @ ("transaction_isolation"
+                | "transaction_read_only"
+                | "transaction_deferrable"),
+                _,
+            ) => {
                 let default = self.setting(&format!("default_{name}"))?;
                 self.set_mode(name, value.unwrap_or(&default))?;
             }
-            (name @ ("role" | "session_authorization"), _) => self.set_role(name, value, local).await?,
+            (name @ ("role" | "session_authorization"), _) => {
+                self.set_role(name, value, local).await?
+            }
             ("ledgerline.min_lsn", Some(lsn)) => {
                 self.reach(lsn).await?;
                 self.session.settings.set(name, value, local)?;
@@ -62,35 +87,60 @@ impl Context {
     /// Waits until this node's reads include a position that the client brought from another.
     async fn reach(&mut self, position: &str) -> Result<()> {
         let Ok(lsn) = position.parse() else {
-            bail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"ledgerline.min_lsn\": \"{position}\"");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "invalid value for parameter \"ledgerline.min_lsn\": \"{position}\""
+            );
         };
-        if self.session.has_queried && self.txn.isolation() != ledgerline_engine::Isolation::ReadCommitted {
+        if self.session.has_queried
+            && self.txn.isolation() != ledgerline_engine::Isolation::ReadCommitted
+        {
             bail!(ACTIVE_SQL_TRANSACTION, "SET ledgerline.min_lsn must be called before any query");
         }
         let engine = &self.session.node.engine;
-        self.session.backend.interruptible(engine.wait_for(lsn, MIN_LSN_WAIT)).await?.map_err(|_| {
-            error!(CANNOT_CONNECT_NOW, "this node is at {}, and has not reached {lsn}", engine.position())
+        self.session.backend.interruptible(engine.wait_for(lsn, MIN_LSN_WAIT)).await?.map_err(
+            |_| {
+                error!(
+                    CANNOT_CONNECT_NOW,
+                    "this node is at {}, and has not reached {lsn}",
+                    engine.position()
+                )
                 .with_hint("Retry, or connect to another node.")
-        })
+            },
+        )
     }
 
     async fn set_role(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         if self.session.definer.is_some() {
-            bail!(INSUFFICIENT_PRIVILEGE, "cannot set parameter \"{name}\" within security-definer function");
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot set parameter \"{name}\" within security-definer function"
+            );
         }
         let (login, session) = (self.session.login_role, self.session.settings.session_role);
         let Some(wanted) = value.filter(|&value| name != "role" || value != "none") else {
-            return self.session.settings.set_roles(if name == "role" { session } else { login }, None, local);
+            return self.session.settings.set_roles(
+                if name == "role" { session } else { login },
+                None,
+                local,
+            );
         };
         self.refresh_catalog().await?;
         let Some(role) = self.catalog.role_named(wanted).map(|role| role.oid) else {
             bail!(INVALID_PARAMETER_VALUE, "role \"{wanted}\" does not exist");
         };
         match name {
-            "role" if self.catalog.is_member_of(session, role) => self.session.settings.set_roles(session, Some(role), local),
+            "role" if self.catalog.is_member_of(session, role) => {
+                self.session.settings.set_roles(session, Some(role), local)
+            }
             "role" => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\""),
-            _ if role == login || self.catalog.is_superuser(login) => self.session.settings.set_roles(role, None, local),
-            _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set session authorization \"{wanted}\""),
+            _ if role == login || self.catalog.is_superuser(login) => {
+                self.session.settings.set_roles(role, None, local)
+            }
+            _ => bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to set session authorization \"{wanted}\""
+            ),
         }
     }
 
@@ -103,9 +153,15 @@ impl Context {
         let (old, mut new) = (self.session.modes, self.session.modes);
         new.set(name, &definition.normalize(value)?);
         if self.session.has_queried && new.isolation != old.isolation {
-            bail!(ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+            );
         } else if self.session.has_queried && old.read_only && !new.read_only {
-            bail!(ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "transaction read-write mode must be set before any query"
+            );
         } else if new.isolation != old.isolation {
             self.txn.set_isolation(new.engine_isolation());
         }
@@ -143,7 +199,9 @@ impl Context {
             "transaction_read_only" => on_off(session.modes.read_only || self.is_standby()),
             "transaction_deferrable" => on_off(session.modes.deferrable),
             "in_hot_standby" => on_off(self.is_standby()),
-            "is_superuser" => on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role))),
+            "is_superuser" => {
+                on_off(self.catalog.is_superuser(settings.role.unwrap_or(settings.session_role)))
+            }
             "role" => settings.role.map_or("none", role_name),
             "session_authorization" => role_name(settings.session_role),
             "max_connections" => return Ok(session.node.max_connections.to_string()),
@@ -197,9 +255,14 @@ pub(crate) fn joined(name: &str, arguments: &[Node]) -> Result<String> {
         bail!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument");
     }
     let text = |argument| {
-        let text = node_text(argument).ok_or_else(|| SqlError::unsupported(format!("this value for {name}")))?;
+        let text = node_text(argument)
+            .ok_or_else(|| SqlError::unsupported(format!("this value for {name}")))?;
         let plain = text.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_');
-        Ok(if is_names && (!plain || text.is_empty()) { format!("\"{}\"", text.replace('"', "\"\"")) } else { text })
+        Ok(if is_names && (!plain || text.is_empty()) {
+            format!("\"{}\"", text.replace('"', "\"\""))
+        } else {
+            text
+        })
     };
     Ok(arguments.iter().map(text).collect::<Result<Vec<_>>>()?.join(", "))
 }

@@ -8,8 +8,8 @@ use ledgerline_value::{Result, SqlError};
 use super::settings::{Modes, Settings};
 use super::{Backend, Clearance, Node, Notice, Severity};
 use crate::Context;
-use crate::routine::Buffers;
 use crate::catalog::Oid;
+use crate::routine::Buffers;
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
 const MAX_NOTICE_BYTES: usize = 16 << 20;

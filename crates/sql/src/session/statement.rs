@@ -58,7 +58,8 @@ thread_local! {
 impl Statement {
     /// Whether [`Statement::compile`] will look at the catalog.
     pub(super) fn needs_catalog(node: &NodeEnum) -> bool {
-        Plan::accepts(node) || matches!(node, NodeEnum::DeclareCursorStmt(_) | NodeEnum::CallStmt(_))
+        Plan::accepts(node)
+            || matches!(node, NodeEnum::DeclareCursorStmt(_) | NodeEnum::CallStmt(_))
     }
 
     pub(super) fn compile(
@@ -76,9 +77,9 @@ impl Statement {
             Some(NodeEnum::CallStmt(call)) => {
                 let call = ProcedureCall::compile(cx, call, declared, None)?;
                 let columns = match call.output_type() {
-                    Type::Composite(shape) => {
-                        Some(shape.fields.iter().map(|field| column(&field.name, &field.ty)).collect())
-                    }
+                    Type::Composite(shape) => Some(
+                        shape.fields.iter().map(|field| column(&field.name, &field.ty)).collect(),
+                    ),
                     _ => None,
                 };
                 Kind::Call(call, columns)
@@ -129,7 +130,9 @@ impl Statement {
         let fresh = self.recompile(cx)?;
         let shape = |statement: &Statement| {
             let columns = statement.columns().into_iter().flatten();
-            columns.map(|column| (column.name.clone(), column.ty.oid(), column.typmod)).collect::<Vec<_>>()
+            columns
+                .map(|column| (column.name.clone(), column.ty.oid(), column.typmod))
+                .collect::<Vec<_>>()
         };
         if shape(self) != shape(&fresh) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
@@ -137,11 +140,16 @@ impl Statement {
         Ok(fresh)
     }
 
-    fn compile_with<'a>(&self, cx: &Context, types: impl Iterator<Item = Option<&'a Type>>) -> Result<Arc<Statement>> {
+    fn compile_with<'a>(
+        &self,
+        cx: &Context,
+        types: impl Iterator<Item = Option<&'a Type>>,
+    ) -> Result<Arc<Statement>> {
         // An enum's labels and a row's fields are part of their types, and may have changed.
         let renewed = |ty: &Type| cx.catalog.type_by_oid(ty.oid()).unwrap_or_else(|| ty.clone());
         let types: Vec<_> = types.map(|ty| ty.map(renewed)).collect();
-        Statement::compile(cx, self.text.clone(), self.is_whole, self.node.clone(), &types).map(Arc::new)
+        Statement::compile(cx, self.text.clone(), self.is_whole, self.node.clone(), &types)
+            .map(Arc::new)
     }
 
     /// `None` also for `SHOW`, `FETCH` and `EXECUTE`, whose columns the session knows.
@@ -164,7 +172,10 @@ impl Statement {
     }
 
     pub(super) fn share(self: &Arc<Self>) {
-        if self.is_whole && self.text.len() <= MAX_CACHED_STATEMENT_BYTES && !names_the_present(&self.text) {
+        if self.is_whole
+            && self.text.len() <= MAX_CACHED_STATEMENT_BYTES
+            && !names_the_present(&self.text)
+        {
             CACHE.with_borrow_mut(|cache| cache.insert(self));
         }
     }
@@ -212,7 +223,9 @@ pub(super) fn ends_failure(node: Option<&NodeEnum>) -> bool {
 
 fn all_known(types: &[Option<Type>]) -> Result<Vec<Type>> {
     let known = |(ty, number): (&Option<Type>, usize)| {
-        ty.clone().ok_or_else(|| error!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${number}"))
+        ty.clone().ok_or_else(|| {
+            error!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${number}")
+        })
     };
     types.iter().zip(1..).map(known).collect()
 }

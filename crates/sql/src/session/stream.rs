@@ -26,13 +26,23 @@ pub fn check_held_bytes(bytes: usize) -> Result<()> {
     if bytes <= MAX_HELD_BYTES {
         return Ok(());
     }
-    Err(error!(OUT_OF_MEMORY, "a result that must be held whole exceeds {} MB", MAX_HELD_BYTES >> 20)
-        .with_hint("Read it with a plain query, or with a forward cursor inside a transaction."))
+    Err(error!(
+        OUT_OF_MEMORY,
+        "a result that must be held whole exceeds {} MB",
+        MAX_HELD_BYTES >> 20
+    )
+    .with_hint("Read it with a plain query, or with a forward cursor inside a transaction."))
 }
 
 impl Stream {
     /// Reads up to `first` rows ahead. False if the plan is stale, and nothing ran.
-    pub async fn start(&mut self, cx: &mut Context, plan: &Arc<Plan>, params: &[Value], first: usize) -> Result<bool> {
+    pub async fn start(
+        &mut self,
+        cx: &mut Context,
+        plan: &Arc<Plan>,
+        params: &[Value],
+        first: usize,
+    ) -> Result<bool> {
         (self.position, self.rest, self.count) = (0, None, 0);
         match execute(cx, plan, params, &mut self.rows, first).await? {
             Outcome::Done(count) => self.count = count,

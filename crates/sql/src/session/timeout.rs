@@ -28,7 +28,11 @@ impl Deadline {
             let polled = work.as_mut().poll(task);
             if let (Poll::Pending, Some((at, backend))) = (&polled, &self.0)
                 && (Instant::now() >= *at
-                    || timer.get_or_insert_with(|| Box::pin(sleep_until(*at))).as_mut().poll(task).is_ready())
+                    || timer
+                        .get_or_insert_with(|| Box::pin(sleep_until(*at)))
+                        .as_mut()
+                        .poll(task)
+                        .is_ready())
             {
                 backend.interrupt(Interrupt::Timeout);
                 self.0 = None;

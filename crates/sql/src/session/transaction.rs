@@ -116,18 +116,30 @@ impl Session {
         match statement.kind() {
             kind @ (Kind::TransStmtBegin | Kind::TransStmtStart) => {
                 if self.block == Block::Open {
-                    self.warn(error!(ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+                    self.warn(error!(
+                        ACTIVE_SQL_TRANSACTION,
+                        "there is already a transaction in progress"
+                    ));
                 }
                 self.cx.set_modes(&statement.options)?;
                 self.set_block(Block::Open);
-                Ok(Tag::Plain(if kind == Kind::TransStmtBegin { "BEGIN" } else { "START TRANSACTION" }))
+                Ok(Tag::Plain(if kind == Kind::TransStmtBegin {
+                    "BEGIN"
+                } else {
+                    "START TRANSACTION"
+                }))
             }
-            Kind::TransStmtCommit => self.end_block(self.block != Block::Failed, statement.chain).await,
+            Kind::TransStmtCommit => {
+                self.end_block(self.block != Block::Failed, statement.chain).await
+            }
             Kind::TransStmtRollback => self.end_block(false, statement.chain).await,
             Kind::TransStmtSavepoint => {
                 self.require_block("SAVEPOINT")?;
                 if self.savepoints.len() >= MAX_SAVEPOINTS {
-                    bail!(PROGRAM_LIMIT_EXCEEDED, "a transaction can have {MAX_SAVEPOINTS} savepoints");
+                    bail!(
+                        PROGRAM_LIMIT_EXCEEDED,
+                        "a transaction can have {MAX_SAVEPOINTS} savepoints"
+                    );
                 }
                 let (savepoint, portals) = (self.cx.savepoint(), self.portals.next_number());
                 self.savepoints.push(NamedSavepoint { name: name.clone(), savepoint, portals });
@@ -216,7 +228,9 @@ impl Session {
     fn find_savepoint(&self, statement: &str, name: &str) -> Result<usize> {
         self.require_block(statement)?;
         let depth = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
-        depth.ok_or_else(|| error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist"))
+        depth.ok_or_else(|| {
+            error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist")
+        })
     }
 
     fn warn(&mut self, warning: SqlError) {

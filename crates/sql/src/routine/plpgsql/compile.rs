@@ -2,11 +2,12 @@
 
 use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error};
 
-use crate::routine::program::{Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target};
 use super::tokens::Tokens;
 use crate::Context;
 use crate::routine::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
-
+use crate::routine::program::{
+    Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target,
+};
 
 /// The compiler recurses once for each level of nested blocks, loops and branches.
 const MAX_NESTING: usize = 64;
@@ -17,7 +18,9 @@ pub enum Returning {
     Value,
     /// A procedure, a void function, or one with output parameters.
     Nothing,
-    Set { of_outputs: bool },
+    Set {
+        of_outputs: bool,
+    },
 }
 
 pub struct Compiler<'a> {
@@ -78,7 +81,9 @@ impl Compiler<'_> {
             self.tokens.expect("variable_conflict")?;
             self.program.namespace.conflict = match self.tokens.name()?.as_str() {
                 "error" => Conflict::Error,
-                "use_variable" => return Err(SqlError::unsupported("#variable_conflict use_variable")),
+                "use_variable" => {
+                    return Err(SqlError::unsupported("#variable_conflict use_variable"));
+                }
                 "use_column" => Conflict::UseColumn,
                 _ => return Err(self.tokens.unexpected()),
             };
@@ -467,7 +472,8 @@ impl Compiler<'_> {
             self.open_bound(&cursor)?;
             (cursor.iteration, Some(Type::Record))
         } else {
-            let source = if is_range { self.range()? } else { Source::Query(self.query(&["loop"])?) };
+            let source =
+                if is_range { self.range()? } else { Source::Query(self.query(&["loop"])?) };
             let iteration = self.new_iteration();
             self.emit(Op::Start(iteration, source));
             (iteration, is_range.then_some(Type::Int4))
@@ -528,13 +534,17 @@ impl Compiler<'_> {
             match self.enclosing[inner] {
                 Enclosing::Protected => self.emit(Op::LeaveProtected),
                 Enclosing::Handler => self.emit(Op::LeaveHandler),
-                Enclosing::Loop { iteration: Some(iteration), .. } => self.emit(Op::Finish(iteration)),
+                Enclosing::Loop { iteration: Some(iteration), .. } => {
+                    self.emit(Op::Finish(iteration))
+                }
                 _ => continue,
             };
         }
         let jump = self.emit(Op::Jump(0));
         match &mut self.enclosing[depth] {
-            Enclosing::Loop { again, .. } if !exit => self.program.steps[jump].op = Op::Jump(*again),
+            Enclosing::Loop { again, .. } if !exit => {
+                self.program.steps[jump].op = Op::Jump(*again)
+            }
             Enclosing::Loop { exits, .. } | Enclosing::Block { exits, .. } => exits.push(jump),
             Enclosing::Protected | Enclosing::Handler => {}
         }

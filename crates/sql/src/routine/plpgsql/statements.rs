@@ -3,8 +3,8 @@
 use ledgerline_value::{Result, SqlError, SqlState, Type, bail};
 
 use super::compile::{Compiler, Cursor, Enclosing, Returning};
-use crate::routine::program::{Diagnostic, Into, Op, Query, Raise, Source, Target};
 use crate::routine::fragment::Fragment;
+use crate::routine::program::{Diagnostic, Into, Op, Query, Raise, Source, Target};
 use crate::session::Severity;
 
 impl Compiler<'_> {
@@ -191,7 +191,11 @@ impl Compiler<'_> {
 
     fn returned(&mut self, wanted: bool) -> Result<Option<Fragment>> {
         if !wanted && !self.tokens.is(";") {
-            bail!(DATATYPE_MISMATCH, "{} cannot have a parameter in this routine", self.statement.1);
+            bail!(
+                DATATYPE_MISMATCH,
+                "{} cannot have a parameter in this routine",
+                self.statement.1
+            );
         }
         wanted.then(|| self.expression(&[";"])).transpose()
     }
@@ -202,7 +206,8 @@ impl Compiler<'_> {
             self.emit(Op::Reraise);
             return Ok(());
         }
-        let levels = [Severity::Debug, Severity::Log, Severity::Info, Severity::Notice, Severity::Warning];
+        let levels =
+            [Severity::Debug, Severity::Log, Severity::Info, Severity::Notice, Severity::Warning];
         let severity = levels.into_iter().find(|level| self.tokens.take(level.as_str()));
         self.tokens.at += usize::from(severity.is_none() && self.tokens.is("exception"));
         let format = self.tokens.take_string()?;
@@ -217,7 +222,8 @@ impl Compiler<'_> {
             let amount = if wanted > arguments.len() { "few" } else { "many" };
             bail!(SYNTAX_ERROR, "too {amount} parameters specified for RAISE");
         }
-        let options = if self.tokens.take("using") { self.list(Self::raise_option)? } else { vec![] };
+        let options =
+            if self.tokens.take("using") { self.list(Self::raise_option)? } else { vec![] };
         self.emit(Op::Raise(Box::new(Raise { severity, condition, format, arguments, options })));
         Ok(())
     }
@@ -233,7 +239,9 @@ impl Compiler<'_> {
             "column" => Diagnostic::Column,
             "constraint" => Diagnostic::Constraint,
             "datatype" => return Err(SqlError::unsupported("RAISE … USING DATATYPE")),
-            other => bail!(SYNTAX_ERROR, "unrecognized RAISE statement option at or near \"{other}\""),
+            other => {
+                bail!(SYNTAX_ERROR, "unrecognized RAISE statement option at or near \"{other}\"")
+            }
         };
         self.assign_sign()?;
         Ok((option, self.expression(&[",", ";"])?))
@@ -241,7 +249,8 @@ impl Compiler<'_> {
 
     pub fn raise_fixed(&mut self, state: SqlState, message: &str) {
         let condition = Some((state, message.to_owned()));
-        let raise = Raise { severity: None, condition, format: None, arguments: vec![], options: vec![] };
+        let raise =
+            Raise { severity: None, condition, format: None, arguments: vec![], options: vec![] };
         self.emit(Op::Raise(Box::new(raise)));
     }
 
@@ -259,7 +268,10 @@ impl Compiler<'_> {
         self.tokens.expect("diagnostics")?;
         if stacked && !self.enclosing.iter().any(|inside| matches!(inside, Enclosing::Handler)) {
             let state = crate::routine::raise::outside_handler();
-            self.raise_fixed(state, "GET STACKED DIAGNOSTICS cannot be used outside an exception handler");
+            self.raise_fixed(
+                state,
+                "GET STACKED DIAGNOSTICS cannot be used outside an exception handler",
+            );
         }
         let items = self.list(|this| {
             let target = this.writable_target()?;
@@ -275,7 +287,9 @@ impl Compiler<'_> {
                 (true, "table_name") => Diagnostic::Table,
                 (true, "column_name") => Diagnostic::Column,
                 (true, "constraint_name") => Diagnostic::Constraint,
-                (_, other) => return Err(SqlError::unsupported(format!("the diagnostic {other} here"))),
+                (_, other) => {
+                    return Err(SqlError::unsupported(format!("the diagnostic {other} here")));
+                }
             };
             Ok(Op::Diagnostics(target, item))
         })?;
@@ -339,7 +353,11 @@ impl Compiler<'_> {
             self.tokens.take(optional);
         }
         let cursor = self.cursor()?;
-        let targets = if moves { Vec::new() } else { self.tokens.expect("into").and_then(|()| self.targets())? };
+        let targets = if moves {
+            Vec::new()
+        } else {
+            self.tokens.expect("into").and_then(|()| self.targets())?
+        };
         self.emit(Op::Fetch(cursor.iteration, targets));
         Ok(())
     }

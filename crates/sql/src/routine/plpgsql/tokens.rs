@@ -72,7 +72,8 @@ impl<'a> Tokens<'a> {
 
     /// Takes these space-separated words if all of them come next.
     pub fn take(&mut self, words: &str) -> bool {
-        let all = words.split(' ').enumerate().all(|(i, word)| self.peek(i).eq_ignore_ascii_case(word));
+        let all =
+            words.split(' ').enumerate().all(|(i, word)| self.peek(i).eq_ignore_ascii_case(word));
         self.at += if all { words.split(' ').count() } else { 0 };
         all
     }
@@ -144,7 +145,11 @@ impl<'a> Tokens<'a> {
             }
             self.at += 1;
         }
-        Ok(if self.at == first { "" } else { &self.source[self.tokens[first].start..self.tokens[self.at - 1].end] })
+        Ok(if self.at == first {
+            ""
+        } else {
+            &self.source[self.tokens[first].start..self.tokens[self.at - 1].end]
+        })
     }
 
     /// Whether the token before the next is one of these.

@@ -34,6 +34,8 @@ pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32)> {
     let relation = cx.catalog.resolve_relation(&cx.path, schema, table)?;
     match relation.column_id(column).map(|id| &relation.columns[id]) {
         Some(column) => Ok((column.ty.clone(), column.typmod)),
-        None => bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist"),
+        None => {
+            bail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist")
+        }
     }
 }

@@ -205,11 +205,17 @@ impl Settings {
     }
 
     /// Ends the effect of a function's `SET` clauses.
-    pub(crate) fn restore<'a>(&mut self, mark: &Mark, names: impl Iterator<Item = &'a str>) -> Result<()> {
+    pub(crate) fn restore<'a>(
+        &mut self,
+        mark: &Mark,
+        names: impl Iterator<Item = &'a str>,
+    ) -> Result<()> {
         let outer = &mark.current;
         for name in names {
             match table::find(name).map_or(name, |known| known.name) {
-                "role" | "session_authorization" => self.set_roles(outer.session_role, outer.role, true)?,
+                "role" | "session_authorization" => {
+                    self.set_roles(outer.session_role, outer.role, true)?
+                }
                 name => self.set(name, outer.get(name), true)?,
             }
         }

@@ -25,7 +25,13 @@ impl Encoder {
         line.push(b'\n');
     }
 
-    pub fn row(&mut self, env: &value::Context, columns: &[ResultColumn], row: &[Value], line: &mut Vec<u8>) -> Result<()> {
+    pub fn row(
+        &mut self,
+        env: &value::Context,
+        columns: &[ResultColumn],
+        row: &[Value],
+        line: &mut Vec<u8>,
+    ) -> Result<()> {
         if self.options.format == Format::Binary {
             return binary_row(columns, row, line);
         }

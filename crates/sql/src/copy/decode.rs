@@ -56,7 +56,11 @@ impl Decoder {
             self.input.drain(..used);
             (self.start, self.scanned) = (0, self.scanned.saturating_sub(used));
             if self.input.len() > MAX_VALUE_BYTES {
-                bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY data exceeds {} MB", MAX_VALUE_BYTES >> 20);
+                bail!(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "a row of COPY data exceeds {} MB",
+                    MAX_VALUE_BYTES >> 20
+                );
             } else if last && self.options.format == Format::Binary && !self.past_signature {
                 bail!(BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
             } else if last && !self.input.is_empty() {
@@ -114,7 +118,9 @@ impl Decoder {
     fn split_text(&mut self, mut rest: &[u8]) -> Result<()> {
         loop {
             let (raw, start) = (rest, self.bytes.len());
-            while let Some((&byte, after)) = rest.split_first().filter(|(byte, _)| **byte != self.options.delimiter) {
+            while let Some((&byte, after)) =
+                rest.split_first().filter(|(byte, _)| **byte != self.options.delimiter)
+            {
                 rest = after;
                 match byte {
                     b'\\' => self.bytes.extend(unescape(&mut rest)?),
@@ -133,15 +139,21 @@ impl Decoder {
         let Options { delimiter, quote, escape, .. } = self.options;
         loop {
             let (start, mut in_quotes, mut was_quoted) = (self.bytes.len(), false, false);
-            while let Some((&byte, after)) = rest.split_first().filter(|(byte, _)| in_quotes || **byte != delimiter) {
+            while let Some((&byte, after)) =
+                rest.split_first().filter(|(byte, _)| in_quotes || **byte != delimiter)
+            {
                 rest = after;
                 match rest.split_first() {
-                    Some((&next, after)) if in_quotes && byte == escape && [quote, escape].contains(&next) => {
+                    Some((&next, after))
+                        if in_quotes && byte == escape && [quote, escape].contains(&next) =>
+                    {
                         self.bytes.push(next);
                         rest = after;
                     }
                     _ if byte == quote => (in_quotes, was_quoted) = (!in_quotes, true),
-                    _ if byte == b'\r' && !in_quotes => bail!(BAD_COPY_FILE_FORMAT, "unquoted carriage return found in data"),
+                    _ if byte == b'\r' && !in_quotes => {
+                        bail!(BAD_COPY_FILE_FORMAT, "unquoted carriage return found in data")
+                    }
                     _ => self.bytes.push(byte),
                 }
             }
@@ -149,7 +161,11 @@ impl Decoder {
                 bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field");
             }
             let forced = |flags: &[bool]| flags.get(self.fields.len()).is_some_and(|flag| *flag);
-            let may_be_null = if was_quoted { forced(&self.options.force_null) } else { !forced(&self.options.force_not_null) };
+            let may_be_null = if was_quoted {
+                forced(&self.options.force_null)
+            } else {
+                !forced(&self.options.force_not_null)
+            };
             let is_null = may_be_null && self.bytes[start..] == *self.options.null.as_bytes();
             self.fields.push((!is_null).then_some(start..self.bytes.len()));
             let Some((_, after)) = rest.split_first() else { return Ok(()) };
@@ -160,7 +176,9 @@ impl Decoder {
     fn binary_row(&mut self) -> Result<bool> {
         let mut rest = &self.input[self.start..];
         if !self.past_signature {
-            let Some(signature) = rest.split_off(..BINARY_SIGNATURE.len()) else { return Ok(false) };
+            let Some(signature) = rest.split_off(..BINARY_SIGNATURE.len()) else {
+                return Ok(false);
+            };
             let (Some(flags), Some(extension)) = (take_i32(&mut rest), take_i32(&mut rest)) else {
                 return Ok(false);
             };
@@ -198,10 +216,13 @@ fn take_i32(rest: &mut &[u8]) -> Option<i32> {
 
 /// Reads what follows a backslash.
 fn unescape(rest: &mut &[u8]) -> Result<Option<u8>> {
-    let (first, hex_follows) = (rest.first().copied(), rest.get(1).is_some_and(u8::is_ascii_hexdigit));
+    let (first, hex_follows) =
+        (rest.first().copied(), rest.get(1).is_some_and(u8::is_ascii_hexdigit));
     let mut number = |skip: usize, radix: u32, most: usize| {
-        let digits = rest[skip..].iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
-        let (count, value) = digits.fold((0, 0), |(count, value), digit| (count + 1, value * radix + digit));
+        let digits =
+            rest[skip..].iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
+        let (count, value) =
+            digits.fold((0, 0), |(count, value), digit| (count + 1, value * radix + digit));
         *rest = &rest[skip + count..];
         value as u8
     };
@@ -212,7 +233,12 @@ fn unescape(rest: &mut &[u8]) -> Result<Option<u8>> {
         Some(b'.') => bail!(BAD_COPY_FILE_FORMAT, "end-of-copy marker corrupt"),
         Some(letter) => {
             *rest = &rest[1..];
-            Some(b"btnvfr".iter().position(|&known| known == letter).map_or(letter, |at| at as u8 + 8))
+            Some(
+                b"btnvfr"
+                    .iter()
+                    .position(|&known| known == letter)
+                    .map_or(letter, |at| at as u8 + 8),
+            )
         }
     })
 }

@@ -87,7 +87,9 @@ impl Options {
             "delimiter" | "null" if self.format == Format::Binary => {
                 bail!(SYNTAX_ERROR, "cannot specify {} in BINARY mode", name.to_uppercase())
             }
-            "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if self.format != Format::Csv => {
+            "quote" | "escape" | "force_quote" | "force_not_null" | "force_null"
+                if self.format != Format::Csv =>
+            {
                 bail!(FEATURE_NOT_SUPPORTED, "COPY {name} available only in CSV mode")
             }
             // There are no row versions to freeze.
@@ -100,30 +102,52 @@ impl Options {
                 self.header = match text.as_deref().map(|text| (text, parse_bool(text))) {
                     None | Some((_, Some(true))) => Header::Present,
                     Some((_, Some(false))) => Header::None,
-                    Some((text, _)) if text.eq_ignore_ascii_case("match") && is_from => Header::Match,
+                    Some((text, _)) if text.eq_ignore_ascii_case("match") && is_from => {
+                        Header::Match
+                    }
                     _ => bail!(SYNTAX_ERROR, "header requires a Boolean value or \"match\""),
                 }
             }
             "force_quote" if !is_from => self.force_quote = chosen(option, columns)?,
             "force_not_null" if is_from => self.force_not_null = chosen(option, columns)?,
             "force_null" if is_from => self.force_null = chosen(option, columns)?,
-            "encoding" if text.is_some_and(|text| text.replace('-', "").eq_ignore_ascii_case("utf8")) => {}
-            _ => return Err(SqlError::unsupported(format!("the COPY option \"{name}\" in this form"))),
+            "encoding"
+                if text.is_some_and(|text| text.replace('-', "").eq_ignore_ascii_case("utf8")) => {}
+            _ => {
+                return Err(SqlError::unsupported(format!(
+                    "the COPY option \"{name}\" in this form"
+                )));
+            }
         }
         Ok(())
     }
 
     fn check(&self) -> Result<()> {
         let is_csv = self.format == Format::Csv;
-        let escapes = self.delimiter.is_ascii_lowercase() || b"\\.0123456789".contains(&self.delimiter);
+        let escapes =
+            self.delimiter.is_ascii_lowercase() || b"\\.0123456789".contains(&self.delimiter);
         if b"\r\n".contains(&self.delimiter) || self.null.contains(['\r', '\n']) {
-            bail!(INVALID_PARAMETER_VALUE, "COPY delimiter and null cannot use newline or carriage return");
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY delimiter and null cannot use newline or carriage return"
+            );
         } else if !is_csv && escapes {
-            bail!(INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"{}\"", self.delimiter as char);
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "COPY delimiter cannot be \"{}\"",
+                self.delimiter as char
+            );
         } else if is_csv && self.delimiter == self.quote {
             bail!(INVALID_PARAMETER_VALUE, "COPY delimiter and quote must be different");
-        } else if self.null.bytes().any(|byte| byte == self.delimiter || (is_csv && byte == self.quote)) {
-            bail!(FEATURE_NOT_SUPPORTED, "COPY delimiter and quote must not appear in the NULL specification");
+        } else if self
+            .null
+            .bytes()
+            .any(|byte| byte == self.delimiter || (is_csv && byte == self.quote))
+        {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "COPY delimiter and quote must not appear in the NULL specification"
+            );
         } else if self.format == Format::Binary && self.header != Header::None {
             bail!(FEATURE_NOT_SUPPORTED, "cannot specify HEADER in BINARY mode");
         }
@@ -136,7 +160,11 @@ fn chosen(option: &DefElem, columns: &[&str]) -> Result<Vec<bool>> {
     let names: Vec<String> = match option.arg.as_ref().and_then(|arg| arg.node.as_ref()) {
         Some(NodeEnum::AStar(_)) => return Ok(vec![true; columns.len()]),
         Some(NodeEnum::List(list)) => list.items.iter().filter_map(node_text).collect(),
-        _ => bail!(INVALID_PARAMETER_VALUE, "argument to option \"{}\" must be a list of column names", option.defname),
+        _ => bail!(
+            INVALID_PARAMETER_VALUE,
+            "argument to option \"{}\" must be a list of column names",
+            option.defname
+        ),
     };
     if let Some(name) = names.iter().find(|name| !columns.contains(&name.as_str())) {
         bail!(INVALID_COLUMN_REFERENCE, "column \"{name}\" not referenced by COPY");

@@ -1,0 +1,240 @@
+//! `COPY` between a table or a query and the client.
+
+mod decode;
+mod encode;
+mod options;
+
+use std::sync::Arc;
+
+use ledgerline_engine::{LockMode, LockName, Wait};
+use ledgerline_value::{Result, SqlError, Value, bail, error, wire};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{CopyStmt, RangeVar};
+
+use self::decode::Decoder;
+use self::encode::{BINARY_SIGNATURE, Encoder};
+use self::options::{Format, Header, Options};
+use crate::catalog::{ColumnId, Privileges, Relation};
+use crate::parse::parse;
+use crate::session::{Output, Session, Stream, Tag, node_text};
+use crate::{Context, EngineResult, Plan, TableWriter, compile};
+
+pub(crate) async fn run(
+    session: &mut Session,
+    copy: &CopyStmt,
+    out: &mut impl Output,
+) -> Result<Tag> {
+    if copy.is_program || !copy.filename.is_empty() {
+        return Err(SqlError::unsupported("COPY with a file or a program on the server")
+            .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
+    } else if copy.where_clause.is_some() {
+        return Err(SqlError::unsupported("COPY … WHERE"));
+    }
+    let count = match &copy.relation {
+        Some(name) if copy.is_from => from_client(session, copy, name, out).await?,
+        _ => to_client(session, copy, out).await?,
+    };
+    Ok(Tag::Counted("COPY", count))
+}
+
+/// The table, and the columns that are copied.
+fn resolve(
+    cx: &Context,
+    copy: &CopyStmt,
+    name: &RangeVar,
+) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
+    let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
+    if table.view().is_some()
+        || table.sequence().is_some()
+        || (copy.is_from && table.table().is_none())
+    {
+        let direction = if copy.is_from { "to" } else { "from" };
+        bail!(WRONG_OBJECT_TYPE, "cannot copy {direction} {} \"{}\"", table.noun(), table.name);
+    }
+    let mut ids = Vec::new();
+    for column in copy.attlist.iter().filter_map(node_text) {
+        match table.column_id(&column) {
+            None => bail!(
+                UNDEFINED_COLUMN,
+                "column \"{column}\" of relation \"{}\" does not exist",
+                table.name
+            ),
+            Some(id) if ids.contains(&id) => {
+                bail!(DUPLICATE_COLUMN, "column \"{column}\" specified more than once")
+            }
+            Some(id) if table.columns[id].generated => {
+                bail!(INVALID_COLUMN_REFERENCE, "column \"{column}\" is a generated column")
+            }
+            Some(id) => ids.push(id),
+        }
+    }
+    if ids.is_empty() {
+        ids.extend(table.live_columns().filter(|(_, column)| !column.generated).map(|(id, _)| id));
+    }
+    Ok((table.clone(), ids))
+}
+
+fn source_plan(cx: &Context, copy: &CopyStmt) -> Result<Plan> {
+    let query = match (&copy.relation, copy.query.as_ref().and_then(|query| query.node.as_ref())) {
+        (Some(name), _) => {
+            let (table, ids) = resolve(cx, copy, name)?;
+            let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+            let columns: Vec<_> = ids.iter().map(|&id| quoted(&table.columns[id].name)).collect();
+            let schema = quoted(cx.catalog.schema_name(table.schema));
+            &parse(&format!("SELECT {} FROM {schema}.{}", columns.join(", "), quoted(&table.name)))?
+                .remove(0)
+                .node
+        }
+        (None, Some(query))
+            if Plan::accepts(query) && !matches!(query, NodeEnum::ExplainStmt(_)) =>
+        {
+            query
+        }
+        _ => return Err(SqlError::unsupported("COPY of this kind of statement")),
+    };
+    let plan = compile(cx, query, &[], None)?;
+    if plan.columns.is_none() {
+        bail!(FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
+    } else if !plan.param_types.is_empty() {
+        bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    Ok(plan)
+}
+
+async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output) -> Result<u64> {
+    let mut stream = Stream::default();
+    session.cx.refresh_catalog().await?;
+    let (plan, options) = loop {
+        let plan = Arc::new(source_plan(&session.cx, copy)?);
+        let names: Vec<_> =
+            plan.columns.iter().flatten().map(|column| column.name.as_str()).collect();
+        let options = Options::parse(copy, &names)?;
+        if stream.start(&mut session.cx, &plan, &[], usize::MAX).await? {
+            break (plan, options);
+        }
+    };
+    let (columns, is_binary) =
+        (plan.columns.as_deref().unwrap_or_default(), options.format == Format::Binary);
+    let (mut encoder, mut line, mut count) = (Encoder::new(options), Vec::new(), 0);
+    out.start_copy(false, is_binary, columns.len());
+    if is_binary {
+        line = [BINARY_SIGNATURE, &[0; 8]].concat();
+    } else if encoder.options.header != Header::None {
+        encoder.header(columns, &mut line);
+        out.copy_out(&std::mem::take(&mut line));
+    }
+    while stream.advance(&mut session.cx, usize::MAX).await? {
+        encoder.row(&session.cx.env, columns, stream.current().1.unwrap_or_default(), &mut line)?;
+        out.copy_out(&line);
+        line.clear();
+        count += 1;
+        if out.is_full() {
+            session.release(out).await?;
+        }
+    }
+    if is_binary {
+        out.copy_out(&[&line[..], &(-1i16).to_be_bytes()].concat());
+    }
+    out.end_copy_out();
+    Ok(count)
+}
+
+async fn lock_target(
+    cx: &mut Context,
+    copy: &CopyStmt,
+    name: &RangeVar,
+) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
+    if cx.exec.read_only {
+        bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
+    }
+    cx.txn.check_writable().sql()?;
+    let mut locked = None;
+    loop {
+        cx.refresh_catalog().await?;
+        let (table, ids) = resolve(cx, copy, name)?;
+        cx.catalog.require(cx.path.role, &*table, Privileges::INSERT)?;
+        if locked.replace(table.oid) == Some(table.oid) {
+            cx.catalog.confirm_unaltered(&mut cx.txn, table.oid).await?;
+            return Ok((table, ids));
+        }
+        let lock = LockName::Object(table.oid.into());
+        cx.txn.lock(lock, LockMode::RowExclusive, Wait::Block).await.sql()?;
+    }
+}
+
+async fn from_client(
+    session: &mut Session,
+    copy: &CopyStmt,
+    name: &RangeVar,
+    out: &mut impl Output,
+) -> Result<u64> {
+    let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
+    let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
+    let options = Options::parse(copy, &names)?;
+    let (format, header) = (options.format, options.header);
+    let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
+    out.start_copy(true, format == Format::Binary, ids.len());
+    session.release(out).await?;
+
+    let cx = &mut session.cx;
+    let (mut decoder, mut values) = (Decoder::new(options), Vec::new());
+    let (mut line, mut count, mut more) = (0u64, 0, true);
+    while more {
+        more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
+        let place = |line| format!("COPY {}, line {line}", table.name);
+        while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
+            line += 1;
+            let stored = if line == 1 && header != Header::None {
+                check_header(&decoder, &names, header).map(|()| false)
+            } else {
+                match parse_row(cx, &decoder, format, &table, &ids, &mut values) {
+                    Ok(()) => writer.insert(cx, &values).await,
+                    Err(error) => Err(error),
+                }
+            };
+            count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
+            cx.breathe().await?;
+        }
+    }
+    writer.finish(cx).await.map(|()| count)
+}
+
+fn check_header(decoder: &Decoder, names: &[&str], header: Header) -> Result<()> {
+    if header == Header::Match
+        && !decoder.fields().eq(names.iter().map(|name| Some(name.as_bytes())))
+    {
+        bail!(BAD_COPY_FILE_FORMAT, "the header line does not match the columns");
+    }
+    Ok(())
+}
+
+fn parse_row(
+    cx: &Context,
+    decoder: &Decoder,
+    format: Format,
+    table: &Relation,
+    ids: &[ColumnId],
+    values: &mut Vec<Value>,
+) -> Result<()> {
+    let mut fields = decoder.fields();
+    if fields.len() > ids.len() {
+        bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
+    }
+    values.clear();
+    for column in ids.iter().map(|&id| &table.columns[id]) {
+        values.push(match fields.next() {
+            None => {
+                return Err(error!(
+                    BAD_COPY_FILE_FORMAT,
+                    "missing data for column \"{}\"", column.name
+                ));
+            }
+            Some(None) => Value::Null,
+            Some(Some(bytes)) if format == Format::Binary => {
+                wire::parse_binary(&cx.env, &column.ty, bytes)?
+            }
+            Some(Some(bytes)) => wire::parse_text(&cx.env, &column.ty, wire::check_text(bytes)?)?,
+        });
+    }
+    Ok(())
+}
