@@ -1,1 +1,18 @@
-//! The `sim` layer; see docs/design.md.
+//! Whole clusters of the shipped code on simulated machines, under faults, with a referee that
+//! checks every promise as they run. `README.md` beside this crate says what is checked and how.
+
+#[macro_use]
+mod violation;
+
+pub mod cluster;
+pub mod events;
+mod fault;
+pub mod healing;
+pub mod plan;
+pub mod referee;
+mod run;
+pub mod wire;
+pub mod workload;
+
+pub use run::{Outcome, run_seed};
+pub use violation::{Check, Violation};

@@ -35,6 +35,14 @@ impl Clock {
         u64::try_from(span + 1).unwrap_or(u64::MAX)
     }
 
+    /// When the clock shows `reading`, had it always run at its present rate.
+    pub fn true_time(&self, reading: Instant) -> u64 {
+        match reading.as_nanos().checked_sub(self.reading) {
+            Some(ahead) => self.since.saturating_add(self.true_span(ahead)),
+            None => self.since.saturating_sub(self.true_span(self.reading - reading.as_nanos())),
+        }
+    }
+
     pub fn set_drift(&mut self, now: u64, drift_ppm: i64) {
         self.reading = self.read(now).as_nanos();
         self.since = now;

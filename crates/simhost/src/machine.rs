@@ -170,6 +170,11 @@ impl Machine {
         self.0.clock.lock().set_drift(self.0.executor.now(), ppm);
     }
 
+    /// The true time at which the monotonic clock shows `reading`, at its present rate.
+    pub fn true_time(&self, reading: Instant) -> Duration {
+        Duration::from_nanos(self.0.clock.lock().true_time(reading))
+    }
+
     pub fn jump_wall_clock(&self, micros: i64) {
         self.0.clock.lock().wall_offset_micros += micros;
     }

@@ -1,0 +1,358 @@
+//! The machines of one run, and how the shipped code is started on each.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::Engine;
+use ledgerline_host::{Host, Metrics};
+use ledgerline_log::port::Compute;
+use ledgerline_meta::{Store, embedded};
+use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_simhost::{Fate, Machine, MachineId, Process, Sim};
+use ledgerline_volume::status::{NodeStatus, Role};
+use ledgerline_volume::{Creation, Volume};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tracing::Level;
+
+use crate::events::Events;
+use crate::plan::{Load, MAX_DRIFT_PPM, Plan};
+use crate::referee::Referee;
+use crate::referee::metadata::{WatchedStore, WriteFault};
+use crate::referee::ports::{WatchedCompute, WatchedPages};
+use crate::wire::{self, Rule, Sent};
+use crate::workload::{PageClient, Workloads};
+
+pub const ZONES: [&str; 3] = ["a", "b", "c"];
+const META_ADDRESS: &str = "meta:1";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The operator's machine, which no fault touches.
+    Bystander,
+    Meta,
+    Database,
+    Storage,
+}
+
+#[derive(Clone)]
+pub struct Node(Arc<NodeParts>);
+
+struct NodeParts {
+    machine: Machine,
+    kind: Kind,
+    zone: usize,
+    state: Mutex<NodeState>,
+}
+
+#[derive(Default)]
+struct NodeState {
+    /// Raised to have the node come back at another address.
+    port: u32,
+    database: Option<Database>,
+}
+
+/// A running database process.
+#[derive(Clone)]
+pub struct Database {
+    pub host: Host,
+    pub volume: Volume,
+    pub above: Above,
+}
+
+#[derive(Clone)]
+pub enum Above {
+    Pages(Arc<PageClient>),
+    Engine(Arc<Engine>),
+}
+
+pub struct World {
+    pub sim: Sim,
+    pub plan: Plan,
+    pub events: Arc<Events>,
+    pub workloads: Workloads,
+    pub bystander_host: Host,
+    /// Unwatched, and spared every fault but the store's own.
+    pub bystander: Arc<dyn Store>,
+    pub(crate) rule: Mutex<Option<Rule>>,
+    pub write_fault: Mutex<Option<WriteFault>>,
+    referee: Mutex<Referee>,
+    /// Of every process that has run.
+    metrics: Mutex<Vec<Metrics>>,
+    /// By machine id.
+    nodes: RwLock<Vec<Node>>,
+}
+
+/// Owns a [`World`], and frees it when dropped.
+pub struct Cluster(Arc<World>);
+
+impl Cluster {
+    /// Starts every node. Log events at the level `shown` or above are printed.
+    pub fn start(plan: Plan, shown: Option<Level>) -> Self {
+        let sim = Sim::new(plan.seed);
+        sim.set_scheduling(plan.scheduling);
+        let bystander = Node::new(sim.machine("operator"), Kind::Bystander, 0);
+        let host = bystander.start().host();
+        let world = Arc::new(World {
+            events: Events::listen(&sim, shown),
+            workloads: Workloads::draw(&mut sim.rng()),
+            bystander: Arc::new(embedded::Client::new(&host, META_ADDRESS)),
+            bystander_host: host,
+            rule: Mutex::default(),
+            write_fault: Mutex::default(),
+            referee: Mutex::default(),
+            metrics: Mutex::default(),
+            nodes: RwLock::new(vec![bystander]),
+            sim,
+            plan,
+        });
+        let observer = world.clone();
+        world.sim.net().set_filter(move |envelope| wire::observe(&observer, envelope));
+        world.add(Kind::Meta, 0);
+        for (zone, &nodes) in world.plan.nodes_by_zone.iter().enumerate() {
+            (0..nodes).for_each(|_| _ = world.add(Kind::Storage, zone));
+        }
+        (0..world.plan.databases)
+            .for_each(|index| _ = world.add(Kind::Database, index % ZONES.len()));
+        Self(world)
+    }
+}
+
+impl Deref for Cluster {
+    type Target = Arc<World>;
+
+    fn deref(&self) -> &Arc<World> {
+        &self.0
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        Events::stop_listening();
+        // After a panic the product's state may be half changed, and is better left alone.
+        if !std::thread::panicking() {
+            self.sim.shut_down();
+            self.all().iter().for_each(|node| node.0.state.lock().database = None);
+            (*self.rule.lock(), *self.write_fault.lock()) = (None, None);
+            self.metrics.lock().clear();
+            *self.referee() = Referee::default();
+        }
+    }
+}
+
+impl World {
+    pub fn referee(&self) -> MutexGuard<'_, Referee> {
+        self.referee.lock()
+    }
+
+    /// Each of the product's metrics, summed over every process that has run.
+    pub fn metrics(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        for (name, value) in self.metrics.lock().iter().flat_map(Metrics::values) {
+            *sums.entry(name).or_default() += value as u64;
+        }
+        sums
+    }
+
+    pub fn recorded(&self) -> Option<Arc<VolumeState>> {
+        self.referee().recorded().cloned()
+    }
+
+    pub fn node(&self, id: MachineId) -> Node {
+        self.nodes.read()[id.0].clone()
+    }
+
+    pub fn kind(&self, id: MachineId) -> Kind {
+        self.nodes.read()[id.0].kind()
+    }
+
+    /// Every node but the bystander.
+    pub fn all(&self) -> Vec<Node> {
+        self.nodes.read()[1..].to_vec()
+    }
+
+    pub fn of_kind(&self, kind: Kind) -> Vec<Node> {
+        self.nodes.read().iter().filter(|node| node.kind() == kind).cloned().collect()
+    }
+
+    pub fn storage_in(&self, zone: usize) -> Vec<Node> {
+        self.of_kind(Kind::Storage).into_iter().filter(|node| node.zone() == zone).collect()
+    }
+
+    pub fn named(&self, name: &str) -> Node {
+        self.nodes.read().iter().find(|node| node.name() == name).expect("a node's name").clone()
+    }
+
+    /// The node that has claimed the latest epoch, whatever has become of it.
+    pub fn holder(&self) -> Option<Node> {
+        Some(self.named(&self.recorded()?.holder.name))
+    }
+
+    /// The holder, if it has opened the latest epoch and still runs.
+    pub fn writer(&self) -> Option<Node> {
+        let epoch = self.recorded()?.epoch;
+        let is_open = |status: NodeStatus| status.role == Role::Writer && status.epoch == epoch;
+        self.holder().filter(|holder| holder.status().is_some_and(is_open))
+    }
+
+    /// Lets `rule` decide the fate of every message from now on.
+    pub fn steer(&self, rule: impl FnMut(&Sent) -> Fate + Send + 'static) {
+        *self.rule.lock() = Some(Box::new(rule));
+    }
+
+    pub fn stop_steering(&self) {
+        *self.rule.lock() = None;
+    }
+
+    /// Whether `condition` comes to hold within `limit`.
+    pub async fn within(&self, limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+        let (start, mut pause) = (self.sim.now(), Duration::from_millis(1));
+        while !condition() {
+            if self.sim.now() > start + limit {
+                return false;
+            }
+            self.sim.sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(50));
+        }
+        true
+    }
+
+    /// Makes a machine and starts its node.
+    pub fn add(self: &Arc<Self>, kind: Kind, zone: usize) -> Node {
+        let name = match kind {
+            Kind::Storage => format!("{}{}", ZONES[zone], self.storage_in(zone).len() + 1),
+            Kind::Database => format!("db{}", self.of_kind(kind).len() + 1),
+            Kind::Meta | Kind::Bystander => "meta".to_owned(),
+        };
+        let node = Node::new(self.sim.machine(&name), kind, zone);
+        let mut rng = self.sim.rng();
+        if self.plan.clocks_drift {
+            node.set_clock_drift(*rng.pick(&[-MAX_DRIFT_PPM, -100, 0, 100, MAX_DRIFT_PPM]));
+        }
+        node.set_cores(1 + rng.below(4));
+        self.nodes.write().push(node.clone());
+        self.boot(&node);
+        node
+    }
+
+    /// Starts the node on whatever its disk holds, after killing it if it runs.
+    pub fn boot(self: &Arc<Self>, node: &Node) {
+        let process = node.start();
+        self.metrics.lock().push(process.host().metrics);
+        match node.kind() {
+            Kind::Bystander => {}
+            Kind::Meta => embedded::serve(&process.host(), process.disk(), META_ADDRESS)
+                .expect("the address is free"),
+            Kind::Storage => self.boot_storage(node, &process),
+            Kind::Database => self.boot_database(node, &process),
+        }
+    }
+
+    fn store_for(self: &Arc<Self>, node: &Node, host: &Host) -> Arc<dyn Store> {
+        let inner = Arc::new(embedded::Client::new(host, META_ADDRESS));
+        Arc::new(WatchedStore { world: self.clone(), machine: node.id(), inner })
+    }
+
+    fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
+        let config = ledgerline_storage::Config {
+            name: node.name().to_owned(),
+            zone: ZONES[node.zone()].to_owned(),
+            listen: node.address(),
+            advertise: node.address(),
+            http_address: None,
+            limits: self.plan.limits.clone(),
+        };
+        let (host, disk) = (process.host(), process.disk());
+        let meta = self.store_for(node, &host);
+        process.host().spawn(async move {
+            if let Err(error) = ledgerline_storage::start(host.clone(), disk, meta, config).await {
+                host.runtime.halt(&error.to_string());
+            }
+        });
+    }
+
+    fn boot_database(self: &Arc<Self>, node: &Node, process: &Process) {
+        let Plan { groups, group_bytes, fan_out, repair, .. } = self.plan;
+        let config = ledgerline_volume::Config {
+            name: node.name().to_owned(),
+            zone: ZONES[node.zone()].to_owned(),
+            listen: node.address(),
+            advertise: node.address(),
+            sql_address: String::new(),
+            http_address: None,
+            creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
+            fan_out,
+            repair,
+        };
+        let host = process.host();
+        let volume = Volume::new(host.clone(), self.store_for(node, &host), config);
+        let pages = Arc::new(WatchedPages { world: self.clone(), inner: volume.pages() });
+        let (above, compute): (_, Arc<dyn Compute>) = match self.plan.load {
+            Load::Scripted | Load::Pages(_) => {
+                let client = PageClient::start(self, &host, pages);
+                (Above::Pages(client.clone()), client)
+            }
+            Load::Transactions { connections } => {
+                let engine = Engine::new(host.clone(), self.plan.engine.clone(), pages);
+                (0..connections).for_each(|_| Workloads::connect(self, &engine));
+                (Above::Engine(engine.clone()), engine)
+            }
+        };
+        let watched =
+            WatchedCompute::new(self.clone(), node.0.machine.clone(), process.clone(), compute);
+        volume.start(Arc::new(watched)).expect("the address is free");
+        node.0.state.lock().database = Some(Database { host, volume, above });
+    }
+}
+
+impl Node {
+    fn new(machine: Machine, kind: Kind, zone: usize) -> Self {
+        Self(Arc::new(NodeParts { machine, kind, zone, state: Mutex::default() }))
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.0.kind
+    }
+
+    pub fn zone(&self) -> usize {
+        self.0.zone
+    }
+
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.name(), self.0.state.lock().port)
+    }
+
+    /// Takes effect at the next start.
+    pub fn change_address(&self) {
+        self.0.state.lock().port += 1;
+    }
+
+    pub fn database(&self) -> Option<Database> {
+        self.0.state.lock().database.clone().filter(|_| self.is_running())
+    }
+
+    pub fn status(&self) -> Option<NodeStatus> {
+        Some(self.database()?.volume.status())
+    }
+}
+
+impl Deref for Node {
+    type Target = Machine;
+
+    fn deref(&self) -> &Machine {
+        &self.0.machine
+    }
+}
+
+impl PartialEq for Node {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.name())
+    }
+}

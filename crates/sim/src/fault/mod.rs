@@ -1,0 +1,267 @@
+//! Faults. Each is an async function that strikes, waits and undoes itself. A seed picks a few,
+//! and runs several at once, some timed to land in the middle of recovery or repair.
+
+mod disk;
+mod harm;
+mod network;
+mod operator;
+mod process;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{LocalBoxFuture, join_all};
+use ledgerline_simhost::{MachineId, Rng};
+use tracing::Level;
+
+pub use self::harm::Harm;
+use crate::cluster::{Kind, Node, World};
+use crate::events::Moment;
+
+const MOMENTS: [Moment; 12] = [
+    Moment::Claims,
+    Moment::Fences,
+    Moment::Reports,
+    Moment::AsksToCatchUp,
+    Moment::RecordsCut,
+    Moment::RecordsLayout,
+    Moment::RecordsLayout,
+    Moment::Opens,
+    Moment::Assigns,
+    Moment::TalksToPeer,
+    Moment::TakesRarePath,
+    Moment::TakesRarePath,
+];
+/// A fault that has waited this long for its moment strikes anyway.
+const MOMENT_PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_BURST: Duration = Duration::from_millis(30);
+const SUPERVISE_EVERY: Duration = Duration::from_millis(300);
+
+type Fault = for<'a> fn(Strike<'a>) -> LocalBoxFuture<'a, ()>;
+
+macro_rules! faults {
+    ($($module:ident::$name:ident),* $(,)?) => {
+        [$((stringify!($name), (|strike| Box::pin($module::$name(strike))) as Fault)),*]
+    };
+}
+
+const FAULTS: &[(&str, Fault)] = &faults![
+    process::kill,
+    process::cut_power,
+    process::pause,
+    process::kill_holder,
+    process::pause_holder,
+    process::stop_zone,
+    process::stop_several,
+    process::cut_all_power,
+    process::stop_metadata,
+    process::jump_wall_clock,
+    network::isolate,
+    network::cut_some_links,
+    network::strand_holder,
+    network::split,
+    network::silence_zone,
+    network::degrade,
+    network::slow_machine,
+    network::reset_connections,
+    network::obscure_metadata_writes,
+    disk::slow,
+    disk::fill,
+    disk::fail_fsync,
+    disk::flip_bits,
+    disk::wipe,
+    disk::roll_back,
+    disk::swap_and_put_back,
+    disk::lose_zone_and_node,
+    operator::switch_over,
+    operator::drain,
+    operator::add_node,
+    operator::move_node,
+];
+
+/// What lasts from one fault to the next.
+pub struct Chaos {
+    pub world: Arc<World>,
+    pub harm: RefCell<Harm>,
+    /// For each machine that is kept down, by how many faults.
+    kept_down: RefCell<BTreeMap<MachineId, u32>>,
+    over: Cell<bool>,
+}
+
+/// One use of one fault.
+pub struct Strike<'a> {
+    chaos: &'a Chaos,
+    world: &'a Arc<World>,
+    name: &'static str,
+    rng: Rng,
+    /// The machine whose moment this is.
+    actor: Option<Node>,
+    longest: Duration,
+    /// Every fault undoes itself by then.
+    end: Duration,
+}
+
+impl Chaos {
+    pub fn new(world: &Arc<World>) -> Self {
+        Self {
+            world: world.clone(),
+            harm: RefCell::default(),
+            kept_down: RefCell::default(),
+            over: Cell::new(false),
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over.get()
+    }
+
+    pub async fn rage(&self) {
+        let sim = &self.world.sim;
+        let (mut rng, end) = (sim.rng(), sim.now() + self.world.plan.chaos);
+        let mut faults = FAULTS.to_vec();
+        rng.shuffle(&mut faults);
+        faults.truncate(*rng.pick(&[2, 3, 5, 8, FAULTS.len()]));
+        let lanes = 1 + rng.below(4);
+        join_all((0..lanes).map(|_| self.lane(&faults, rng.fork(), end))).await;
+        self.over.set(true);
+    }
+
+    /// One fault after another.
+    async fn lane(&self, faults: &[(&'static str, Fault)], mut rng: Rng, end: Duration) {
+        let World { sim, events, workloads, .. } = &*self.world;
+        let longest_gap = Duration::from_millis(*rng.pick(&[500, 2000, 6000]));
+        let longest = Duration::from_millis(*rng.pick(&[1000, 4000, 4000, 15_000]));
+        let timed_chance = *rng.pick(&[0.0, 0.3, 0.9]);
+        while let Some(left) = end.checked_sub(sim.now()) {
+            let mut actor = None;
+            if rng.chance(timed_chance) {
+                let moment = *rng.pick(&MOMENTS);
+                if let Some(Ok(machine)) =
+                    sim.timeout(MOMENT_PATIENCE.min(left), events.next(moment)).await
+                {
+                    events.count(&format!("fault timed: {moment:?}"));
+                    actor = Some(self.world.node(machine));
+                    sim.sleep(rng.any_scale(Duration::from_millis(4))).await;
+                }
+            } else {
+                sim.sleep(rng.duration(Duration::ZERO..longest_gap).min(left)).await;
+                if rng.chance(0.6) {
+                    workloads.burst(sim.now() + LONGEST_BURST);
+                    sim.sleep(rng.duration(Duration::ZERO..LONGEST_BURST)).await;
+                }
+            }
+            let &(name, fault) = rng.pick(faults);
+            fault(Strike {
+                chaos: self,
+                world: &self.world,
+                name,
+                rng: rng.fork(),
+                actor,
+                longest,
+                end,
+            })
+            .await;
+        }
+    }
+
+    /// Starts the nodes that have stopped by themselves, as an init system would. Never returns.
+    pub async fn supervise(&self) {
+        loop {
+            self.world.sim.sleep(SUPERVISE_EVERY).await;
+            for node in self.world.all() {
+                if let Some(reason) = node.halted().filter(|_| !self.is_kept_down(&node)) {
+                    self.world.events.count("a node halted itself");
+                    self.world.events.show(Level::INFO, format_args!("{node:?} halted: {reason}"));
+                    self.world.boot(&node);
+                }
+            }
+        }
+    }
+
+    /// The caller stops the node; nothing starts it until [`Self::let_up`].
+    pub fn keep_down(&self, node: &Node) {
+        *self.kept_down.borrow_mut().entry(node.id()).or_default() += 1;
+    }
+
+    pub fn let_up(&self, node: &Node) {
+        *self.kept_down.borrow_mut().get_mut(&node.id()).expect("it was kept down") -= 1;
+        if !self.is_kept_down(node) {
+            self.world.boot(node);
+        }
+    }
+
+    fn is_kept_down(&self, node: &Node) -> bool {
+        self.kept_down.borrow().get(&node.id()).is_some_and(|&faults| faults > 0)
+    }
+}
+
+impl Strike<'_> {
+    fn announce(&self, target: impl std::fmt::Debug) {
+        self.world.events.count(&format!("fault: {}", self.name));
+        self.world.events.show(Level::WARN, format_args!("FAULT {} {target:?}", self.name));
+    }
+
+    /// Lets the fault last.
+    async fn linger(&mut self) {
+        let time = if self.rng.chance(0.7) {
+            self.rng.duration(Duration::ZERO..self.longest)
+        } else {
+            self.rng.any_scale(self.longest)
+        };
+        self.world.sim.sleep(time.min(self.end.saturating_sub(self.world.sim.now()))).await;
+        self.world.events.show(Level::WARN, format_args!("END {}", self.name));
+    }
+
+    fn any(&mut self, kind: Kind) -> Node {
+        let actor = self.actor.clone().filter(|actor| actor.kind() == kind && self.rng.chance(0.8));
+        actor.unwrap_or_else(|| self.rng.pick(&self.world.of_kind(kind)).clone())
+    }
+
+    fn holder(&mut self) -> Node {
+        self.world.holder().unwrap_or_else(|| self.any(Kind::Database))
+    }
+
+    fn victim(&mut self) -> Node {
+        if let Some(actor) = self.actor.clone().filter(|_| self.rng.chance(0.6)) {
+            return actor;
+        }
+        match self.rng.below(10) {
+            0..3 => self.holder(),
+            3 => self.any(Kind::Database),
+            4 => self.any(Kind::Meta),
+            _ => self.any(Kind::Storage),
+        }
+    }
+
+    /// A zone's storage nodes, and half the time its database nodes too.
+    fn zone(&mut self) -> Vec<Node> {
+        let (zone, with_databases) = (self.rng.below(3), self.rng.chance(0.5));
+        let struck = |node: &Node| {
+            node.kind() == Kind::Storage || with_databases && node.kind() == Kind::Database
+        };
+        self.world.all().into_iter().filter(|node| node.zone() == zone && struck(node)).collect()
+    }
+
+    /// Each of `nodes` with the same chance, itself drawn.
+    fn some(&mut self, nodes: Vec<Node>) -> Vec<Node> {
+        let chance = *self.rng.pick(&[0.2, 0.4, 0.6, 0.8]);
+        nodes.into_iter().filter(|_| self.rng.chance(chance)).collect()
+    }
+
+    /// Stops the nodes by `stop`, and starts them again later.
+    async fn take_down(&mut self, nodes: &[Node], stop: impl Fn(&Node)) {
+        self.announce(nodes);
+        for node in nodes {
+            self.chaos.keep_down(node);
+            stop(node);
+        }
+        self.linger().await;
+        let spread = self.rng.any_scale(Duration::from_secs(1)) / nodes.len().max(1) as u32;
+        for node in nodes {
+            self.chaos.let_up(node);
+            self.world.sim.sleep(spread).await;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Processes and machines that stop.
+
+use super::Strike;
+use crate::cluster::{Kind, Node};
+
+pub async fn kill(mut strike: Strike<'_>) {
+    let node = strike.victim();
+    strike.take_down(&[node], |node| node.kill()).await;
+}
+
+pub async fn cut_power(mut strike: Strike<'_>) {
+    let node = strike.victim();
+    strike.take_down(&[node], |node| node.power_off()).await;
+}
+
+pub async fn kill_holder(mut strike: Strike<'_>) {
+    let node = strike.holder();
+    strike.take_down(&[node], |node| node.kill()).await;
+}
+
+pub async fn pause(mut strike: Strike<'_>) {
+    let node = strike.victim();
+    freeze(strike, &[node]).await;
+}
+
+pub async fn pause_holder(mut strike: Strike<'_>) {
+    let node = strike.holder();
+    freeze(strike, &[node]).await;
+}
+
+/// A zone, and perhaps one more node, and perhaps the holder.
+pub async fn stop_zone(mut strike: Strike<'_>) {
+    let mut nodes = strike.zone();
+    let more = [strike.any(Kind::Storage), strike.holder()];
+    nodes.extend(more.into_iter().filter(|_| strike.rng.chance(0.4)));
+    stop_somehow(strike, &nodes).await;
+}
+
+/// Often so many that recovery must wait (P5).
+pub async fn stop_several(mut strike: Strike<'_>) {
+    let nodes = strike.some(strike.world.all());
+    stop_somehow(strike, &nodes).await;
+}
+
+pub async fn cut_all_power(mut strike: Strike<'_>) {
+    let mut nodes = strike.world.all();
+    strike.rng.shuffle(&mut nodes);
+    strike.take_down(&nodes, |node| node.power_off()).await;
+}
+
+pub async fn stop_metadata(mut strike: Strike<'_>) {
+    let node = strike.any(Kind::Meta);
+    stop_somehow(strike, &[node]).await;
+}
+
+pub async fn jump_wall_clock(mut strike: Strike<'_>) {
+    const DAY_MICROS: u64 = 86_400_000_000;
+    let node = strike.victim();
+    strike.announce(&node);
+    node.jump_wall_clock(strike.rng.range(0..2 * DAY_MICROS) as i64 - DAY_MICROS as i64);
+}
+
+async fn stop_somehow(mut strike: Strike<'_>, nodes: &[Node]) {
+    match strike.rng.below(3) {
+        0 => strike.take_down(nodes, |node| node.kill()).await,
+        1 => strike.take_down(nodes, |node| node.power_off()).await,
+        _ => freeze(strike, nodes).await,
+    }
+}
+
+async fn freeze(mut strike: Strike<'_>, nodes: &[Node]) {
+    strike.announce(("paused", nodes));
+    nodes.iter().for_each(|node| node.pause());
+    strike.linger().await;
+    nodes.iter().for_each(|node| node.resume());
+}

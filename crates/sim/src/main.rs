@@ -1,0 +1,190 @@
+//! Runs seeds: many across the machine's cores, or one with its log.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read};
+use std::ops::Range;
+use std::process::{Command, ExitCode, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use ledgerline_sim::{Outcome, run_seed};
+use parking_lot::Mutex;
+use tracing::Level;
+
+/// Seeds run in child processes, so that a hang or an abort is one seed's failure. Each child takes
+/// this many, which also bounds what a leak can cost.
+const SEEDS_PER_CHILD: u64 = 20;
+/// A seed that computes for this long is taken to be in an endless loop.
+const HANG: Duration = Duration::from_secs(600);
+const PROGRESS_EVERY: u64 = 2000;
+
+/// Ledgerline's deterministic simulator.
+#[derive(Parser)]
+enum Cli {
+    /// Runs a range of seeds, and reports those that fail.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// Defaults to the number of cores.
+        #[arg(long)]
+        jobs: Option<usize>,
+        /// Stops early after this many failures.
+        #[arg(long, default_value_t = 20)]
+        max_failures: usize,
+        /// Shows how often each fault, check and rare path was reached.
+        #[arg(long)]
+        counts: bool,
+    },
+    /// Runs one seed and prints its log.
+    Replay {
+        seed: u64,
+        /// `warn` shows the faults; `trace` shows every message.
+        #[arg(long, default_value_t = Level::INFO)]
+        level: Level,
+    },
+    /// Prints each seed's outcome as a line of JSON, and dies at the first that fails.
+    #[command(hide = true)]
+    Child { first: u64, end: u64 },
+}
+
+#[derive(Default)]
+struct Totals {
+    passed: u64,
+    failures: BTreeMap<u64, String>,
+    failovers: u64,
+    simulated: Duration,
+    /// How often each event happened, and in how many seeds.
+    counts: BTreeMap<String, (u64, u64)>,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse() {
+        Cli::Run { first, seeds, jobs, max_failures, counts } => {
+            let jobs =
+                jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+            let started = Instant::now();
+            let totals = run_all(first..first + seeds, jobs, max_failures);
+            totals.print(counts, started.elapsed(), jobs);
+            if !totals.failures.is_empty() {
+                return ExitCode::FAILURE;
+            }
+        }
+        Cli::Replay { seed, level } => {
+            let Outcome { fingerprint, simulated, failovers, counts } = run_seed(seed, Some(level));
+            counts.iter().for_each(|(what, count)| println!("{count:10} {what}"));
+            println!(
+                "passed: {failovers} failovers in {simulated:.1?}, fingerprint {fingerprint:016x}"
+            );
+        }
+        Cli::Child { first, end } => {
+            for seed in first..end {
+                println!(
+                    "{}",
+                    serde_json::to_string(&run_seed(seed, None)).expect("an outcome is plain data")
+                );
+            }
+        }
+    }
+    ExitCode::SUCCESS
+}
+
+fn run_all(seeds: Range<u64>, jobs: usize, max_failures: usize) -> Totals {
+    let starts = Mutex::new(seeds.clone().step_by(SEEDS_PER_CHILD as usize));
+    let (totals, enough) = (Mutex::new(Totals::default()), AtomicBool::new(false));
+    let work = || {
+        while let Some(start) = { starts.lock().next() } {
+            let mut share = start..seeds.end.min(start + SEEDS_PER_CHILD);
+            while !share.is_empty() && !enough.load(Relaxed) {
+                if let Err(why) = run_child(&mut share, &totals) {
+                    let (seed, mut totals) = (share.next().unwrap_or(share.end), totals.lock());
+                    println!("seed {seed} FAILED: {why}");
+                    totals.failures.insert(seed, why);
+                    enough.store(totals.failures.len() >= max_failures, Relaxed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
+    totals.into_inner()
+}
+
+/// Takes the seeds that pass off the front of `seeds`. An error is about the one that is then first.
+fn run_child(seeds: &mut Range<u64>, totals: &Mutex<Totals>) -> Result<(), String> {
+    let mut command = Command::new(std::env::current_exe().map_err(|error| error.to_string())?);
+    command
+        .args(["child", &seeds.start.to_string(), &seeds.end.to_string()])
+        .env("RUST_BACKTRACE", "0");
+    let mut child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .map_err(|error| error.to_string())?;
+    let (output, mut errors) =
+        (child.stdout.take().expect("piped"), child.stderr.take().expect("piped"));
+    let (sender, lines) = mpsc::channel();
+    std::thread::spawn(move || {
+        BufReader::new(output).lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
+    });
+    let hung = loop {
+        match lines.recv_timeout(HANG) {
+            Ok(line) => {
+                totals.lock().add(serde_json::from_str(&line).expect("a child prints outcomes"));
+                seeds.start += 1;
+            }
+            Err(error) => break error == RecvTimeoutError::Timeout,
+        }
+    };
+    if hung {
+        _ = child.kill();
+    }
+    let mut complaint = String::new();
+    _ = errors.read_to_string(&mut complaint);
+    let status = child.wait().map_err(|error| error.to_string())?;
+    let place =
+        complaint.lines().find_map(|line| line.split_once("panicked at ")).map(|(_, place)| place);
+    let message = complaint.lines().skip_while(|line| !line.contains("panicked at ")).nth(1);
+    match (place, message) {
+        _ if status.success() => Ok(()),
+        _ if hung => Err("it never ends".into()),
+        (Some(place), Some(message)) => Err(format!("{message} ({})", place.trim_end_matches(':'))),
+        _ => Err(format!("{status}: {}", complaint.trim())),
+    }
+}
+
+impl Totals {
+    fn add(&mut self, outcome: Outcome) {
+        self.passed += 1;
+        self.failovers += outcome.failovers;
+        self.simulated += outcome.simulated;
+        for (what, count) in outcome.counts {
+            let (times, seeds) = self.counts.entry(what).or_default();
+            (*times, *seeds) = (*times + count, *seeds + 1);
+        }
+        if self.passed.is_multiple_of(PROGRESS_EVERY) {
+            eprintln!("{} passed, {} failed", self.passed, self.failures.len());
+        }
+    }
+
+    fn print(&self, with_counts: bool, elapsed: Duration, jobs: usize) {
+        if with_counts {
+            println!("{:>12} {:>8}", "times", "seeds");
+            self.counts
+                .iter()
+                .for_each(|(what, (times, seeds))| println!("{times:12} {seeds:8}  {what}"));
+        }
+        println!(
+            "{} seeds passed and {} failed; {} failovers in {:.1} simulated hours; {elapsed:.0?} with {jobs} jobs",
+            self.passed,
+            self.failures.len(),
+            self.failovers,
+            self.simulated.as_secs_f64() / 3600.0,
+        );
+        if let Some(seed) = self.failures.keys().next() {
+            println!("To see one: ledgerline-sim replay {seed}");
+        }
+    }
+}

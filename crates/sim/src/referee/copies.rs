@@ -1,0 +1,88 @@
+//! What each segment has said that it holds, as heard where it was sent. The counting here is
+//! deliberately naive, and shares nothing with the product's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::layout::Segment;
+use ledgerline_protocol::{Layout, NodeId};
+use rustc_hash::FxHashMap;
+
+const SAMPLE_EVERY: u64 = 37;
+
+#[derive(Default)]
+pub struct Copies {
+    /// The highest complete point ever claimed. One that was later annulled still covered all the
+    /// live slices before it.
+    complete: FxHashMap<Segment, Lsn>,
+    /// Each journal position that a disk has acknowledged, and when it first did.
+    positions: FxHashMap<NodeId, Vec<(Duration, u64)>>,
+    /// How often each boot of each disk has claimed more.
+    news: FxHashMap<(NodeId, u64), u64>,
+}
+
+impl Copies {
+    /// Whether this is more than the segment has claimed before.
+    pub fn handle_complete(&mut self, segment: Segment, complete: Lsn) -> bool {
+        let known = self.complete.entry(segment).or_default();
+        std::mem::replace(known, complete.max(*known)) < complete
+    }
+
+    /// Whether to hold a claim against the disk. That is costly, so it is done for the first claim
+    /// of each boot, the first news that it has, and a share of the rest.
+    pub fn take_sample(&mut self, disk: NodeId, boot: u64, news: bool) -> bool {
+        let first = !self.news.contains_key(&(disk, boot));
+        let count = self.news.entry((disk, boot)).or_default();
+        *count += u64::from(news);
+        first && boot > 1 || news && *count % SAMPLE_EVERY == 1
+    }
+
+    pub fn handle_position(&mut self, now: Duration, disk: NodeId, position: u64) {
+        let positions = self.positions.entry(disk).or_default();
+        if positions.last().is_none_or(|&(_, last)| position > last) {
+            positions.push((now, position));
+        }
+    }
+
+    pub fn complete(&self, segment: Segment) -> Lsn {
+        self.complete.get(&segment).copied().unwrap_or_default()
+    }
+
+    /// A position that the disk surely did not yet hold at `time`. The first two acknowledged
+    /// after it could have been synced before it.
+    pub fn position_after(&self, disk: NodeId, time: Duration) -> Option<u64> {
+        let mut later = self.positions.get(&disk)?.iter().filter(|(at, _)| *at > time);
+        later.nth(2).map(|&(_, position)| position)
+    }
+
+    /// Describes the first of `slices` that fewer than four of its group's voters have reached.
+    pub fn shortfall(
+        &self,
+        layout: &Layout,
+        mut slices: impl Iterator<Item = (GroupId, Lsn)>,
+    ) -> Option<String> {
+        slices.find_map(|(group, lsn)| {
+            let voters = layout.groups.get(group.index()).into_iter().flatten();
+            let copies = voters.filter(|seat| self.complete(seat.voter) >= lsn).count();
+            (copies < 4).then(|| format!("{copies} voters of {group:?} have {lsn}"))
+        })
+    }
+}
+
+pub fn check_zones(layout: &Layout) {
+    for (group, seats) in layout.iter() {
+        let mut by_zone = BTreeMap::new();
+        for seat in seats {
+            *by_zone.entry(&layout.nodes[&seat.voter.node].zone).or_insert(0) += 1;
+        }
+        ensure!(
+            by_zone.values().all(|&voters| voters == 2),
+            TwoInEachZone,
+            "{group:?} has {by_zone:?}"
+        );
+        let names: BTreeSet<_> =
+            seats.iter().map(|seat| &layout.nodes[&seat.voter.node].name).collect();
+        ensure!(names.len() == seats.len(), TwoInEachZone, "{group:?} has six voters on {names:?}");
+    }
+}

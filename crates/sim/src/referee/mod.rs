@@ -1,0 +1,141 @@
+//! The all-seeing checker. It watches from outside the product: at the boundary between engine and
+//! volume ([`ports`]), at the metadata store ([`metadata`]), and on the wire.
+
+mod copies;
+pub mod disks;
+mod log;
+pub mod metadata;
+pub mod ports;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_meta::Version;
+use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::{Layout, NodeId};
+use ledgerline_simhost::{MachineId, Process};
+
+pub use self::copies::Copies;
+pub use self::log::LogModel;
+
+#[derive(Default)]
+pub struct Referee {
+    pub log: LogModel,
+    pub copies: Copies,
+    /// Machines on which bits have been flipped, so that their disks may lack what they once synced.
+    pub damaged: BTreeSet<MachineId>,
+    recorded: Option<(Version, Arc<VolumeState>)>,
+    /// Writes that may have replaced `recorded`, or may yet.
+    proposed: Vec<Arc<VolumeState>>,
+    /// Every disk that has registered, under its node's name, oldest first.
+    disks: BTreeMap<String, Vec<NodeId>>,
+    /// The highest epoch that has opened.
+    opened: Epoch,
+    leases: BTreeMap<MachineId, Lease>,
+}
+
+struct Lease {
+    process: Process,
+    epoch: Epoch,
+    until: Duration,
+}
+
+impl Referee {
+    /// The latest that any node has been told by the metadata store.
+    pub fn recorded(&self) -> Option<&Arc<VolumeState>> {
+        self.recorded.as_ref().map(|(_, state)| state)
+    }
+
+    /// Each layout that a recovery could find.
+    pub fn possible_layouts(&self) -> impl Iterator<Item = &Layout> {
+        self.recorded().into_iter().chain(&self.proposed).map(|state| &state.layout)
+    }
+
+    pub fn disks_of(&self, name: &str) -> &[NodeId] {
+        self.disks.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    fn handle_registration(&mut self, name: &str, disk: NodeId) {
+        let disks = self.disks.entry(name.to_owned()).or_default();
+        disks.retain(|&known| known != disk);
+        disks.push(disk);
+    }
+
+    /// A write of `next` over the version `expected` is about to be sent.
+    fn handle_proposal(&mut self, expected: Option<Version>, next: VolumeState) {
+        copies::check_zones(&next.layout);
+        if expected != self.recorded.as_ref().map(|(version, _)| *version) {
+            return;
+        }
+        if let Some(before) = self.recorded() {
+            let (old, new) = (before.history.cuts(), next.history.cuts());
+            ensure!(new.starts_with(old), OneHistory, "the history {old:?} became {new:?}");
+            if new.len() > old.len() {
+                let cut = self.log.tails_at(next.history.last_cut());
+                if let Some(short) = self.copies.shortfall(&next.layout, cut.iter()) {
+                    violation!(
+                        CopiedBeforeRecorded,
+                        "the cut {}: {short}",
+                        next.history.last_cut()
+                    );
+                }
+            }
+            let changed = (next.layout.iter().zip(&before.layout.groups))
+                .filter(|((_, new), old)| new.map(|seat| seat.voter) != old.map(|seat| seat.voter))
+                .map(|((group, _), _)| (group, self.log.tail_of(group, Lsn::MAX)));
+            if let Some(short) = self.copies.shortfall(&next.layout, changed) {
+                violation!(NewcomerCaughtUp, "in the new set of voters, {short}");
+            }
+        }
+        if !self.proposed.iter().any(|known| **known == next) {
+            self.proposed.push(Arc::new(next));
+        }
+    }
+
+    fn is_news(&self, version: Version) -> bool {
+        self.recorded.as_ref().is_none_or(|(known, _)| version > *known)
+    }
+
+    fn handle_recorded(&mut self, version: Version, state: VolumeState) {
+        self.log.handle_history(&state.history);
+        self.recorded = Some((version, Arc::new(state)));
+        self.proposed.clear();
+    }
+
+    /// A writer has been told that all up to `lsn` is durable, and may now acknowledge it.
+    fn handle_durable(&mut self, now: Duration, lsn: Lsn) {
+        for (batch, groups) in self.log.unsettled_up_to(lsn) {
+            for layout in self.possible_layouts() {
+                let slices = groups.iter().map(|&group| (group, batch));
+                if let Some(short) = self.copies.shortfall(layout, slices) {
+                    violation!(FourCopies, "{batch} was called durable, but {short}");
+                }
+            }
+        }
+        self.log.acknowledge(now, lsn);
+    }
+
+    fn handle_open(&mut self, now: Duration, epoch: Epoch) {
+        self.opened = self.opened.max(epoch);
+        self.check_leases(now);
+    }
+
+    fn handle_lease(&mut self, now: Duration, machine: MachineId, lease: Lease) {
+        self.leases.insert(machine, lease);
+        self.check_leases(now);
+    }
+
+    fn check_leases(&self, now: Duration) {
+        for Lease { process, epoch, until } in self.leases.values() {
+            let outlived = *epoch < self.opened && *until > now && process.is_alive();
+            ensure!(
+                !outlived,
+                OneLease,
+                "{epoch:?} has a lease until {until:?}, and {:?} is open",
+                self.opened
+            );
+        }
+    }
+}

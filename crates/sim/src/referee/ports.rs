@@ -1,0 +1,177 @@
+//! Stands between one node's engine and its volume, passing every call on and checking it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_log::port::{Compute, Log, Pages, ReadError};
+use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
+use ledgerline_simhost::{Machine, Process};
+use parking_lot::Mutex;
+
+use super::Lease;
+use crate::cluster::World;
+use crate::events::Moment;
+
+/// For rounding in the conversion of a clock's readings to true time.
+const ROUNDING: Duration = Duration::from_nanos(10);
+
+pub struct WatchedPages {
+    pub world: Arc<World>,
+    pub inner: Arc<dyn Pages>,
+}
+
+impl Pages for WatchedPages {
+    fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (world, lsn) = (self.world.clone(), at.lsn());
+        ensure!(
+            world.referee().log.is_settled(lsn),
+            PageBytes,
+            "a read at {lsn}, which is not durable"
+        );
+        let read = self.inner.read(id, at);
+        Box::pin(async move {
+            let outcome = read.await;
+            world.events.count(match &outcome {
+                Ok(page) => {
+                    world.referee().log.check_page(id, lsn, page);
+                    "checked: pages read"
+                }
+                Err(ReadError::TooOld) => "page read: too old",
+                Err(ReadError::Unavailable(_)) => "page read: unavailable",
+            });
+            outcome
+        })
+    }
+}
+
+struct WatchedLog {
+    world: Arc<World>,
+    inner: Arc<dyn Log>,
+    last: Mutex<Lsn>,
+}
+
+impl Log for WatchedLog {
+    fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
+        let previous = std::mem::replace(&mut *self.last.lock(), lsn);
+        let mut referee = self.world.referee();
+        let geometry = referee.recorded().expect("a writer has a volume").layout.geometry;
+        referee.log.append(geometry, lsn, previous, records);
+        drop(referee);
+        self.inner.append(lsn, records)
+    }
+
+    fn pace(&self) -> Duration {
+        self.inner.pace()
+    }
+}
+
+pub struct WatchedCompute {
+    world: Arc<World>,
+    machine: Machine,
+    process: Process,
+    inner: Arc<dyn Compute>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    point: Option<Lsn>,
+    /// The highest read point of this process, through all its roles.
+    highest: Lsn,
+    epoch: Epoch,
+}
+
+impl WatchedCompute {
+    pub fn new(
+        world: Arc<World>,
+        machine: Machine,
+        process: Process,
+        inner: Arc<dyn Compute>,
+    ) -> Self {
+        Self { world, machine, process, inner, state: Mutex::default() }
+    }
+
+    /// Returns the point before.
+    fn move_to(&self, to: &ReadPoint) -> Option<Lsn> {
+        self.world.referee().log.check_read_point(&to.0);
+        let mut state = self.state.lock();
+        ensure!(
+            to.lsn() >= state.highest,
+            Monotonic,
+            "a node went from {} to {}",
+            state.highest,
+            to.lsn()
+        );
+        state.highest = to.lsn();
+        state.point.replace(to.lsn())
+    }
+}
+
+impl Compute for WatchedCompute {
+    fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>) {
+        if let (Some(from), Some(changed)) = (self.move_to(&to), changed) {
+            self.world.referee().log.check_changes(from, to.lsn(), changed);
+            self.world.events.count("checked: caches kept across a skip");
+        }
+        self.inner.skip(to, changed);
+    }
+
+    fn follow(&self, to: ReadPoint, records: &[Record<'_>]) {
+        let from = self.move_to(&to);
+        self.world.referee().log.check_follow(from, to.lsn(), records);
+        self.inner.follow(to, records);
+    }
+
+    fn fresh(&self, as_of: Instant) {
+        let (point, time) = (self.state.lock().point, self.machine.true_time(as_of));
+        let owed = self.world.referee().log.acknowledged_before(time.saturating_sub(ROUNDING));
+        ensure!(
+            point >= Some(owed),
+            Freshness,
+            "{point:?} was called fresh as of {time:?}, when {owed} was durable"
+        );
+        self.inner.fresh(as_of);
+    }
+
+    fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
+        let (mut referee, mut state) = (self.world.referee(), self.state.lock());
+        state.epoch = first.epoch();
+        let (cut, point) = (referee.log.cut_of(state.epoch), state.point);
+        ensure!(
+            cut.is_some() && cut == point,
+            OneHistory,
+            "{first} is to follow {point:?}, but the cut is {cut:?}"
+        );
+        referee.handle_open(self.world.sim.now(), state.epoch);
+        drop((referee, state));
+        self.world.events.count(crate::run::OPENINGS);
+        self.world.events.reach(Moment::Opens, self.machine.id());
+        let last = Mutex::new(point.unwrap_or_default());
+        self.inner
+            .lead(Arc::new(WatchedLog { world: self.world.clone(), inner: log, last }), first);
+    }
+
+    fn durable(&self, point: ReadPoint) {
+        self.world.referee().handle_durable(self.world.sim.now(), point.lsn());
+        self.move_to(&point);
+        self.inner.durable(point);
+    }
+
+    fn leased(&self, until: Instant) {
+        let (process, epoch) = (self.process.clone(), self.state.lock().epoch);
+        let lease = Lease { process, epoch, until: self.machine.true_time(until) };
+        self.world.referee().handle_lease(self.world.sim.now(), self.machine.id(), lease);
+        self.inner.leased(until);
+    }
+
+    fn drain(&self) -> BoxFuture<'static, ()> {
+        self.inner.drain()
+    }
+
+    fn depose(&self) {
+        self.world.referee().leases.remove(&self.machine.id());
+        self.state.lock().point = None;
+        self.inner.depose();
+    }
+}

@@ -1,0 +1,156 @@
+//! One seed, from start to finish: chaos, then just enough healing, then all of it.
+
+use std::time::Duration;
+
+use futures::future::select;
+use ledgerline_simhost::Rng;
+use ledgerline_volume::admin;
+use ledgerline_volume::status::Reason;
+use serde::{Deserialize, Serialize};
+use tracing::Level;
+
+use crate::cluster::{Cluster, Kind, Node};
+use crate::events::Counts;
+use crate::fault::Chaos;
+use crate::healing::PATIENCE;
+use crate::plan::Plan;
+
+pub(crate) const OPENINGS: &str = "epochs opened";
+/// The product's own counters of paths that are worth reaching.
+const COUNTED_METRICS: &[&str] = &[
+    "page_read_hedges",
+    "storage_annulled_tails",
+    "storage_bad_layers",
+    "storage_condemned",
+    "storage_copies",
+    "storage_dropped",
+    "storage_pages_folded",
+    "storage_pulled_slices",
+    "storage_reads_refused",
+    "storage_torn_tails",
+];
+/// How long the operator lets recovery wait for a fourth copy before vouching for the disks.
+const OPERATOR_DELAY: Duration = Duration::from_secs(3);
+
+/// Of a run that passed. One that fails panics.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub fingerprint: u64,
+    pub simulated: Duration,
+    pub failovers: u64,
+    pub counts: Counts,
+}
+
+/// Log events at the level `shown` or above are printed.
+pub fn run_seed(seed: u64, shown: Option<Level>) -> Outcome {
+    let cluster = Cluster::start(Plan::draw(seed), shown);
+    cluster.events.show(Level::INFO, format_args!("{:?}", cluster.plan));
+    let chaos = Chaos::new(&cluster);
+    let background = select(Box::pin(chaos.supervise()), Box::pin(vouch_when_asked(&chaos)));
+    cluster.sim.run(select(Box::pin(phases(&chaos)), background));
+
+    let (referee, mut counts) = (cluster.referee(), cluster.events.counts());
+    counts.insert("batches kept".into(), referee.log.settled_batches() as u64);
+    counts.insert("batches annulled".into(), referee.log.annulled_batches() as u64);
+    counts.insert("messages".into(), cluster.sim.net().messages());
+    counts.insert("polls".into(), cluster.sim.polls());
+    let metrics = cluster.metrics().into_iter().filter(|(name, _)| COUNTED_METRICS.contains(name));
+    counts.extend(metrics.map(|(name, count)| (format!("metric: {name}"), count)));
+    counts.retain(|_, count| *count > 0);
+    let failovers = counts.get(OPENINGS).map_or(0, |openings| openings - 1);
+    Outcome {
+        fingerprint: cluster.sim.fingerprint(),
+        simulated: cluster.sim.now(),
+        failovers,
+        counts,
+    }
+}
+
+async fn phases(chaos: &Chaos) {
+    let world = &chaos.world;
+    let (mut rng, say) =
+        (world.sim.rng(), |text: &str| world.events.show(Level::WARN, format_args!("{text}")));
+    if rng.chance(0.9) {
+        ensure!(
+            world.within(PATIENCE, || world.is_serving()).await,
+            Progress,
+            "no start: {}",
+            world.describe()
+        );
+    }
+    chaos.rage().await;
+
+    let absent = choose_absentees(chaos, &mut rng);
+    say(&format!("HEALED, but for {absent:?}"));
+    for node in &absent {
+        chaos.keep_down(node);
+        node.power_off();
+    }
+    world.demand_progress().await;
+
+    say("HEALED entirely");
+    absent.iter().for_each(|node| chaos.let_up(node));
+    world.demand_progress().await;
+    world.workloads.stop();
+    world.demand_six_copies().await;
+
+    if rng.chance(0.2) {
+        say("POWER CUT, to see what the disks alone hold");
+        world.all().iter().for_each(|node| node.power_off());
+        world.all().iter().for_each(|node| world.boot(node));
+        ensure!(
+            world.within(PATIENCE, || world.is_serving()).await,
+            Progress,
+            "no restart: {}",
+            world.describe()
+        );
+        world.demand_six_copies().await;
+    }
+    world.demand_all_data().await;
+}
+
+/// Nodes without which commits must still go on: a zone or two storage nodes, as far as the disks
+/// already lost allow, and all database nodes but one.
+fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
+    let world = &chaos.world;
+    if world.recorded().is_none() {
+        // The volume is not made until every node has registered.
+        return Vec::new();
+    }
+    let mut absent = world.of_kind(Kind::Storage);
+    rng.shuffle(&mut absent);
+    match rng.below(4) {
+        0 => absent.clear(),
+        1 => absent.truncate(2),
+        _ => absent = world.storage_in(rng.below(3)),
+    }
+    while !absent.is_empty() && !chaos.harm.borrow().tolerates(world, &absent) {
+        absent.pop();
+    }
+    let mut databases = world.of_kind(Kind::Database);
+    rng.shuffle(&mut databases);
+    databases.truncate(rng.below(databases.len()));
+    [absent, databases].concat()
+}
+
+/// When recovery says that it needs an operator's word (R9), gives it for the disks that have
+/// truly lost nothing. Never returns.
+async fn vouch_when_asked(chaos: &Chaos) {
+    let world = &chaos.world;
+    let is_asked = || {
+        let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
+        blockage.is_some_and(|blockage| blockage.reason == Reason::DoubtfulDisks)
+    };
+    loop {
+        let was_asked = is_asked();
+        world.sim.sleep(OPERATOR_DELAY).await;
+        if was_asked && is_asked() && chaos.is_over() {
+            world.events.count("an operator vouched for disks");
+            for node in world.of_kind(Kind::Storage) {
+                if !chaos.harm.borrow().is_harmed(world, &node) {
+                    _ = admin::vouch(&*world.bystander, node.name()).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The checks, and how a run ends when one fails.
+
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    /// P1, P3: every cut keeps every acknowledged batch.
+    CutKeepsCommits,
+    /// P3: the batches that count form one history, and an annulled one never does.
+    OneHistory,
+    /// P2: what is acknowledged is on four of the six recorded copies.
+    FourCopies,
+    /// P2: a copy's synced disk holds all that it acknowledges.
+    AcknowledgedIsSynced,
+    /// R7: a cut is on four copies before it is recorded.
+    CopiedBeforeRecorded,
+    /// R8: a new set of voters has four copies of everything acknowledged.
+    NewcomerCaughtUp,
+    /// R8: two voters in each zone, each on a node of its own.
+    TwoInEachZone,
+    /// P6: a page from storage is, byte for byte, what the log makes it.
+    PageBytes,
+    /// P4: a replica is given whole durable batches, in order.
+    ReplicaFeed,
+    /// P4: no read is staler than promised.
+    Freshness,
+    /// R11: a lease is over before its successor opens.
+    OneLease,
+    /// R2: nothing that a reply has shown or acknowledged is ever lost.
+    RepliesStayTrue,
+    /// P3, P4: a snapshot shows whole transactions, and a prefix of their order.
+    WholeTransactions,
+    /// P4: a session never moves backwards.
+    Monotonic,
+    /// Each isolation level keeps out the anomalies that it should.
+    Isolation,
+    /// Once enough is healed, commits and reads go on.
+    Progress,
+    /// Once all is healed, every group has six good copies.
+    SixCopies,
+}
+
+/// The message of the panic that ends a run.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub check: Check,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.check, self.detail)
+    }
+}
+
+macro_rules! violation {
+    ($check:ident, $($detail:tt)+) => {
+        panic!("{}", $crate::Violation { check: $crate::Check::$check, detail: format!($($detail)+) })
+    };
+}
+
+macro_rules! ensure {
+    ($condition:expr, $check:ident, $($detail:tt)+) => {
+        if !$condition {
+            violation!($check, $($detail)+);
+        }
+    };
+}
