@@ -10,8 +10,6 @@ pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub superuser: Superuser,
-    /// The one database that the volume holds.
-    pub database: String,
     /// Logged-in connections. Beyond it, new ones get 53300.
     pub max_connections: usize,
     /// From accept to the end of authentication.
@@ -29,7 +27,7 @@ pub struct Tls {
     pub required: bool,
 }
 
-/// The role that exists before any `CREATE ROLE`. A password stored in the volume replaces this one.
+/// The role that a new volume is given. Once the volume has it, this is not looked at again.
 #[derive(Clone)]
 pub struct Superuser {
     pub name: String,
@@ -43,7 +41,6 @@ impl Config {
             listen,
             tls: None,
             superuser,
-            database: "ledgerline".to_owned(),
             max_connections: 10_000,
             login_timeout: Duration::from_secs(10),
             threads: cores.min(4).max(cores / 2),

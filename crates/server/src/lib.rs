@@ -1,35 +1,135 @@
 //! The door that PostgreSQL clients come through: sockets, login and the wire protocol.
+//!
+//! README.md argues why no reply can leave too early.
 
+mod client;
 mod config;
+mod connection;
+mod listener;
+mod login;
+mod loops;
+mod outbox;
+mod overload;
+mod replies;
+mod requests;
+mod socket;
 mod stats;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 pub use config::{Config, Superuser, Tls};
-use ledgerline_engine::Engine;
+use ledgerline_engine::{Engine, Role};
+use ledgerline_sql::catalog;
+use ledgerline_sql::session::{Interrupt, Node};
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
+use tokio::task::JoinHandle;
 
-/// A listening server, on threads of its own.
-pub struct Server {}
+/// How long a shutdown waits for statements to stop and for their replies to be sent.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+const SHUTDOWN_POLL: Duration = Duration::from_millis(5);
+/// How often a node that has not yet seen a catalog looks whether it is the one to make it.
+const BOOTSTRAP_POLL: Duration = Duration::from_millis(50);
+
+/// A listening server, on threads of its own. Dropping it cuts every connection.
+pub struct Server {
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    accepting: JoinHandle<()>,
+    _threads: loops::Threads,
+}
+
+/// What every connection of one server can reach.
+struct Shared {
+    config: Config,
+    node: Arc<Node>,
+    loops: loops::Loops,
+    door: login::Door,
+    pressure: overload::Pressure,
+    has_catalog: AtomicBool,
+    is_closing: AtomicBool,
+}
 
 impl Server {
     /// Binds and starts to serve. Fails at once if the address is taken.
-    pub fn start(_engine: Arc<Engine>, _config: Config) -> io::Result<Self> {
-        todo!()
+    pub fn start(engine: Arc<Engine>, config: Config) -> io::Result<Self> {
+        let listener = listener::bind(config.listen)?;
+        let address = listener.local_addr()?;
+        let door = login::Door::new(config.tls.as_ref());
+        let (threads, loops) = loops::start(config.threads.max(1))?;
+        let shared = Arc::new(Shared {
+            node: Node::new(engine, config.max_connections),
+            pressure: overload::Pressure::new(config.threads),
+            config,
+            loops,
+            door,
+            has_catalog: AtomicBool::new(false),
+            is_closing: AtomicBool::new(false),
+        });
+        stats::register(&shared);
+        let slow_lane = &shared.loops.slow_lane;
+        let listener = {
+            let _inside = slow_lane.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        slow_lane.spawn(shared.clone().bootstrap_when_writer());
+        let accepting = slow_lane.spawn(listener::accept(listener, shared.clone()));
+        Ok(Self { shared, address, accepting, _threads: threads })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
-        todo!()
+        self.address
     }
 
     pub fn stats(&self) -> Stats {
-        todo!()
+        self.shared.stats()
     }
 
     /// Stops accepting, sends the replies already earned, and closes every connection.
     pub async fn shutdown(&self) {
-        todo!()
+        self.accepting.abort();
+        self.shared.is_closing.store(true, Ordering::SeqCst);
+        for backend in self.shared.node.backends() {
+            backend.interrupt(Interrupt::Terminate);
+        }
+        let closed = async {
+            while self.shared.loops.connections() > 0 {
+                tokio::time::sleep(SHUTDOWN_POLL).await;
+            }
+        };
+        _ = tokio::time::timeout(SHUTDOWN_GRACE, closed).await;
+    }
+}
+
+impl Shared {
+    fn stats(&self) -> Stats {
+        let mut stats = Stats { connections: self.node.connections() as u64, ..Stats::default() };
+        self.loops.each.iter().for_each(|each| each.counters.add_to(&mut stats));
+        stats
+    }
+
+    /// Gives a new volume its first role, if this node is the writer.
+    async fn bootstrap(&self) {
+        let engine = &self.node.engine;
+        if self.has_catalog.load(Ordering::Acquire) || engine.role() != Role::Writer {
+            return;
+        }
+        let Superuser { name, password } = &self.config.superuser;
+        match catalog::bootstrap(engine, name, password).await {
+            Ok(()) => self.has_catalog.store(true, Ordering::Release),
+            Err(error) => tracing::debug!(%error, "the catalog could not be made yet"),
+        }
+    }
+
+    /// Replicas can let nobody in until this is done, so it does not wait for the first login.
+    async fn bootstrap_when_writer(self: Arc<Self>) {
+        while !self.node.has_catalog().await {
+            self.bootstrap().await;
+            tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
+        self.has_catalog.store(true, Ordering::Release);
     }
 }

@@ -1,7 +1,10 @@
 //! Counters for metrics. Each event loop has its own, so that no cache line is fought over.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+
+use crate::Shared;
 
 /// Upper bounds of the commit-wait histogram's buckets, in microseconds. One more holds the rest.
 pub const WAIT_BOUNDS_MICROS: [u64; 20] = [
@@ -38,11 +41,11 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
-    pub fn record_commits(&self, count: u64, wait: Duration) {
+    pub fn record_commit(&self, wait: Duration) {
         let micros = wait.as_micros() as u64;
         let bucket = WAIT_BOUNDS_MICROS.partition_point(|&bound| bound < micros);
-        self.commit_waits[bucket].fetch_add(count, Relaxed);
-        self.commit_wait_micros.fetch_add(count * micros, Relaxed);
+        self.commit_waits[bucket].fetch_add(1, Relaxed);
+        self.commit_wait_micros.fetch_add(micros, Relaxed);
     }
 
     pub fn add_to(&self, stats: &mut Stats) {
@@ -57,4 +60,18 @@ impl Counters {
             stats.commits += count;
         }
     }
+}
+
+/// Adds the counters to the node's metrics. The engine has its own for commits.
+pub(crate) fn register(shared: &Arc<Shared>) {
+    let sample = |name, help, read: fn(&Stats) -> u64| {
+        let weak = Arc::downgrade(shared);
+        let value = move || weak.upgrade().map_or(0.0, |shared| read(&shared.stats()) as f64);
+        shared.node.engine.host().metrics.sampled(name, help, value);
+    };
+    sample("connections", "Open client connections", |stats| stats.connections);
+    sample("failed_logins", "Logins refused for a wrong password", |stats| stats.failed_logins);
+    sample("statements", "Query strings and portals run", |stats| stats.statements);
+    sample("statement_errors", "Errors sent to clients", |stats| stats.errors);
+    sample("refusals", "Statements turned away for overload or lag", |stats| stats.refusals);
 }

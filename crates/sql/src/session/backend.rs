@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 
 use futures::task::AtomicWaker;
 use ledgerline_engine::{Client, Engine};
@@ -33,6 +33,8 @@ pub struct Backend {
     pub client: Client,
     pub(super) activity: Mutex<Activity>,
     interrupt: AtomicU8,
+    /// From the start of a commit that writes until a clearance has taken it over.
+    pub(super) committing: AtomicBool,
     /// Woken on an interrupt, for waits that the engine does not know of.
     pub(super) waker: AtomicWaker,
 }
@@ -79,6 +81,13 @@ impl Node {
         self.backends.lock().len()
     }
 
+    /// Whether the volume has a catalog that this node can read.
+    pub async fn has_catalog(&self) -> bool {
+        let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+        self.catalogs.refresh(&mut txn, &mut Arc::default()).await.is_ok()
+            && txn.rollback().wait().await.is_ok()
+    }
+
     pub(super) fn admit(&self, address: Option<SocketAddr>) -> Result<Arc<Backend>> {
         let mut backends = self.backends.lock();
         if backends.len() >= self.max_connections {
@@ -98,6 +107,7 @@ impl Node {
             client: self.engine.connect(pid),
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
             interrupt: AtomicU8::new(0),
+            committing: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         });
         backends.insert(pid, backend.clone());
@@ -135,6 +145,12 @@ impl Backend {
         {
             self.client.clear_cancel();
         }
+    }
+
+    /// Whether a commit may have its place in the order though no clearance says so yet. Only the
+    /// session's own task may ask.
+    pub fn is_committing(&self) -> bool {
+        self.committing.load(Ordering::Relaxed)
     }
 
     pub fn is_terminated(&self) -> bool {

@@ -19,6 +19,7 @@ mod timeout;
 mod transaction;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use backend::{Backend, Interrupt, Node};
@@ -112,6 +113,7 @@ impl Session {
         if std::mem::take(&mut self.reveals) && self.cx.session.in_transaction {
             clearance.ticket.merge(self.cx.txn.ticket());
         }
+        self.cx.session.backend.committing.store(false, Relaxed);
         clearance
     }
 
@@ -204,6 +206,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.cx.session.backend.client.unlock_all_for_session();
         self.cx.session.node.forget(self.cx.session.backend.pid);
     }
 }

@@ -1,5 +1,7 @@
 //! Beginning and ending transactions, and the statements that ask for it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use ledgerline_engine::{self as engine, Isolation, Transaction};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
@@ -57,12 +59,16 @@ impl Context {
 
     /// Returns once the commit has its place in the order; the clearance covers the rest.
     pub(crate) async fn commit(&mut self) -> Result<()> {
-        if let Err(error) = self.check_deferred().await {
+        let checked = self.check_deferred().await;
+        if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
             return Err(error);
         }
         let txn = self.end();
         let (wrote, seen) = (txn.has_writes(), txn.ticket());
+        if wrote {
+            self.session.backend.committing.store(true, Relaxed);
+        }
         let committed = txn.commit().await.sql();
         let session = &mut self.session;
         let result = match committed {

@@ -1,0 +1,205 @@
+//! The client, as the requests of its connection see it: messages from it, and replies for it.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use ledgerline_sql::ResultColumn;
+use ledgerline_sql::session::{Clearance, Formats, Notice, Output, Tag};
+use ledgerline_value::{self as value, Result, Value, error, state};
+use parking_lot::Mutex;
+
+use crate::overload::Backlog;
+use crate::replies::Replies;
+use crate::requests::{Fields, Frame, take_frame, violation};
+use crate::socket::Socket;
+
+/// A read asks for more each time that one was filled, so only busy connections have big buffers.
+const SMALLEST_READ: usize = 1 << 10;
+const LARGEST_READ: usize = 64 << 10;
+/// A long result goes to the outbox in pieces of about this size.
+const PIECE_BYTES: usize = 32 << 10;
+
+pub struct Client<'a> {
+    socket: &'a Mutex<Socket>,
+    input: BytesMut,
+    read_size: usize,
+    /// The input buffer has been grown, and is freed once the client falls silent.
+    has_grown: bool,
+    pub backlog: Backlog<'a>,
+    /// Written, and not yet in the outbox.
+    pub replies: Replies,
+    pub statement_timeout: Option<Duration>,
+    /// Since the task last had to wait for the client.
+    pub requests_this_turn: u32,
+    /// It has gone, or has sent something after which no byte of its can be trusted.
+    pub is_broken: bool,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(
+        socket: &'a Mutex<Socket>,
+        input: BytesMut,
+        replies: Replies,
+        backlog: Backlog<'a>,
+    ) -> Self {
+        Self {
+            socket,
+            input,
+            read_size: SMALLEST_READ,
+            has_grown: false,
+            backlog,
+            replies,
+            statement_timeout: None,
+            requests_this_turn: 0,
+            is_broken: false,
+        }
+    }
+
+    /// `None` once the client has gone.
+    #[inline]
+    pub fn poll_frame(&mut self, task: &mut Context) -> Poll<Result<Option<Frame>>> {
+        loop {
+            match take_frame(&mut self.input, true) {
+                Ok(None) => {}
+                frame => return Poll::Ready(self.decoded(frame)),
+            }
+            let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
+            match read {
+                Poll::Ready(Ok(count)) if count == self.read_size => {
+                    (self.read_size, self.has_grown) = (LARGEST_READ.min(count * 4), true);
+                    self.backlog.grew(Instant::now());
+                }
+                Poll::Ready(Ok(1..)) => self.backlog.emptied(),
+                Poll::Ready(_) => {
+                    self.is_broken = true;
+                    return Poll::Ready(Ok(None));
+                }
+                Poll::Pending => {
+                    self.fall_silent();
+                    return Poll::Pending;
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn fall_silent(&mut self) {
+        self.backlog.emptied();
+        self.requests_this_turn = 0;
+        if self.has_grown && self.input.is_empty() {
+            self.input = BytesMut::new();
+            self.read_size = SMALLEST_READ.max(self.read_size - self.read_size / 4);
+            self.has_grown = self.read_size > SMALLEST_READ;
+        }
+    }
+
+    /// Notes whether a message was malformed.
+    #[inline]
+    pub fn decoded<T>(&mut self, decoded: Result<T>) -> Result<T> {
+        decoded.inspect_err(|error| self.is_broken |= error.state == state::PROTOCOL_VIOLATION)
+    }
+
+    #[inline]
+    pub fn has_much_to_say(&self) -> bool {
+        self.replies.0.len() >= PIECE_BYTES
+    }
+
+    #[inline]
+    pub fn hand_over(&mut self, clearance: Clearance) {
+        self.socket.lock().outbox.push(&mut self.replies, clearance, self.statement_timeout);
+    }
+
+    /// If not, the task is woken once the outbox has.
+    #[inline]
+    pub fn has_room(&mut self) -> bool {
+        let mut socket = self.socket.lock();
+        socket.wants_room = socket.outbox.is_full();
+        !socket.wants_room
+    }
+
+    pub fn awaits_reply(&self) -> bool {
+        !self.socket.lock().outbox.is_empty()
+    }
+}
+
+impl Output for Client<'_> {
+    fn describe(&mut self, columns: &[ResultColumn], formats: &Formats) {
+        self.replies.columns(Some((columns, formats)));
+    }
+
+    #[inline]
+    fn row(
+        &mut self,
+        env: &value::Context,
+        columns: &[ResultColumn],
+        formats: &Formats,
+        row: &[Value],
+    ) -> Result<()> {
+        self.replies.row(env, columns, formats, row)
+    }
+
+    fn complete(&mut self, tag: &Tag) {
+        self.replies.complete(tag);
+    }
+
+    fn notice(&mut self, notice: &Notice) {
+        self.replies.report(b'N', notice.severity.as_str(), &notice.fields);
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.has_much_to_say()
+    }
+
+    fn release(&mut self, clearance: Clearance) -> impl Future<Output = Result<()>> {
+        // Before the future is first polled, since it may be dropped, and the clearance must not be.
+        self.hand_over(clearance);
+        poll_fn(|_| if self.has_room() { Poll::Ready(Ok(())) } else { Poll::Pending })
+    }
+
+    fn start_copy(&mut self, from_client: bool, binary: bool, columns: usize) {
+        self.replies.start_copy(from_client, binary, columns);
+    }
+
+    fn copy_out(&mut self, data: &[u8]) {
+        self.replies.message(b'd', |body| body.extend_from_slice(data));
+    }
+
+    fn end_copy_out(&mut self) {
+        self.replies.bare(b'c');
+    }
+
+    async fn copy_in(&mut self, data: &mut Vec<u8>) -> Result<bool> {
+        loop {
+            let frame = poll_fn(|task| self.poll_frame(task)).await?;
+            // A long COPY is one request, and no sign of overload.
+            self.backlog.emptied();
+            let Some(Frame { kind, body }) = frame else {
+                return Err(error!(
+                    CONNECTION_FAILURE,
+                    "unexpected EOF on client connection during COPY"
+                ));
+            };
+            match kind {
+                b'd' => {
+                    data.extend_from_slice(&body);
+                    return Ok(true);
+                }
+                b'c' => return Ok(false),
+                b'f' => {
+                    let reason = self.decoded(Fields(&body).string())?;
+                    return Err(error!(QUERY_CANCELED, "COPY from stdin failed: {reason}"));
+                }
+                // Drivers send these after every Execute, before they know that it is a COPY.
+                b'H' | b'S' => {}
+                _ => {
+                    return self.decoded(Err(violation(format_args!(
+                        "unexpected message type {kind} during COPY"
+                    ))));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! One connection's life: requests in, replies to the outbox.
+//!
+//! One task does both. It runs requests for as long as it has any, and sends whenever it has to
+//! wait, so a pipelined burst gets one write, and a held reply delays no later request.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use ledgerline_sql::session::{Formats, Session};
+use ledgerline_value::{Result, SqlError, state};
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+use crate::client::Client;
+use crate::login::{self, Visitor};
+use crate::loops::{Loop, Odometer};
+use crate::outbox::Outbox;
+use crate::requests::{Fields, Frame, Target};
+use crate::socket::Socket;
+use crate::{Shared, overload};
+
+/// A pipelining client lets its loop's other connections run after this many transactions.
+const REQUESTS_PER_TURN: u32 = 16;
+/// How long an ended session's last replies may take to become sendable and to be taken.
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
+/// Closing with bytes unread resets the connection, and the client may lose our last message.
+const LINGER: Duration = Duration::from_secs(1);
+
+struct Connection<'a> {
+    session: Session,
+    client: Client<'a>,
+    home: &'a Loop,
+    odometer: &'a Odometer,
+    /// After an error in the extended protocol, all is ignored up to the next Sync.
+    is_skipping: bool,
+}
+
+pub async fn serve(
+    stream: TcpStream,
+    peer: SocketAddr,
+    login: OwnedSemaphorePermit,
+    shared: &Arc<Shared>,
+    home: &Arc<Loop>,
+) {
+    let admitted =
+        Box::pin(timeout(shared.config.login_timeout, login::admit(stream, peer, shared, home)));
+    let Ok(Some((visitor, session))) = admitted.await else { return };
+    drop(login);
+    let odometer = Arc::new(Odometer::default());
+    let connection =
+        converse(visitor, Box::new(session), shared.clone(), home.clone(), odometer.clone());
+    shared.loops.run(Box::pin(connection), odometer).await;
+}
+
+async fn converse(
+    visitor: Visitor,
+    session: Box<Session>,
+    shared: Arc<Shared>,
+    home: Arc<Loop>,
+    odometer: Arc<Odometer>,
+) {
+    let backend = session.backend().clone();
+    // Only this task ever locks it. It is shared by the requests and the loop that polls them.
+    let socket =
+        Mutex::new(Socket::new(visitor.stream, Outbox::new(backend.clone(), home.clone())));
+    {
+        let client =
+            Client::new(&socket, visitor.input, visitor.replies, shared.pressure.backlog());
+        let mut connection = Connection {
+            session: *session,
+            client,
+            home: &home,
+            odometer: &odometer,
+            is_skipping: false,
+        };
+        let mut requests = pin!(connection.run());
+        poll_fn(|task| {
+            backend.watch(task.waker());
+            let polled = requests.as_mut().poll(task);
+            socket.lock().send(task);
+            polled
+        })
+        .await;
+    }
+    Box::pin(close(socket.into_inner())).await;
+}
+
+async fn close(mut socket: Socket) {
+    let drained = poll_fn(|task| {
+        socket.send(task);
+        if socket.is_drained() { Poll::Ready(()) } else { Poll::Pending }
+    });
+    _ = timeout(DRAIN_LIMIT, drained).await;
+    let mut stream = socket.into_stream();
+    let lingered = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    _ = timeout(LINGER, lingered).await;
+}
+
+impl Connection<'_> {
+    async fn run(&mut self) {
+        self.ready();
+        loop {
+            let frame = match self.next_frame().await {
+                Ok(Some(frame)) if frame.kind != b'X' => frame,
+                Ok(_) => return,
+                Err(error) => return drop(self.fail(error, true)),
+            };
+            if self.is_skipping && frame.kind != b'S' {
+                continue;
+            }
+            let ends_request = matches!(frame.kind, b'Q' | b'S' | b'F');
+            if let Err(error) = self.handle(&frame).await {
+                if self.fail(error, self.client.is_broken) {
+                    return;
+                }
+                self.is_skipping = !ends_request;
+            }
+            if ends_request {
+                self.ready();
+            } else if frame.kind == b'H' || self.is_skipping || self.client.has_much_to_say() {
+                self.hand_over();
+            }
+        }
+    }
+
+    async fn next_frame(&mut self) -> Result<Option<Frame>> {
+        let backend = self.session.backend();
+        let terminated =
+            || if backend.is_terminated() { backend.check_interrupt() } else { Ok(()) };
+        if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
+            self.client.requests_this_turn = 0;
+            tokio::task::yield_now().await;
+        }
+        let mut idle = None;
+        poll_fn(|task| {
+            terminated()?;
+            if !self.client.has_room() {
+                return Poll::Pending;
+            }
+            let polled = self.client.poll_frame(task);
+            // A client that waits for a reply is not idle.
+            if let (Poll::Pending, Some(limit)) = (&polled, self.session.idle_limit()) {
+                let timer = idle.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit)));
+                while timer.as_mut().poll(task).is_ready() {
+                    if !self.client.awaits_reply() {
+                        return Poll::Ready(Err(self.session.idle_error()));
+                    }
+                    timer.as_mut().reset(tokio::time::Instant::now() + limit);
+                }
+            }
+            polled
+        })
+        .await
+    }
+
+    async fn handle(&mut self, frame: &Frame) -> Result<()> {
+        let (session, client, fields) = (&mut self.session, &mut self.client, Fields(&frame.body));
+        client.statement_timeout = session.statement_timeout();
+        let starts_work = matches!(frame.kind, b'Q' | b'B')
+            || (frame.kind == b'P' && frame.body.first() == Some(&0));
+        if starts_work && client.backlog.must_refuse() && !session.in_transaction() {
+            return Err(overload::refusal());
+        }
+        match frame.kind {
+            b'Q' => {
+                self.home.counters.statements.fetch_add(1, Relaxed);
+                let text = client.decoded(fields.query())?;
+                session.query(text, client).await?;
+            }
+            b'P' => {
+                let (name, text, types) = client.decoded(fields.parse())?;
+                session.parse(name, text, &types).await?;
+                client.replies.bare(b'1');
+            }
+            b'B' => {
+                let bind = client.decoded(fields.bind())?;
+                session
+                    .bind(
+                        bind.portal,
+                        bind.statement,
+                        &bind.params,
+                        &bind.param_formats,
+                        bind.result_formats,
+                    )
+                    .await?;
+                client.replies.bare(b'2');
+            }
+            b'D' => match client.decoded(fields.target())? {
+                Target::Portal(name) => client.replies.columns(session.describe_portal(name)?),
+                Target::Statement(name) => {
+                    let (types, columns) = session.describe_statement(name).await?;
+                    client.replies.parameters(&types);
+                    client.replies.columns(columns.as_deref().zip(Some(&Formats::default())));
+                }
+            },
+            b'E' => {
+                self.home.counters.statements.fetch_add(1, Relaxed);
+                let (portal, max_rows) = client.decoded(fields.execute())?;
+                session.execute(portal, max_rows, client).await?;
+            }
+            b'C' => {
+                match client.decoded(fields.target())? {
+                    Target::Portal(name) => session.close_portal(name),
+                    Target::Statement(name) => session.close_statement(name),
+                }
+                client.replies.bare(b'3');
+            }
+            b'S' => {
+                self.is_skipping = false;
+                session.sync().await?;
+            }
+            b'F' => return Err(SqlError::unsupported("the function call message")),
+            // Flush is the caller's. The rest is what remains of a COPY that has failed.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Says whether the connection must end.
+    #[cold]
+    fn fail(&mut self, error: SqlError, is_fatal: bool) -> bool {
+        self.session.send_notices(&mut self.client);
+        let failure = self.session.fail(error);
+        let is_refusal = [state::INSUFFICIENT_RESOURCES, state::CANNOT_CONNECT_NOW]
+            .contains(&failure.error.state);
+        self.home.counters.errors.fetch_add(1, Relaxed);
+        self.home.counters.refusals.fetch_add(is_refusal.into(), Relaxed);
+        let is_fatal = is_fatal || failure.is_fatal;
+        self.client.replies.error(&failure.error, is_fatal);
+        if is_fatal {
+            self.hand_over();
+        }
+        is_fatal
+    }
+
+    #[inline]
+    fn ready(&mut self) {
+        self.session.send_notices(&mut self.client);
+        let replies = &mut self.client.replies;
+        self.session.become_idle(|name, value| replies.setting(name, value));
+        replies.ready(self.session.block());
+        self.hand_over();
+        self.client.requests_this_turn += 1;
+        self.odometer.advance();
+    }
+
+    #[inline]
+    fn hand_over(&mut self) {
+        self.client.hand_over(self.session.take_clearance());
+    }
+}

@@ -1,0 +1,56 @@
+//! Accepting connections, and giving each to an event loop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::{Shared, connection};
+
+/// After a failover every client of the old writer arrives at once.
+const BACKLOG: i32 = 8192;
+/// Bounds what strangers can make us hold. Others wait in the backlog.
+const MAX_LOGINS: usize = 2048;
+/// Out of file descriptors, say. Trying again at once would spin.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// A client whose machine died must not keep its locks for long.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+
+pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
+    let logins = Arc::new(Semaphore::new(MAX_LOGINS));
+    while let Ok(permit) = logins.clone().acquire_owned().await {
+        let accepted =
+            listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
+        let (stream, peer) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a client");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let (seat, shared) = (shared.loops.seat(), shared.clone());
+        seat.handle.clone().spawn(async move {
+            let tuned = stream
+                .set_nodelay(true)
+                .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));
+            if let Ok(stream) = tuned.and_then(|()| TcpStream::from_std(stream)) {
+                connection::serve(stream, peer, permit, &shared, &seat).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,315 @@
+//! From an accepted socket to a session: TLS, the startup message, SCRAM, and cancel requests.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
+
+use bytes::{Buf, BytesMut};
+use ledgerline_sql::catalog::ScramVerifier;
+use ledgerline_sql::session::{Interrupt, Session};
+use ledgerline_value::{Result, SqlError, bail, error};
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::loops::Loop;
+use crate::replies::Replies;
+use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
+use crate::socket::Stream;
+use crate::{Shared, Tls};
+
+// What a first message has in place of a protocol version.
+const CANCEL_REQUEST: i32 = 80877102;
+const TLS_REQUEST: i32 = 80877103;
+const GSS_REQUEST: i32 = 80877104;
+/// The first byte of a TLS handshake, which no startup message can begin with.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+const SCRAM: &str = "SCRAM-SHA-256";
+const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
+
+pub struct Door {
+    tls: Option<TlsAcceptor>,
+    scram: ScramServerAuth,
+    /// Makes up a steady salt for each name that is no role's.
+    decoy_key: RandomState,
+}
+
+/// A client that has not logged in yet.
+pub struct Visitor {
+    pub stream: Box<dyn Stream>,
+    pub input: BytesMut,
+    pub replies: Replies,
+    is_secure: bool,
+}
+
+#[derive(Default)]
+struct Startup {
+    user: String,
+    database: String,
+    settings: Vec<(String, String)>,
+}
+
+impl Door {
+    pub fn new(tls: Option<&Tls>) -> Door {
+        let mut scram = ScramServerAuth::new();
+        // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
+        if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
+            tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
+        }
+        let tls = tls.map(|tls| TlsAcceptor::from(tls.server.clone()));
+        Door { tls, scram, decoy_key: RandomState::new() }
+    }
+
+    /// A role that does not exist fails as late, and in the same way, as a wrong password.
+    fn secret(&self, user: &str, verifier: Option<ScramVerifier>) -> ScramSecret {
+        let ScramVerifier { iterations, salt, stored_key, server_key } =
+            verifier.unwrap_or_else(|| ScramVerifier {
+                iterations: SCRAM_ITERATIONS as u32,
+                salt: (0..2)
+                    .flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes())
+                    .collect(),
+                stored_key: rand::random(),
+                server_key: rand::random(),
+            });
+        let (stored_key, server_key) = (stored_key.to_vec(), server_key.to_vec());
+        ScramSecret::Verifier { salt, iterations: iterations as usize, stored_key, server_key }
+    }
+}
+
+/// `None` if the client has been turned away, or only came to cancel.
+pub async fn admit(
+    stream: TcpStream,
+    peer: SocketAddr,
+    shared: &Shared,
+    home: &Loop,
+) -> Option<(Visitor, Session)> {
+    let mut first = [0];
+    stream.peek(&mut first).await.ok()?;
+    let mut visitor = Visitor {
+        stream: Box::new(stream),
+        input: BytesMut::new(),
+        replies: Replies::default(),
+        is_secure: false,
+    };
+    if first == [TLS_HANDSHAKE] {
+        visitor = visitor.secure(shared.door.tls.as_ref()?).await?;
+    }
+    let mut requests = 0;
+    let outcome = loop {
+        let mut packet = match visitor.first_message().await {
+            Ok(packet) => packet,
+            Err(error) => break Err(error),
+        };
+        requests += 1;
+        match (packet.get_i32(), &shared.door.tls) {
+            (CANCEL_REQUEST, _) => return cancel(shared, Fields(&packet)).and(None),
+            (TLS_REQUEST, Some(tls)) if !visitor.is_secure => {
+                visitor.stream.write_all(b"S").await.ok()?;
+                visitor = visitor.secure(tls).await?;
+            }
+            (TLS_REQUEST | GSS_REQUEST, _) if requests <= 2 => {
+                visitor.replies.0.push(b'N');
+                visitor.flush().await.ok()?;
+            }
+            (version, _) => {
+                break visitor.log_in(version, Fields(&packet), peer, shared, home).await;
+            }
+        }
+    };
+    match outcome {
+        Ok(session) => Some((visitor, session)),
+        Err(error) => {
+            tracing::debug!(%peer, %error, "a client was turned away");
+            visitor.replies.error(&error, true);
+            visitor.flush().await.ok()?;
+            visitor.stream.shutdown().await.ok().and(None)
+        }
+    }
+}
+
+fn cancel(shared: &Shared, mut fields: Fields) -> Option<()> {
+    let (pid, secret) = (fields.i32().ok()?, fields.i32().ok()? as u32);
+    shared
+        .node
+        .backend(pid)
+        .filter(|backend| backend.secret == secret)?
+        .interrupt(Interrupt::Cancel);
+    Some(())
+}
+
+fn lost(error: io::Error) -> SqlError {
+    error!(CONNECTION_FAILURE, "the connection was lost: {error}")
+}
+
+impl Visitor {
+    async fn secure(self, tls: &TlsAcceptor) -> Option<Visitor> {
+        // Bytes sent before the handshake would pass for having come through it.
+        if !self.input.is_empty() {
+            return None;
+        }
+        Some(Visitor {
+            stream: Box::new(tls.accept(self.stream).await.ok()?),
+            is_secure: true,
+            ..self
+        })
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.stream.write_all(&std::mem::take(&mut self.replies.0)).await.map_err(lost)?;
+        self.stream.flush().await.map_err(lost)
+    }
+
+    async fn read_more(&mut self) -> Result<()> {
+        self.input.reserve(512);
+        match self.stream.read_buf(&mut self.input).await.map_err(lost)? {
+            0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// One that has no type byte. It has at least four bytes.
+    async fn first_message(&mut self) -> Result<BytesMut> {
+        loop {
+            match self.input.first_chunk().map(|length| u32::from_be_bytes(*length) as usize) {
+                Some(length) if !(8..=MAX_SMALL_MESSAGE_BYTES).contains(&length) => {
+                    return Err(violation("invalid length of startup packet"));
+                }
+                Some(length) if self.input.len() >= length => {
+                    return Ok(self.input.split_to(length).split_off(4));
+                }
+                _ => self.read_more().await?,
+            }
+        }
+    }
+
+    async fn challenge(&mut self, step: u32, data: &[u8]) -> Result<BytesMut> {
+        self.replies.authentication(step, data);
+        self.flush().await?;
+        loop {
+            match take_frame(&mut self.input, false)? {
+                Some(frame) => return Ok(frame.body),
+                None => self.read_more().await?,
+            }
+        }
+    }
+
+    /// Leaves its last replies for the caller, since they too must wait for a clearance.
+    async fn log_in(
+        &mut self,
+        version: i32,
+        fields: Fields<'_>,
+        peer: SocketAddr,
+        shared: &Shared,
+        home: &Loop,
+    ) -> Result<Session> {
+        let startup = self.read_startup(version, fields)?;
+        if !self.is_secure && shared.config.tls.as_ref().is_some_and(|tls| tls.required) {
+            return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
+                .with_hint("Connect with sslmode=require, or stricter."));
+        }
+        let mut session = Session::new(&shared.node, Some(peer))?;
+        if shared.is_closing.load(Ordering::SeqCst) {
+            bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+        }
+        shared.bootstrap().await;
+        let secret = shared.door.secret(&startup.user, session.verifier(&startup.user).await?);
+        if !self.authenticate(shared.door.scram.clone(), secret).await? {
+            home.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
+            bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
+        }
+        self.replies.authentication(0, &[]);
+        session.log_in(&startup.user, &startup.database, &startup.settings).await?;
+        let backend = session.backend();
+        self.replies.message(b'K', |body| {
+            body.extend([backend.pid as u32, backend.secret].map(u32::to_be_bytes).concat())
+        });
+        Ok(session)
+    }
+
+    fn read_startup(&mut self, version: i32, mut fields: Fields) -> Result<Startup> {
+        let (major, minor) = (version >> 16, version & 0xffff);
+        if major != 3 {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "unsupported frontend protocol {major}.{minor}: server supports 3.0"
+            );
+        }
+        let (mut startup, mut unknown) = (Startup::default(), Vec::new());
+        while let Some(name) = Some(fields.string()?).filter(|name| !name.is_empty()) {
+            match (name, fields.string()?) {
+                ("user", user) => startup.user = user.to_owned(),
+                ("database", database) => startup.database = database.to_owned(),
+                ("options", options) => drop(startup.settings.splice(..0, split_options(options)?)),
+                ("replication", "false" | "off" | "no" | "0") => {}
+                ("replication", _) => {
+                    return Err(SqlError::unsupported("a replication connection"));
+                }
+                _ if name.starts_with("_pq_.") => unknown.push(name),
+                (name, value) => startup.settings.push((name.to_owned(), value.to_owned())),
+            }
+        }
+        if minor > 0 || !unknown.is_empty() {
+            self.replies.message(b'v', |body| {
+                body.extend([3 << 16, unknown.len() as u32].map(u32::to_be_bytes).concat());
+                body.extend(unknown.iter().flat_map(|name| name.bytes().chain([0])));
+            });
+        }
+        if startup.user.is_empty() {
+            bail!(INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+        } else if startup.database.is_empty() {
+            startup.database = startup.user.clone();
+        }
+        fields.end(startup)
+    }
+
+    /// Whether the client knows the password.
+    async fn authenticate(
+        &mut self,
+        mut scram: ScramServerAuth,
+        secret: ScramSecret,
+    ) -> Result<bool> {
+        scram.set_channel_binding_supported(self.is_secure);
+        let offered =
+            if scram.supports_channel_binding() { &[SCRAM_PLUS, SCRAM][..] } else { &[SCRAM] };
+        let initial = self.challenge(10, format!("{}\0\0", offered.join("\0")).as_bytes()).await?;
+        let mut fields = Fields(&initial);
+        let (mechanism, length) = (fields.string()?, fields.i32()?);
+        let first = fields.bytes(length as usize)?;
+        if !offered.contains(&mechanism) || first.starts_with(b"p=") != (mechanism == SCRAM_PLUS) {
+            return Err(violation("client selected an invalid SASL authentication mechanism"));
+        }
+        let (answer, exchange) =
+            scram.on_client_first_message_with_secret(first, secret).map_err(violation)?;
+        let proof = self.challenge(11, answer.as_bytes()).await?;
+        let signature = exchange.on_client_final_message(&proof);
+        Ok(signature.map(|signature| self.replies.authentication(12, signature.as_bytes())).is_ok())
+    }
+}
+
+/// libpq's `options`: `-c name=value` or `--name=value`, with a backslash before a space in a word.
+fn split_options(options: &str) -> Result<Vec<(String, String)>> {
+    let (mut words, mut characters) = (vec![String::new()], options.chars());
+    while let Some(character) = characters.next() {
+        let last = words.len() - 1;
+        match character {
+            '\\' => words[last].extend(characters.next()),
+            _ if character.is_whitespace() => words.push(String::new()),
+            _ => words[last].push(character),
+        }
+    }
+    let (mut words, mut settings) = (words.iter().filter(|word| !word.is_empty()), Vec::new());
+    while let Some(word) = words.next() {
+        let setting = match word.as_str() {
+            "-c" => words.next().map(String::as_str),
+            word => word.strip_prefix("-c").or(word.strip_prefix("--")),
+        };
+        let Some((name, value)) = setting.and_then(|setting| setting.split_once('=')) else {
+            bail!(SYNTAX_ERROR, "invalid command-line argument for server process: {word}");
+        };
+        settings.push((name.replace('-', "_"), value.to_owned()));
+    }
+    Ok(settings)
+}

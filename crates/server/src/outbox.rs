@@ -1,0 +1,189 @@
+//! Replies that have been written and may not leave yet. This file is rule R2 at the socket.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use ledgerline_engine::Error;
+use ledgerline_sql::engine_error;
+use ledgerline_sql::session::{Backend, Clearance, Interrupt};
+use ledgerline_value::{Result, SqlError, error};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::loops::Loop;
+use crate::replies::Replies;
+
+/// A connection that holds this much runs no further request. It is some 1,500 short replies.
+const MAX_HELD_BYTES: usize = 128 << 10;
+/// An empty buffer that is larger is freed.
+const MAX_IDLE_BYTES: usize = 16 << 10;
+/// A cancel that finds a reply held lets it come if it soon will. Giving up costs the connection.
+const CANCEL_GRACE: Duration = Duration::from_millis(500);
+
+pub struct Outbox {
+    /// Invariant: `sent <= cleared <= bytes.len()`, and `holds` covers exactly what is past `cleared`.
+    bytes: Vec<u8>,
+    sent: usize,
+    /// Only the bytes before this may be written to the socket.
+    cleared: usize,
+    holds: VecDeque<Hold>,
+    /// For the first hold.
+    waiting: Option<BoxFuture<'static, Result<(), Error>>>,
+    timer: Option<Pin<Box<Sleep>>>,
+    /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
+    is_sealed: bool,
+    backend: Arc<Backend>,
+    home: Arc<Loop>,
+}
+
+struct Hold {
+    length: usize,
+    clearance: Clearance,
+    since: Instant,
+    give_up: Option<Instant>,
+}
+
+impl Outbox {
+    pub fn new(backend: Arc<Backend>, home: Arc<Loop>) -> Self {
+        let (bytes, holds) = (Vec::new(), VecDeque::new());
+        Self {
+            bytes,
+            sent: 0,
+            cleared: 0,
+            holds,
+            waiting: None,
+            timer: None,
+            is_sealed: false,
+            backend,
+            home,
+        }
+    }
+
+    /// Takes all of `replies`, to leave after those before them and once `clearance` allows.
+    pub fn push(&mut self, replies: &mut Replies, clearance: Clearance, timeout: Option<Duration>) {
+        let length = replies.0.len();
+        if self.is_sealed {
+            return replies.0.clear();
+        } else if self.bytes.is_empty() {
+            std::mem::swap(&mut self.bytes, &mut replies.0);
+        } else {
+            self.bytes.append(&mut replies.0);
+        }
+        if self.holds.is_empty()
+            && !clearance.has_commit
+            && clearance.ticket.check() == Some(Ok(()))
+        {
+            self.cleared += length;
+        } else {
+            let since = Instant::now();
+            self.holds.push_back(Hold {
+                length,
+                clearance,
+                since,
+                give_up: timeout.map(|limit| since + limit),
+            });
+        }
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() - self.sent >= MAX_HELD_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// The bytes that may be sent now. The task is woken when there may be more.
+    #[inline]
+    pub fn sendable(&mut self, task: &mut Context) -> &[u8] {
+        while let Some(Poll::Ready(verdict)) =
+            (!self.holds.is_empty()).then(|| self.poll_first(task))
+        {
+            (self.waiting, self.timer) = (None, None);
+            match verdict {
+                Ok(()) => self.clear_first(),
+                Err(error) => self.abandon(error),
+            }
+        }
+        &self.bytes[self.sent..self.cleared]
+    }
+
+    fn poll_first(&mut self, task: &mut Context) -> Poll<Result<()>> {
+        let first = &mut self.holds[0];
+        let ticket = &first.clearance.ticket;
+        let verdict = ticket.check().map_or_else(
+            || self.waiting.get_or_insert_with(|| self.home.wait_for(ticket)).as_mut().poll(task),
+            Poll::Ready,
+        );
+        if verdict.is_ready() {
+            return verdict.map_err(engine_error);
+        }
+        if self.backend.check_interrupt().is_err() {
+            let soon = Instant::now() + CANCEL_GRACE;
+            first.give_up = Some(first.give_up.map_or(soon, |at| at.min(soon)));
+        }
+        let Some(at) = first.give_up else { return Poll::Pending };
+        self.timer.take_if(|timer| timer.deadline() != at);
+        ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(at))).as_mut().poll(task));
+        Poll::Ready(Err(error!(QUERY_CANCELED, "canceled while waiting for storage")))
+    }
+
+    fn clear_first(&mut self) {
+        let Some(hold) = self.holds.pop_front() else { return };
+        self.cleared += hold.length;
+        if hold.clearance.has_commit {
+            self.home.counters.record_commit(hold.since.elapsed());
+        }
+    }
+
+    /// The held replies can never be sent. Later requests have run on the strength of them, so the
+    /// session no longer matches what its client knows, and the connection must end.
+    #[cold]
+    fn abandon(&mut self, mut error: SqlError) {
+        if self.backend.is_committing() || self.holds.iter().any(|hold| hold.clearance.has_commit) {
+            error = error!(
+                TRANSACTION_RESOLUTION_UNKNOWN,
+                "the transaction may or may not have committed"
+            )
+            .with_detail(error.message.clone())
+            .with_hint("Connect again and look, or retry with the same idempotency key.");
+        }
+        let mut last = Replies::default();
+        last.error(&error, true);
+        self.bytes.truncate(self.cleared);
+        self.bytes.extend(last.0);
+        self.seal();
+    }
+
+    /// The socket has failed.
+    #[cold]
+    pub fn discard(&mut self) {
+        self.bytes.clear();
+        self.sent = 0;
+        self.seal();
+    }
+
+    fn seal(&mut self) {
+        self.holds.clear();
+        (self.cleared, self.is_sealed) = (self.bytes.len(), true);
+        self.backend.interrupt(Interrupt::Terminate);
+    }
+
+    #[inline]
+    pub fn mark_sent(&mut self, count: usize) {
+        self.sent += count;
+        // Moving the rest down costs no more than what was sent since the last time.
+        if self.sent * 2 >= self.bytes.len() {
+            self.bytes.drain(..self.sent);
+            self.cleared -= std::mem::take(&mut self.sent);
+        }
+        if self.bytes.is_empty() && self.bytes.capacity() > MAX_IDLE_BYTES {
+            self.bytes = Vec::new();
+            self.holds.shrink_to_fit();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A client's socket, with or without TLS, and the outbox in front of it.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use bytes::{BufMut, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use crate::outbox::Outbox;
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// After login, [`Socket::send`] is the only way to write, and it takes only what the outbox allows.
+pub struct Socket {
+    stream: Box<dyn Stream>,
+    pub outbox: Outbox,
+    /// TLS may hold bytes that it has accepted.
+    needs_flush: bool,
+    /// The requests have stopped until the outbox has room.
+    pub wants_room: bool,
+}
+
+impl Socket {
+    pub fn new(stream: Box<dyn Stream>, outbox: Outbox) -> Self {
+        Self { stream, outbox, needs_flush: false, wants_room: false }
+    }
+
+    /// Appends up to `most` bytes, and gives their number; 0 at the end.
+    #[inline]
+    pub fn poll_read(
+        &mut self,
+        task: &mut Context,
+        input: &mut BytesMut,
+        most: usize,
+    ) -> Poll<io::Result<usize>> {
+        input.reserve(most);
+        pin!(self.stream.read_buf(&mut input.limit(most))).poll(task)
+    }
+
+    /// Writes all that may be written now, usually in one system call.
+    pub fn send(&mut self, task: &mut Context) {
+        loop {
+            let (stream, bytes) = (Pin::new(&mut self.stream), self.outbox.sendable(task));
+            if bytes.is_empty() {
+                break;
+            }
+            match stream.poll_write(task, bytes) {
+                Poll::Ready(Ok(count @ 1..)) => {
+                    self.outbox.mark_sent(count);
+                    self.needs_flush = true;
+                }
+                Poll::Ready(_) => self.outbox.discard(),
+                Poll::Pending => break,
+            }
+        }
+        if self.needs_flush {
+            self.needs_flush = Pin::new(&mut self.stream).poll_flush(task).is_pending();
+        }
+        if self.wants_room && !self.outbox.is_full() {
+            self.wants_room = false;
+            task.waker().wake_by_ref();
+        }
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.outbox.is_empty() && !self.needs_flush
+    }
+
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream
+    }
+}
