@@ -186,7 +186,7 @@ pub(crate) fn schema_and_name(text: &str) -> Result<(String, String)> {
 }
 
 /// Splits `a."B"` into its parts, folding the case of those that are not quoted.
-pub fn split_name(text: &str) -> Option<Vec<String>> {
+fn split_name(text: &str) -> Option<Vec<String>> {
     let mut parts = Vec::new();
     let mut rest = text.trim();
     loop {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, DefaultGrants, Function, Oid, Relation, Role, Secured};
+use super::{Acl, BOOTSTRAP_SUPERUSER, Grant, PUBLIC, PUBLIC_SCHEMA, Privileges, DefaultGrants, Function, Oid, Relation, Role, Secured};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schema {
@@ -13,6 +13,23 @@ pub struct Schema {
     pub owner: Oid,
     pub acl: Acl,
     pub comment: Option<String>,
+}
+
+impl Schema {
+    /// `public`, as a new volume has it.
+    pub fn public() -> Schema {
+        let owner = BOOTSTRAP_SUPERUSER;
+        Schema {
+            oid: PUBLIC_SCHEMA,
+            name: "public".into(),
+            owner,
+            acl: Some(vec![
+                Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
+                Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+            ]),
+            comment: Some("standard public schema".into()),
+        }
+    }
 }
 
 /// The volume's one database.

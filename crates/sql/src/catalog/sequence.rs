@@ -131,3 +131,11 @@ pub(crate) fn lastval(cx: &Context) -> Result<i64> {
         }
     }
 }
+
+/// The last value that any session drew, if one has.
+pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>> {
+    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
+    let position = sequence.position(cx).await?;
+    Ok(position.called.then_some(position.last))
+}

@@ -10,10 +10,7 @@ use ledgerline_value::{Result, SqlError, bail, error};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Grant, Object, Oid,
-    PUBLIC, PUBLIC_SCHEMA, Privileges, Relation, Role, Schema, ScramVerifier,
-};
+use super::{BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Object, Oid, Relation, Role, Schema, ScramVerifier};
 use crate::EngineResult;
 
 /// Raise this when a stored struct changes: the encoding is positional.
@@ -232,24 +229,8 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         verifier: Some(ScramVerifier::from_password(password, rand::random())),
         ..Role::new(owner, user)
     };
-    let public = Schema {
-        oid: PUBLIC_SCHEMA,
-        name: "public".into(),
-        owner,
-        acl: Some(vec![
-            Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
-            Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
-        ]),
-        comment: Some("standard public schema".into()),
-    };
-    let database = Database {
-        name: DATABASE_NAME.into(),
-        owner,
-        acl: None,
-        comment: None,
-        default_grants: Vec::new(),
-    };
-    for object in [Object::from(superuser), public.into(), database.into()] {
+    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None, default_grants: Vec::new() };
+    for object in [Object::from(superuser), Schema::public().into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }
     txn.commit().await.sql()?.wait().await.sql()

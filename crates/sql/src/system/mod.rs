@@ -1,46 +1,91 @@
 //! `pg_catalog` and `information_schema`: relations and functions computed from the catalog.
+//!
+//! Nothing here is stored. Each scan builds its rows from the statement's catalog, in the shape of
+//! PostgreSQL 15's, so they cannot disagree with it.
 
-use std::sync::Arc;
+mod absent;
+mod classes;
+mod constraints;
+mod definitions;
+mod depend;
+mod function;
+mod information_schema;
+mod inquiry;
+mod objects;
+mod relation;
+mod rights;
+mod summaries;
+mod types;
 
-use futures::future::BoxFuture;
-use ledgerline_value::{Field, Result, Signature, Value, Volatility};
+use std::sync::LazyLock;
 
+use ledgerline_value::{Result, SqlError, Value};
+use rustc_hash::FxHashMap;
+
+pub use self::function::Function;
+pub(crate) use self::function::builtins;
+pub(crate) use self::relation::{SystemRelation, row};
+pub(crate) use self::types::{support_function_name, support_function_oid};
 use crate::Context;
-use crate::catalog::{Catalog, Relation};
+use crate::catalog::{
+    BOOTSTRAP_SUPERUSER, Catalog, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG, PUBLIC, Privileges,
+    Relation, Schema,
+};
 
-/// A built-in function that needs the catalog, the session or the transaction.
-pub struct Function {
-    pub name: &'static str,
-    /// For a set, `returns` is the type of one item: a composite if there are several columns.
-    pub signature: Signature,
-    /// The caller must not pass a null. Instead the result is null, or the set is empty.
-    pub strict: bool,
-    pub volatility: Volatility,
-    pub returns_set: bool,
-    /// A set's columns, where it names them; else empty.
-    pub columns: Arc<[Field]>,
-    /// Gives a set as an array of its items.
-    pub body: for<'a> fn(&'a mut Context, &'a [Value]) -> BoxFuture<'a, Result<Value>>,
-}
+static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
+    let all = [
+        absent::relations(),
+        classes::relations(),
+        constraints::relations(),
+        depend::relations(),
+        information_schema::relations(),
+        objects::relations(),
+        summaries::relations(),
+        types::relations(),
+    ];
+    all.into_iter().flatten().map(|relation| (relation.oid, relation)).collect()
+});
+
+static FUNCTIONS: LazyLock<FxHashMap<&str, Vec<Function>>> = LazyLock::new(|| {
+    let mut by_name: FxHashMap<_, Vec<_>> = FxHashMap::default();
+    let all = [definitions::functions(), inquiry::functions(), rights::functions()];
+    for function in all.into_iter().flatten() {
+        by_name.entry(function.name).or_default().push(function);
+    }
+    by_name
+});
+
+static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
+    let mut catalog = Catalog::default();
+    let owner = BOOTSTRAP_SUPERUSER;
+    let acl = Some(vec![
+        Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
+        Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+    ]);
+    for (oid, name) in [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")] {
+        let schema = Schema { oid, name: name.into(), owner, acl: acl.clone(), comment: None };
+        catalog.insert(schema.into());
+    }
+    RELATIONS.values().for_each(|relation| catalog.insert(relation.describe().into()));
+    catalog
+});
 
 /// Every overload of this name; empty if there is none.
-pub fn functions(_name: &str) -> &'static [Function] {
-    &[]
+pub fn functions(name: &str) -> &'static [Function] {
+    FUNCTIONS.get(name).map_or(&[], Vec::as_slice)
 }
 
 /// The rows of a relation of kind [`crate::catalog::RelationKind::System`], or of a sequence.
-pub async fn rows(_cx: &mut Context, _relation: &Relation) -> Result<Vec<Vec<Value>>> {
-    Ok(Vec::new())
+pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<Vec<Vec<Value>>> {
+    if let Some(sequence) = relation.sequence() {
+        let position = sequence.position(cx).await?;
+        return Ok(vec![row![position.last, 0, position.called]]);
+    }
+    let system = RELATIONS.get(&relation.oid);
+    system.ok_or_else(|| SqlError::internal("not a system relation"))?.rows(cx).await
 }
 
 /// The objects that are part of the program and not of the volume.
-pub(crate) fn catalog() -> Catalog {
-    Catalog::default()
-}
-
-pub(crate) fn support_function_oid(_: &str) -> Option<u32> {
-    None
-}
-pub(crate) fn support_function_name(_: u32) -> Option<&'static str> {
-    None
+pub(crate) fn catalog() -> &'static Catalog {
+    &CATALOG
 }

@@ -1,0 +1,245 @@
+//! `pg_class`, and the catalogs that describe one relation or index each.
+
+use ledgerline_value::{Type, Value};
+
+use super::relation::{FIRST_VIEW_OID, Row, attnum, list, vector};
+use super::rights::acl;
+use super::types::{self, Physical};
+use super::{SystemRelation, row};
+use crate::Context;
+use crate::catalog::{
+    Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid, Relation, RelationKind,
+    StoredSql,
+};
+use crate::ddl::index::column_names;
+
+pub(super) const PG_CLASS: Oid = 1259;
+pub(super) const PG_ATTRDEF: Oid = 2604;
+pub(super) const PG_REWRITE: Oid = 2618;
+pub(super) const HEAP: Oid = 2;
+pub(super) const BTREE: Oid = 403;
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            PG_CLASS,
+            "pg_class",
+            "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid=0, relowner oid, \
+             relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
+             relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
+             relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
+             relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, \
+             relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, \
+             relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
+             relacl _aclitem, reloptions _text, relpartbound pg_node_tree=null",
+            classes,
+        ),
+        SystemRelation::new(
+            1249,
+            "pg_attribute",
+            "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, \
+             attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
+             attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
+             atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
+             attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=null, \
+             attoptions _text=null, attfdwoptions _text=null, attmissingval _text=null",
+            attributes,
+        ),
+        SystemRelation::new(
+            PG_ATTRDEF,
+            "pg_attrdef",
+            "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
+            defaults,
+        ),
+        SystemRelation::new(
+            2610,
+            "pg_index",
+            "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
+             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, \
+             indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
+             indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, \
+             indcollation oidvector, indclass oidvector, indoption int2vector, \
+             indexprs pg_node_tree, indpred pg_node_tree",
+            indexes,
+        ),
+        SystemRelation::new(
+            2224,
+            "pg_sequence",
+            "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, \
+             seqmin int8, seqcache int8, seqcycle bool",
+            sequences,
+        ),
+        SystemRelation::new(
+            PG_REWRITE,
+            "pg_rewrite",
+            "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, \
+             is_instead bool=t, ev_qual pg_node_tree=<>, ev_action pg_node_tree",
+            rules,
+        ),
+    ]
+}
+
+pub(super) fn relkind(relation: &Relation) -> &'static str {
+    match relation.kind {
+        RelationKind::Sequence(_) => "S",
+        RelationKind::View(_) => "v",
+        RelationKind::System if relation.oid >= FIRST_VIEW_OID => "v",
+        RelationKind::Table(_) | RelationKind::System => "r",
+    }
+}
+
+pub(super) fn is_primary(table: &Relation, index: &Index) -> bool {
+    table.table().and_then(|table| table.primary_key.as_ref()).is_some_and(|key| key.oid == index.oid)
+}
+
+/// PostgreSQL enforces foreign keys with triggers, and psql lists them only if this is true.
+pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
+    relation.table().is_some_and(|table| {
+        table.triggers.len() + table.foreign_keys.len() + cx.catalog.references_to(relation.oid).len() > 0
+    })
+}
+
+fn classes(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for relation in cx.catalog.relations() {
+        let (table, kind) = (relation.table(), relkind(relation));
+        let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
+        rows.push(row![
+            relation.oid,
+            &*relation.name,
+            relation.schema,
+            if has_row_type { relation.oid + 1 } else { 0 },
+            relation.owner,
+            if kind == "r" { HEAP } else { 0 },
+            if kind == "v" { 0 } else { relation.oid },
+            relation.indexes().next().is_some(),
+            kind,
+            relation.columns.len() as i64,
+            table.map_or(0, |table| table.checks.len() as i64),
+            relation.view().is_some(),
+            has_triggers(cx, relation),
+            if table.is_some() { "d" } else { "n" },
+            acl(&cx.catalog, &**relation),
+            list(table.into_iter().flat_map(|table| table.options.iter().map(String::as_str))),
+        ]);
+        rows.extend(relation.indexes().map(|index| {
+            let (oid, columns) = (index.oid, (index.keys.len() + index.include.len()) as i64);
+            let (schema, owner, null) = (relation.schema, relation.owner, || Value::Null);
+            row![
+                oid, &*index.name, schema, 0, owner, BTREE, oid, false, "i", columns, 0, false,
+                false, "n", null(), null()
+            ]
+        }));
+    }
+    rows
+}
+
+/// An identity column's call of `nextval` is ours alone: PostgreSQL shows no default for it.
+pub(super) fn visible_default(column: &Column) -> Option<&StoredSql> {
+    column.default.as_ref().filter(|_| column.identity.is_none())
+}
+
+/// Defaults have no oids of their own, and `pg_depend` needs some. A table has under 2^11 columns.
+pub(super) fn default_oid(table: Oid, column: ColumnId) -> Oid {
+    1 << 31 | table << 11 | column as Oid
+}
+
+fn attributes(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for relation in cx.catalog.relations() {
+        let columns = relation.columns.iter().enumerate();
+        rows.extend(columns.map(|(id, column)| attribute(relation.oid, id, column)));
+        for index in relation.indexes() {
+            let sources = index.keys.iter().map(|key| (key.column(), &key.ty));
+            let included = index.include.iter().map(|id| (Some(*id), &relation.columns[*id].ty));
+            let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
+            rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
+                let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
+                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod))
+            }));
+        }
+    }
+    rows
+}
+
+fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
+    let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
+    row![
+        relation,
+        &*column.name,
+        if column.dropped { 0 } else { column.ty.oid() },
+        column.ty.length(),
+        attnum(id),
+        i32::from(matches!(column.ty, Type::Array(_))),
+        column.typmod,
+        by_value,
+        alignment,
+        storage,
+        column.not_null,
+        visible_default(column).is_some(),
+        match column.identity {
+            Some(Identity::Always) => "a",
+            Some(Identity::ByDefault) => "d",
+            None => "",
+        },
+        if column.generated { "s" } else { "" },
+        column.dropped,
+        collation,
+    ]
+}
+
+fn defaults(cx: &Context) -> Vec<Row> {
+    let namer = cx.namer();
+    let mut rows = Vec::new();
+    for table in cx.catalog.user_relations() {
+        rows.extend(table.live_columns().filter_map(|(id, column)| {
+            let text = visible_default(column)?.shown(&namer);
+            Some(row![default_oid(table.oid, id), table.oid, attnum(id), text])
+        }));
+    }
+    rows
+}
+
+fn indexes(cx: &Context) -> Vec<Row> {
+    let namer = cx.namer();
+    let describe = |table: &Relation, index: &Index| {
+        let keys = || index.keys.iter();
+        let columns = keys().map(|key| key.column().map_or(0, attnum));
+        let expressions: Vec<String> = keys()
+            .filter_map(|key| match &key.source {
+                KeySource::Expression(expression) => Some(expression.shown(&namer)),
+                KeySource::Column(_) => None,
+            })
+            .collect();
+        row![
+            index.oid,
+            table.oid,
+            (index.keys.len() + index.include.len()) as i64,
+            index.keys.len() as i64,
+            index.unique,
+            index.nulls_not_distinct,
+            is_primary(table, index),
+            index.valid,
+            vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),
+            vector(keys().map(|key| Physical::of(&key.ty).collation)),
+            vector(keys().map(types::operator_class)),
+            vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
+            (!expressions.is_empty()).then(|| expressions.join(", ")),
+            index.predicate.as_ref().map(|predicate| predicate.shown(&namer)),
+        ]
+    };
+    let tables = cx.catalog.user_relations();
+    tables.flat_map(|table| table.indexes().map(|index| describe(table, index))).collect()
+}
+
+fn sequences(cx: &Context) -> Vec<Row> {
+    let describe = |oid: Oid, it: &crate::catalog::Sequence| {
+        row![oid, it.ty.oid(), it.start, it.increment, it.max, it.min, it.cache, it.cycle]
+    };
+    cx.catalog.relations().filter_map(|it| Some(describe(it.oid, it.sequence()?))).collect()
+}
+
+/// A view's rule has the view's own oid.
+fn rules(cx: &Context) -> Vec<Row> {
+    cx.catalog.relations().filter_map(|it| Some(row![it.oid, it.oid, &*it.view()?.query.sql])).collect()
+}

@@ -1,0 +1,255 @@
+//! `pg_get_…def`: objects written back as the SQL that would create them.
+//!
+//! Expressions are printed as their author wrote them, without the casts that PostgreSQL adds.
+
+use ledgerline_value::builtin::{quote_ident, quote_literal};
+use ledgerline_value::{Value, Volatility};
+use pg_query::NodeEnum;
+use pg_query::protobuf::CoercionForm;
+
+use super::constraints::{self, Constraint, Kind, spelling};
+use super::function::{oid, text};
+use super::inquiry::class_oid;
+use super::{Function as Builtin, builtins};
+use crate::catalog::{
+    ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parameter, ParameterMode,
+    ReferentialAction, Relation, Trigger,
+};
+use crate::parse::{Mode, parse_expression};
+
+pub(super) fn functions() -> Vec<Builtin> {
+    fn pretty(args: &[Value]) -> bool {
+        args.last().is_some_and(Value::is_true)
+    }
+    builtins! { |cx, args|
+        Stable "pg_get_expr" [(PgNodeTree, Oid) (PgNodeTree, Oid, Bool)] -> Text =
+            expression(text(&args[0]), pretty(args));
+        Stable "pg_get_viewdef" [(Oid) (Oid, Bool) (Oid, Int4) (Text) (Text, Bool)] -> Text =
+            view(&cx.namer(), class_oid(cx, &args[0])?);
+        Stable "pg_get_indexdef" [(Oid) (Oid, Int4, Bool)] -> Text =
+            cx.catalog.index(oid(&args[0])).map(|(table, it)| match args.get(1).and_then(Value::as_int) {
+                None | Some(0) => index(&cx.namer(), table, it, pretty(args)),
+                Some(number) => index_column(&cx.namer(), table, it, number),
+            });
+        Stable "pg_get_constraintdef" [(Oid) (Oid, Bool)] -> Text =
+            constraints::all(&cx.catalog).iter().find(|it| it.oid == oid(&args[0]))
+                .map(|it| constraint(&cx.namer(), it, pretty(args)));
+        Stable "pg_get_triggerdef" [(Oid) (Oid, Bool)] -> Text =
+            constraints::triggers(&cx.catalog).find(|(_, it)| it.oid == oid(&args[0]))
+                .map(|(table, it)| trigger(&cx.namer(), table, it, pretty(args)));
+        Stable "pg_get_functiondef" [(Oid)] -> Text =
+            cx.catalog.function(oid(&args[0])).map(|it| function(&cx.namer(), it));
+        Stable "pg_get_function_arguments" [(Oid)] -> Text =
+            cx.catalog.function(oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
+        Stable "pg_get_function_identity_arguments" [(Oid)] -> Text =
+            cx.catalog.function(oid(&args[0])).map(|it| arguments(&cx.namer(), it, false));
+        Stable "pg_get_function_result" [(Oid)] -> Text =
+            cx.catalog.function(oid(&args[0])).and_then(|it| result(&cx.namer(), it));
+        // No object has any of these.
+        Stable "pg_get_function_sqlbody" [(Oid)] -> Text = Value::Null;
+        Stable "pg_get_partkeydef" [(Oid)] -> Text = Value::Null;
+        Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text = Value::Null;
+        Stable "pg_get_statisticsobjdef" [(Oid)] -> Text = Value::Null;
+        Stable "pg_get_statisticsobjdef_columns" [(Oid)] -> Text = Value::Null;
+    }
+}
+
+/// Unless `pretty`, in parentheses if it has an operator, so that it can stand anywhere.
+pub(super) fn expression(sql: &str, pretty: bool) -> String {
+    use NodeEnum::*;
+    let closed = match parse_expression(sql).map(|node| node.node) {
+        Ok(Some(AExpr(_) | BoolExpr(_) | NullTest(_) | BooleanTest(_) | CollateClause(_))) => false,
+        Ok(Some(FuncCall(call))) => call.funcformat() != CoercionForm::CoerceSqlSyntax,
+        _ => true,
+    };
+    if pretty || closed { sql.to_owned() } else { format!("({sql})") }
+}
+
+pub(super) fn view(namer: &Namer, oid: Oid) -> Option<String> {
+    let query = &namer.catalog.relation(oid)?.view()?.query;
+    let sql = query.translated(Mode::Statements, &Namer::qualifying(&namer.catalog), namer);
+    Some(format!(" {};", sql.unwrap_or_else(|_| query.sql.clone())))
+}
+
+fn column_list(table: &Relation, columns: &[ColumnId]) -> String {
+    columns.iter().map(|id| quote_ident(&table.columns[*id].name)).collect::<Vec<_>>().join(", ")
+}
+
+fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
+    if pretty { namer.relation(table) } else { namer.qualified(table.schema, &table.name) }
+}
+
+fn key_source(namer: &Namer, table: &Relation, key: &IndexKey, pretty: bool) -> String {
+    let sql = match &key.source {
+        KeySource::Column(id) => return column_list(table, &[*id]),
+        KeySource::Expression(stored) => stored.shown(namer),
+    };
+    match parse_expression(&sql).map(|node| node.node) {
+        Ok(Some(NodeEnum::FuncCall(call))) if call.funcformat() != CoercionForm::CoerceSqlSyntax => sql,
+        _ => format!("({})", expression(&sql, pretty)),
+    }
+}
+
+fn index_column(namer: &Namer, table: &Relation, index: &Index, number: i64) -> String {
+    let keys = index.keys.iter().map(|key| key_source(namer, table, key, true));
+    let mut all = keys.chain(index.include.iter().map(|id| column_list(table, &[*id])));
+    usize::try_from(number - 1).ok().and_then(|at| all.nth(at)).unwrap_or_default()
+}
+
+fn included(table: &Relation, index: &Index) -> String {
+    match &index.include[..] {
+        [] => String::new(),
+        columns => format!(" INCLUDE ({})", column_list(table, columns)),
+    }
+}
+
+fn when(condition: bool, text: &str) -> &str {
+    if condition { text } else { "" }
+}
+
+pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool) -> String {
+    let keys = index.keys.iter().map(|key| {
+        let class = key.operator_class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
+        let order = match (key.descending, key.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        };
+        format!("{}{class}{order}", key_source(namer, table, key, pretty))
+    });
+    let predicate = index.predicate.as_ref().map(|stored| expression(&stored.shown(namer), pretty));
+    format!(
+        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+        when(index.unique, "UNIQUE "),
+        quote_ident(&index.name),
+        table_name(namer, table, pretty),
+        keys.collect::<Vec<_>>().join(", "),
+        included(table, index),
+        when(index.nulls_not_distinct, " NULLS NOT DISTINCT"),
+        predicate.map(|predicate| format!(" WHERE {predicate}")).unwrap_or_default(),
+    )
+}
+
+fn constraint(namer: &Namer, constraint: &Constraint, pretty: bool) -> String {
+    let table = constraint.table;
+    let columns = column_list(table, &constraint.columns());
+    match constraint.kind {
+        Kind::Primary(index) => format!("PRIMARY KEY ({columns}){}", included(table, index)),
+        Kind::Unique(index) => {
+            let nulls = when(index.nulls_not_distinct, "NULLS NOT DISTINCT ");
+            format!("UNIQUE {nulls}({columns}){}", included(table, index))
+        }
+        Kind::Check(check) => {
+            let condition = expression(&check.expression.shown(namer), pretty);
+            format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID"))
+        }
+        Kind::Foreign(key) => {
+            let Some(parent) = namer.catalog.relation(key.parent) else { return String::new() };
+            let action = |event: &str, action| match action {
+                ReferentialAction::NoAction => String::new(),
+                _ => format!(" ON {event} {}", spelling(action).1),
+            };
+            format!(
+                "FOREIGN KEY ({columns}) REFERENCES {}({}){}{}{}{}{}{}",
+                namer.relation(parent),
+                column_list(parent, &key.parent_columns),
+                when(key.match_full, " MATCH FULL"),
+                action("UPDATE", key.on_update),
+                action("DELETE", key.on_delete),
+                when(key.deferrable, " DEFERRABLE"),
+                when(key.initially_deferred, " INITIALLY DEFERRED"),
+                when(!key.validated, " NOT VALID"),
+            )
+        }
+    }
+}
+
+pub(super) fn trigger_events(trigger: &Trigger) -> impl Iterator<Item = &'static str> {
+    let events =
+        [(trigger.on_insert, "INSERT"), (trigger.on_delete, "DELETE"), (trigger.on_update, "UPDATE")];
+    events.into_iter().filter(|event| event.0).map(|event| event.1)
+}
+
+pub(super) fn trigger_action(namer: &Namer, trigger: &Trigger) -> String {
+    let function = namer.catalog.function(trigger.function).map(|function| namer.function(function));
+    let arguments: Vec<_> = trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
+    format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))
+}
+
+fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> String {
+    let mut events = trigger_events(trigger).collect::<Vec<_>>().join(" OR ");
+    if !trigger.update_columns.is_empty() {
+        events += &format!(" OF {}", column_list(table, &trigger.update_columns));
+    }
+    let condition = trigger.when.as_ref().map(|stored| expression(&stored.shown(namer), pretty));
+    format!(
+        "CREATE TRIGGER {} {} {events} ON {} FOR EACH {} {}{}",
+        quote_ident(&trigger.name),
+        if trigger.before { "BEFORE" } else { "AFTER" },
+        table_name(namer, table, pretty),
+        if trigger.for_each_row { "ROW" } else { "STATEMENT" },
+        condition.map(|condition| format!("WHEN ({condition}) ")).unwrap_or_default(),
+        trigger_action(namer, trigger),
+    )
+}
+
+fn named_type(namer: &Namer, parameter: &Parameter) -> String {
+    match parameter.name.as_str() {
+        "" => namer.ty(&parameter.ty, -1),
+        name => format!("{} {}", quote_ident(name), namer.ty(&parameter.ty, -1)),
+    }
+}
+
+fn arguments(namer: &Namer, function: &Function, with_defaults: bool) -> String {
+    let listed = function.parameters.iter().filter_map(|parameter| {
+        let mode = match parameter.mode {
+            ParameterMode::In => when(function.is_procedure, "IN "),
+            ParameterMode::Out => "OUT ",
+            ParameterMode::InOut => "INOUT ",
+            ParameterMode::Table => return None,
+        };
+        let default = parameter.default.as_ref().filter(|_| with_defaults);
+        let default = default.map(|stored| format!(" DEFAULT {}", stored.shown(namer)));
+        Some(format!("{mode}{}{}", named_type(namer, parameter), default.unwrap_or_default()))
+    });
+    listed.collect::<Vec<_>>().join(", ")
+}
+
+fn result(namer: &Namer, function: &Function) -> Option<String> {
+    let columns = function.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
+    let columns: Vec<_> = columns.map(|column| named_type(namer, column)).collect();
+    (!function.is_procedure).then(|| match columns[..] {
+        [] => format!("{}{}", when(function.returns_set, "SETOF "), namer.ty(&function.returns, -1)),
+        _ => format!("TABLE({})", columns.join(", ")),
+    })
+}
+
+fn function(namer: &Namer, function: &Function) -> String {
+    let (noun, name) = (function.noun(), namer.qualified(function.schema, &function.name));
+    let arguments = arguments(namer, function, true);
+    let mut sql = format!("CREATE OR REPLACE {} {name}({arguments})\n", noun.to_uppercase());
+    sql.extend(result(namer, function).map(|result| format!(" RETURNS {result}\n")));
+    sql += if function.language == Language::Sql { " LANGUAGE sql\n" } else { " LANGUAGE plpgsql\n" };
+    let attributes = [
+        when(function.volatility == Volatility::Immutable, " IMMUTABLE"),
+        when(function.volatility == Volatility::Stable, " STABLE"),
+        when(function.strict, " STRICT"),
+        when(function.security_definer, " SECURITY DEFINER"),
+    ]
+    .concat();
+    sql += &format!("{attributes}{}", when(!attributes.is_empty(), "\n"));
+    for (name, value) in &function.settings {
+        let value = if name == "search_path" && value != "\"\"" {
+            value.clone()
+        } else {
+            quote_literal(value.trim_matches('"'))
+        };
+        sql += &format!(" SET {name} TO {value}\n");
+    }
+    let mut tag = format!("${noun}");
+    while function.body.contains(&tag) {
+        tag.push('x');
+    }
+    sql + &format!("AS {tag}${}{tag}$\n", function.body)
+}

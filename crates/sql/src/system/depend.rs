@@ -1,0 +1,82 @@
+//! `pg_depend`, from which `pg_dump` learns in what order to create things.
+
+use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
+use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
+use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
+use super::relation::{Row, attnum};
+use super::types::PG_TYPE;
+use super::{SystemRelation, row};
+use crate::Context;
+use crate::catalog::{Catalog, DATABASE, Oid};
+use crate::ddl::dependency::{Edge, Item, Link, edges};
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    let columns = "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, \
+                   refobjsubid int4, deptype char";
+    vec![SystemRelation::new(2608, "pg_depend", columns, dependencies)]
+}
+
+/// A catalog, a row of it, and a column number or 0.
+type Address = (Oid, Oid, i64);
+
+fn address(item: Item) -> Address {
+    match item {
+        Item::Database => (PG_DATABASE, DATABASE, 0),
+        Item::Role(oid) => (PG_AUTHID, oid, 0),
+        Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
+        Item::Enum(oid) => (PG_TYPE, oid, 0),
+        Item::Function(oid) => (PG_PROC, oid, 0),
+        Item::Relation(oid) | Item::Index(_, oid) => (PG_CLASS, oid, 0),
+        Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
+        Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
+        Item::Check(_, oid) | Item::ForeignKey(_, oid) => (PG_CONSTRAINT, oid, 0),
+        Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
+    }
+}
+
+/// An edge as PostgreSQL records it, if it does.
+fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
+    let (mut from, to) = (address(edge.dependent), address(edge.on));
+    let mut kind = if edge.link == Link::Automatic { "a" } else { "n" };
+    let relation = edge.dependent.relation().and_then(|oid| catalog.relation(oid));
+    match (edge.dependent, edge.on, relation) {
+        (_, Item::Schema(_), _) | (_, _, None) => {}
+        (Item::Relation(oid), _, Some(view)) if view.view().is_some() => from = (PG_REWRITE, oid, 0),
+        (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
+        (Item::Column(..), Item::Relation(_) | Item::Column(..), _) => return None,
+        (Item::Index(_, oid), _, _) => {
+            from = catalog.index(oid)?.1.constraint.map_or(from, |oid| (PG_CONSTRAINT, oid, 0));
+        }
+        _ => {}
+    }
+    Some((from, to, kind))
+}
+
+fn dependencies(cx: &Context) -> Vec<Row> {
+    let catalog = &*cx.catalog;
+    let mut all: Vec<_> = edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
+    for ty in catalog.enum_types() {
+        all.push(((PG_TYPE, ty.array_oid, 0), (PG_TYPE, ty.oid, 0), "i"));
+    }
+    for relation in catalog.user_relations().filter(|relation| relation.sequence().is_none()) {
+        let (oid, row_type) = (relation.oid, (PG_TYPE, relation.oid + 1, 0));
+        all.push((row_type, (PG_CLASS, oid, 0), "i"));
+        all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
+        all.extend(relation.view().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
+        let defaults = relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
+        all.extend(defaults.map(|(id, _)| {
+            (address(Item::Default(oid, id)), address(Item::Column(oid, id)), "a")
+        }));
+    }
+    for constraint in constraints::all(catalog) {
+        if let Kind::Primary(index) | Kind::Unique(index) = constraint.kind {
+            all.push(((PG_CLASS, index.oid, 0), (PG_CONSTRAINT, constraint.oid, 0), "i"));
+        }
+    }
+    for (table, trigger) in constraints::triggers(catalog) {
+        all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));
+    }
+    all.sort_unstable();
+    all.dedup();
+    all.into_iter().map(|(from, to, kind)| row![from.0, from.1, from.2, to.0, to.1, to.2, kind]).collect()
+}

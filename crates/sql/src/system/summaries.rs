@@ -1,0 +1,82 @@
+//! The views that summarise the catalogs by name: `pg_tables` and its kin.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Value};
+
+use super::classes::{has_triggers, relkind};
+use super::relation::Row;
+use super::{SystemRelation, definitions, row};
+use crate::Context;
+use crate::catalog::{Privileges, Relation};
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            12033,
+            "pg_tables",
+            "schemaname name, tablename name, tableowner name, tablespace name=null, \
+             hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",
+            |cx| {
+                let tables = cx.catalog.relations().filter(|relation| relkind(relation) == "r");
+                let flags = |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
+                tables.map(|table| [heading(cx, table), flags(table)].concat()).collect()
+            },
+        ),
+        SystemRelation::new(
+            12028,
+            "pg_views",
+            "schemaname name, viewname name, viewowner name, definition text",
+            |cx| {
+                let views = cx.catalog.relations().filter(|relation| relkind(relation) == "v");
+                let definition = |view: &Relation| row![definitions::view(&cx.namer(), view.oid)];
+                views.map(|view| [heading(cx, view), definition(view)].concat()).collect()
+            },
+        ),
+        SystemRelation::new(
+            12043,
+            "pg_indexes",
+            "schemaname name, tablename name, indexname name, tablespace name=null, indexdef text",
+            indexes,
+        ),
+        SystemRelation::reading(
+            12048,
+            "pg_sequences",
+            "schemaname name, sequencename name, sequenceowner name, data_type regtype, \
+             start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool, \
+             cache_size int8, last_value int8",
+            |cx| Box::pin(sequences(cx)),
+        ),
+    ]
+}
+
+fn heading(cx: &Context, relation: &Relation) -> Row {
+    row![cx.catalog.schema_name(relation.schema), &*relation.name, cx.catalog.role_name(relation.owner)]
+}
+
+fn indexes(cx: &Context) -> Vec<Row> {
+    let namer = cx.namer();
+    let mut rows = Vec::new();
+    for table in cx.catalog.user_relations() {
+        rows.extend(table.indexes().map(|index| {
+            let definition = definitions::index(&namer, table, index, false);
+            row![cx.catalog.schema_name(table.schema), &*table.name, &*index.name, definition]
+        }));
+    }
+    rows
+}
+
+async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
+    let catalog = cx.catalog.clone();
+    let mut rows = Vec::new();
+    for relation in catalog.relations() {
+        let Some(it) = relation.sequence() else { continue };
+        let position = it.position(cx).await?;
+        let readable = Privileges::SELECT.with(Privileges::USAGE);
+        let shown = position.called && catalog.privileges(cx.path.role, &**relation).intersects(readable);
+        let (ty, last) = (Value::Reg(it.ty.oid(), Arc::new(it.ty.to_string())), position.last);
+        let rest = row![ty, it.start, it.min, it.max, it.increment, it.cycle, it.cache, shown.then_some(last)];
+        rows.push([heading(cx, relation), rest].concat());
+    }
+    Ok(rows)
+}
