@@ -17,15 +17,15 @@ mod types;
 pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger};
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use function::{Function, Language, Parameter, ParameterMode};
-pub(crate) use names::schema_and_name;
 pub use names::Namer;
+pub(crate) use names::schema_and_name;
+pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
     Column, ColumnId, Identity, Relation, RelationKind, Sequence, StoredSql, Table, View,
     ViewSource,
 };
-pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use snapshot::{Catalog, SearchPath};
 pub use store::{CatalogCache, bootstrap};
 

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Acl, BOOTSTRAP_SUPERUSER, Grant, PUBLIC, PUBLIC_SCHEMA, Privileges, DefaultGrants, Function, Oid, Relation, Role, Secured};
+use super::{
+    Acl, BOOTSTRAP_SUPERUSER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA,
+    Privileges, Relation, Role, Secured,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schema {

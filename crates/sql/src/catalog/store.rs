@@ -10,7 +10,10 @@ use ledgerline_value::{Result, SqlError, bail, error};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Object, Oid, Relation, Role, Schema, ScramVerifier};
+use super::{
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Object, Oid, Relation,
+    Role, Schema, ScramVerifier,
+};
 use crate::EngineResult;
 
 /// Raise this when a stored struct changes: the encoding is positional.
@@ -229,7 +232,13 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         verifier: Some(ScramVerifier::from_password(password, rand::random())),
         ..Role::new(owner, user)
     };
-    let database = Database { name: DATABASE_NAME.into(), owner, acl: None, comment: None, default_grants: Vec::new() };
+    let database = Database {
+        name: DATABASE_NAME.into(),
+        owner,
+        acl: None,
+        comment: None,
+        default_grants: Vec::new(),
+    };
     for object in [Object::from(superuser), Schema::public().into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }

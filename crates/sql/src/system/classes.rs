@@ -89,13 +89,19 @@ pub(super) fn relkind(relation: &Relation) -> &'static str {
 }
 
 pub(super) fn is_primary(table: &Relation, index: &Index) -> bool {
-    table.table().and_then(|table| table.primary_key.as_ref()).is_some_and(|key| key.oid == index.oid)
+    table
+        .table()
+        .and_then(|table| table.primary_key.as_ref())
+        .is_some_and(|key| key.oid == index.oid)
 }
 
 /// PostgreSQL enforces foreign keys with triggers, and psql lists them only if this is true.
 pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
     relation.table().is_some_and(|table| {
-        table.triggers.len() + table.foreign_keys.len() + cx.catalog.references_to(relation.oid).len() > 0
+        table.triggers.len()
+            + table.foreign_keys.len()
+            + cx.catalog.references_to(relation.oid).len()
+            > 0
     })
 }
 
@@ -126,8 +132,22 @@ fn classes(cx: &Context) -> Vec<Row> {
             let (oid, columns) = (index.oid, (index.keys.len() + index.include.len()) as i64);
             let (schema, owner, null) = (relation.schema, relation.owner, || Value::Null);
             row![
-                oid, &*index.name, schema, 0, owner, BTREE, oid, false, "i", columns, 0, false,
-                false, "n", null(), null()
+                oid,
+                &*index.name,
+                schema,
+                0,
+                owner,
+                BTREE,
+                oid,
+                false,
+                "i",
+                columns,
+                0,
+                false,
+                false,
+                "n",
+                null(),
+                null()
             ]
         }));
     }
@@ -241,5 +261,8 @@ fn sequences(cx: &Context) -> Vec<Row> {
 
 /// A view's rule has the view's own oid.
 fn rules(cx: &Context) -> Vec<Row> {
-    cx.catalog.relations().filter_map(|it| Some(row![it.oid, it.oid, &*it.view()?.query.sql])).collect()
+    cx.catalog
+        .relations()
+        .filter_map(|it| Some(row![it.oid, it.oid, &*it.view()?.query.sql]))
+        .collect()
 }

@@ -64,7 +64,8 @@ pub(super) fn all(catalog: &Catalog) -> Vec<Constraint<'_>> {
         let Some(parts) = table.table() else { continue };
         let mut add = |oid, name, kind| all.push(Constraint { table, oid, name, kind });
         for index in parts.all_indexes() {
-            let kind = if is_primary(table, index) { Kind::Primary(index) } else { Kind::Unique(index) };
+            let kind =
+                if is_primary(table, index) { Kind::Primary(index) } else { Kind::Unique(index) };
             index.constraint.into_iter().for_each(|oid| add(oid, &index.name, kind));
         }
         parts.checks.iter().for_each(|check| add(check.oid, &check.name, Kind::Check(check)));
@@ -75,7 +76,11 @@ pub(super) fn all(catalog: &Catalog) -> Vec<Constraint<'_>> {
 
 pub(super) fn triggers(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &Trigger)> {
     catalog.user_relations().flat_map(|table| {
-        table.table().into_iter().flat_map(|parts| &parts.triggers).map(|trigger| (&**table, trigger))
+        table
+            .table()
+            .into_iter()
+            .flat_map(|parts| &parts.triggers)
+            .map(|trigger| (&**table, trigger))
     })
 }
 

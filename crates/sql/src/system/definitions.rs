@@ -85,7 +85,11 @@ fn key_source(namer: &Namer, table: &Relation, key: &IndexKey, pretty: bool) -> 
         KeySource::Expression(stored) => stored.shown(namer),
     };
     match parse_expression(&sql).map(|node| node.node) {
-        Ok(Some(NodeEnum::FuncCall(call))) if call.funcformat() != CoercionForm::CoerceSqlSyntax => sql,
+        Ok(Some(NodeEnum::FuncCall(call)))
+            if call.funcformat() != CoercionForm::CoerceSqlSyntax =>
+        {
+            sql
+        }
         _ => format!("({})", expression(&sql, pretty)),
     }
 }
@@ -109,7 +113,8 @@ fn when(condition: bool, text: &str) -> &str {
 
 pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool) -> String {
     let keys = index.keys.iter().map(|key| {
-        let class = key.operator_class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
+        let class =
+            key.operator_class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
         let order = match (key.descending, key.nulls_first) {
             (false, false) => "",
             (false, true) => " NULLS FIRST",
@@ -166,14 +171,19 @@ fn constraint(namer: &Namer, constraint: &Constraint, pretty: bool) -> String {
 }
 
 pub(super) fn trigger_events(trigger: &Trigger) -> impl Iterator<Item = &'static str> {
-    let events =
-        [(trigger.on_insert, "INSERT"), (trigger.on_delete, "DELETE"), (trigger.on_update, "UPDATE")];
+    let events = [
+        (trigger.on_insert, "INSERT"),
+        (trigger.on_delete, "DELETE"),
+        (trigger.on_update, "UPDATE"),
+    ];
     events.into_iter().filter(|event| event.0).map(|event| event.1)
 }
 
 pub(super) fn trigger_action(namer: &Namer, trigger: &Trigger) -> String {
-    let function = namer.catalog.function(trigger.function).map(|function| namer.function(function));
-    let arguments: Vec<_> = trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
+    let function =
+        namer.catalog.function(trigger.function).map(|function| namer.function(function));
+    let arguments: Vec<_> =
+        trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
     format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))
 }
 
@@ -217,10 +227,13 @@ fn arguments(namer: &Namer, function: &Function, with_defaults: bool) -> String 
 }
 
 fn result(namer: &Namer, function: &Function) -> Option<String> {
-    let columns = function.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
+    let columns =
+        function.parameters.iter().filter(|parameter| parameter.mode == ParameterMode::Table);
     let columns: Vec<_> = columns.map(|column| named_type(namer, column)).collect();
     (!function.is_procedure).then(|| match columns[..] {
-        [] => format!("{}{}", when(function.returns_set, "SETOF "), namer.ty(&function.returns, -1)),
+        [] => {
+            format!("{}{}", when(function.returns_set, "SETOF "), namer.ty(&function.returns, -1))
+        }
         _ => format!("TABLE({})", columns.join(", ")),
     })
 }
@@ -230,7 +243,8 @@ fn function(namer: &Namer, function: &Function) -> String {
     let arguments = arguments(namer, function, true);
     let mut sql = format!("CREATE OR REPLACE {} {name}({arguments})\n", noun.to_uppercase());
     sql.extend(result(namer, function).map(|result| format!(" RETURNS {result}\n")));
-    sql += if function.language == Language::Sql { " LANGUAGE sql\n" } else { " LANGUAGE plpgsql\n" };
+    sql +=
+        if function.language == Language::Sql { " LANGUAGE sql\n" } else { " LANGUAGE plpgsql\n" };
     let attributes = [
         when(function.volatility == Volatility::Immutable, " IMMUTABLE"),
         when(function.volatility == Volatility::Stable, " STABLE"),

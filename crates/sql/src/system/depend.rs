@@ -41,7 +41,9 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
     let relation = edge.dependent.relation().and_then(|oid| catalog.relation(oid));
     match (edge.dependent, edge.on, relation) {
         (_, Item::Schema(_), _) | (_, _, None) => {}
-        (Item::Relation(oid), _, Some(view)) if view.view().is_some() => from = (PG_REWRITE, oid, 0),
+        (Item::Relation(oid), _, Some(view)) if view.view().is_some() => {
+            from = (PG_REWRITE, oid, 0)
+        }
         (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
         (Item::Column(..), Item::Relation(_) | Item::Column(..), _) => return None,
         (Item::Index(_, oid), _, _) => {
@@ -54,7 +56,8 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
 
 fn dependencies(cx: &Context) -> Vec<Row> {
     let catalog = &*cx.catalog;
-    let mut all: Vec<_> = edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
+    let mut all: Vec<_> =
+        edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
     for ty in catalog.enum_types() {
         all.push(((PG_TYPE, ty.array_oid, 0), (PG_TYPE, ty.oid, 0), "i"));
     }
@@ -63,10 +66,13 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         all.push((row_type, (PG_CLASS, oid, 0), "i"));
         all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
         all.extend(relation.view().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
-        let defaults = relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
-        all.extend(defaults.map(|(id, _)| {
-            (address(Item::Default(oid, id)), address(Item::Column(oid, id)), "a")
-        }));
+        let defaults =
+            relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
+        all.extend(
+            defaults.map(|(id, _)| {
+                (address(Item::Default(oid, id)), address(Item::Column(oid, id)), "a")
+            }),
+        );
     }
     for constraint in constraints::all(catalog) {
         if let Kind::Primary(index) | Kind::Unique(index) = constraint.kind {
@@ -78,5 +84,7 @@ fn dependencies(cx: &Context) -> Vec<Row> {
     }
     all.sort_unstable();
     all.dedup();
-    all.into_iter().map(|(from, to, kind)| row![from.0, from.1, from.2, to.0, to.1, to.2, kind]).collect()
+    all.into_iter()
+        .map(|(from, to, kind)| row![from.0, from.1, from.2, to.0, to.1, to.2, kind])
+        .collect()
 }

@@ -27,7 +27,12 @@ pub struct Function {
 
 impl Function {
     /// Strict, and not a set.
-    pub(crate) fn new(name: &'static str, signature: Signature, volatility: Volatility, body: Body) -> Self {
+    pub(crate) fn new(
+        name: &'static str,
+        signature: Signature,
+        volatility: Volatility,
+        body: Body,
+    ) -> Self {
         let columns = Arc::new([]);
         Function { name, signature, strict: true, volatility, returns_set: false, columns, body }
     }

@@ -15,7 +15,8 @@ use crate::catalog::{
 };
 
 pub(super) fn relations() -> Vec<SystemRelation> {
-    const CONSTRAINT: &str = "constraint_catalog name, constraint_schema name, constraint_name name";
+    const CONSTRAINT: &str =
+        "constraint_catalog name, constraint_schema name, constraint_name name";
     const TABLE: &str = "table_catalog name, table_schema name, table_name name";
     let view = |oid, name, columns: String, rows| SystemRelation::new(oid, name, &columns, rows);
     let grants = format!(
@@ -31,19 +32,32 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              default_character_set_name name=null, sql_path varchar=null",
             schemata,
         ),
-        view(13425, "tables", format!(
-            "{TABLE}, table_type varchar, self_referencing_column_name name=null, \
+        view(
+            13425,
+            "tables",
+            format!(
+                "{TABLE}, table_type varchar, self_referencing_column_name name=null, \
              reference_generation varchar=null, user_defined_type_catalog name=null, \
              user_defined_type_schema name=null, user_defined_type_name name=null, \
              is_insertable_into varchar, is_typed varchar=NO, commit_action varchar=null"
-        ), tables),
-        view(13483, "views", format!(
-            "{TABLE}, view_definition varchar, check_option varchar=NONE, is_updatable varchar=NO, \
+            ),
+            tables,
+        ),
+        view(
+            13483,
+            "views",
+            format!(
+                "{TABLE}, view_definition varchar, check_option varchar=NONE, is_updatable varchar=NO, \
              is_insertable_into varchar=NO, is_trigger_updatable varchar=NO, \
              is_trigger_deletable varchar=NO, is_trigger_insertable_into varchar=NO"
-        ), views),
-        view(13295, "columns", format!(
-            "{TABLE}, column_name name, ordinal_position int4, column_default varchar, \
+            ),
+            views,
+        ),
+        view(
+            13295,
+            "columns",
+            format!(
+                "{TABLE}, column_name name, ordinal_position int4, column_default varchar, \
              is_nullable varchar, data_type varchar, character_maximum_length int4, \
              character_octet_length int4, numeric_precision int4, numeric_precision_radix int4, \
              numeric_scale int4, datetime_precision int4, interval_type varchar=null, \
@@ -57,21 +71,43 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              identity_generation varchar, identity_start varchar, identity_increment varchar, \
              identity_maximum varchar, identity_minimum varchar, identity_cycle varchar, \
              is_generated varchar, generation_expression varchar, is_updatable varchar"
-        ), columns),
-        view(13411, "table_constraints", format!(
-            "{CONSTRAINT}, {TABLE}, constraint_type varchar, is_deferrable varchar, \
+            ),
+            columns,
+        ),
+        view(
+            13411,
+            "table_constraints",
+            format!(
+                "{CONSTRAINT}, {TABLE}, constraint_type varchar, is_deferrable varchar, \
              initially_deferred varchar, enforced varchar=YES, nulls_distinct varchar"
-        ), table_constraints),
-        view(13329, "key_column_usage", format!(
-            "{CONSTRAINT}, {TABLE}, column_name name, ordinal_position int4, \
+            ),
+            table_constraints,
+        ),
+        view(
+            13329,
+            "key_column_usage",
+            format!(
+                "{CONSTRAINT}, {TABLE}, column_name name, ordinal_position int4, \
              position_in_unique_constraint int4"
-        ), key_columns),
-        view(13300, "constraint_column_usage", format!("{TABLE}, column_name name, {CONSTRAINT}"), used_columns),
-        view(13339, "referential_constraints", format!(
-            "{CONSTRAINT}, unique_constraint_catalog name, unique_constraint_schema name, \
+            ),
+            key_columns,
+        ),
+        view(
+            13300,
+            "constraint_column_usage",
+            format!("{TABLE}, column_name name, {CONSTRAINT}"),
+            used_columns,
+        ),
+        view(
+            13339,
+            "referential_constraints",
+            format!(
+                "{CONSTRAINT}, unique_constraint_catalog name, unique_constraint_schema name, \
              unique_constraint_name name, match_option varchar, update_rule varchar, \
              delete_rule varchar"
-        ), references),
+            ),
+            references,
+        ),
         view(13260, "check_constraints", format!("{CONSTRAINT}, check_clause varchar"), checks),
         view(13416, "table_privileges", grants.clone(), table_privileges),
         view(13421, "role_table_grants", grants, table_privileges),
@@ -179,7 +215,9 @@ fn measures(ty: &Type, typmod: i32) -> Row {
     let length = modifier.filter(|_| is_text);
     let octets = is_text.then(|| length.map_or(1 << 30, |characters| characters * 4));
     let (precision, radix, scale) = match ty {
-        Type::Int2 | Type::Int4 | Type::Int8 => (Some(i32::from(ty.length()) * 8), Some(2), Some(0)),
+        Type::Int2 | Type::Int4 | Type::Int8 => {
+            (Some(i32::from(ty.length()) * 8), Some(2), Some(0))
+        }
         Type::Float4 => (Some(24), Some(2), None),
         Type::Float8 => (Some(53), Some(2), None),
         Type::Numeric => (modifier.map(|m| m >> 16), Some(10), modifier.map(|m| m & 0xffff)),
@@ -187,7 +225,9 @@ fn measures(ty: &Type, typmod: i32) -> Row {
     };
     let fraction = match ty {
         Type::Date => Some(0),
-        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Some((typmod & 0xffff).min(6)),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
+            Some((typmod & 0xffff).min(6))
+        }
         _ => None,
     };
     row![length, octets, precision, radix, scale, fraction]
@@ -204,11 +244,14 @@ fn columns(cx: &Context) -> Vec<Row> {
 
 fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
     let column = &table.columns[id];
-    let expression = visible_default(column).map(|it| definitions::expression(&it.shown(namer), false));
-    let (default, generation) = if column.generated { (None, expression) } else { (expression, None) };
+    let expression =
+        visible_default(column).map(|it| definitions::expression(&it.shown(namer), false));
+    let (default, generation) =
+        if column.generated { (None, expression) } else { (expression, None) };
     let type_schema = cx.catalog.type_definition(column.ty.oid()).and_then(|it| it.schema());
     let sequence = column.identity.and_then(|_| cx.catalog.sequence_of(table.oid, id)?.sequence());
-    let bound = |pick: fn(&crate::catalog::Sequence) -> i64| sequence.map(|it| pick(it).to_string());
+    let bound =
+        |pick: fn(&crate::catalog::Sequence) -> i64| sequence.map(|it| pick(it).to_string());
     [
         table_name(cx, table),
         row![&*column.name, attnum(id), default, yes(!column.not_null), data_type(&column.ty)],
@@ -217,7 +260,11 @@ fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
         row![
             attnum(id).to_string(),
             yes(column.identity.is_some()),
-            column.identity.map(|kind| if kind == Identity::Always { "ALWAYS" } else { "BY DEFAULT" }),
+            column.identity.map(|kind| if kind == Identity::Always {
+                "ALWAYS"
+            } else {
+                "BY DEFAULT"
+            }),
             bound(|it| it.start),
             bound(|it| it.increment),
             bound(|it| it.max),
@@ -242,7 +289,8 @@ fn table_constraints(cx: &Context) -> Vec<Row> {
         let key = constraint.foreign_key();
         let deferrable = yes(key.is_some_and(|key| key.deferrable));
         let deferred = yes(key.is_some_and(|key| key.initially_deferred));
-        [name, table_name(cx, constraint.table), row![kind, deferrable, deferred, nulls_distinct]].concat()
+        [name, table_name(cx, constraint.table), row![kind, deferrable, deferred, nulls_distinct]]
+            .concat()
     });
     let implied = not_null_constraints(cx).map(|(name, table, _)| {
         [name, table_name(cx, table), row!["CHECK", "NO", "NO", Value::Null]].concat()
@@ -270,7 +318,9 @@ fn used_columns(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for (name, constraint) in visible_constraints(cx) {
         let key = constraint.foreign_key();
-        let parent = key.and_then(|key| Some((&**cx.catalog.relation(key.parent)?, key.parent_columns.clone())));
+        let parent = key.and_then(|key| {
+            Some((&**cx.catalog.relation(key.parent)?, key.parent_columns.clone()))
+        });
         let (table, columns) = parent.unwrap_or((constraint.table, constraint.columns()));
         rows.extend(columns.into_iter().map(|id| {
             [table_name(cx, table), row![&*table.columns[id].name], name.clone()].concat()
@@ -283,7 +333,8 @@ fn references(cx: &Context) -> Vec<Row> {
     let describe = |(own_name, constraint): (Row, Constraint)| {
         let key = constraint.foreign_key()?;
         let (parent, index) = cx.catalog.index(key.parent_index)?;
-        let unique = index.constraint.map_or(vec![Value::Null; 3], |_| name(cx, parent.schema, &index.name));
+        let unique =
+            index.constraint.map_or(vec![Value::Null; 3], |_| name(cx, parent.schema, &index.name));
         let matching = if key.match_full { "FULL" } else { "NONE" };
         let rules = row![matching, spelling(key.on_update).1, spelling(key.on_delete).1];
         Some([own_name, unique, rules].concat())
@@ -307,12 +358,17 @@ fn table_privileges(cx: &Context) -> Vec<Row> {
     for table in visible_tables(cx) {
         for grant in table.grants() {
             let is_party = |role| role == PUBLIC || catalog.acts_as(cx.path.role, role);
-            let grantee = if grant.grantee == PUBLIC { "PUBLIC" } else { catalog.role_name(grant.grantee) };
+            let grantee =
+                if grant.grantee == PUBLIC { "PUBLIC" } else { catalog.role_name(grant.grantee) };
             let keywords = grant.privileges.keywords();
-            rows.extend(keywords.filter(|_| is_party(grant.grantee) || is_party(table.owner)).map(|keyword| {
-                let rest = row![keyword, yes(grant.grantee == table.owner), yes(keyword == "SELECT")];
-                [row![catalog.role_name(table.owner), grantee], table_name(cx, table), rest].concat()
-            }));
+            rows.extend(keywords.filter(|_| is_party(grant.grantee) || is_party(table.owner)).map(
+                |keyword| {
+                    let rest =
+                        row![keyword, yes(grant.grantee == table.owner), yes(keyword == "SELECT")];
+                    [row![catalog.role_name(table.owner), grantee], table_name(cx, table), rest]
+                        .concat()
+                },
+            ));
         }
     }
     rows
@@ -321,8 +377,10 @@ fn table_privileges(cx: &Context) -> Vec<Row> {
 fn sequences(cx: &Context) -> Vec<Row> {
     let describe = |relation: &Arc<Relation>| {
         let it = relation.sequence().filter(|_| !cx.catalog.is_identity_sequence(relation))?;
-        let [start, min, max, increment] = [it.start, it.min, it.max, it.increment].map(|n| n.to_string());
-        let rest = row![it.ty.to_string(), it.ty.length() * 8, start, min, max, increment, yes(it.cycle)];
+        let [start, min, max, increment] =
+            [it.start, it.min, it.max, it.increment].map(|n| n.to_string());
+        let rest =
+            row![it.ty.to_string(), it.ty.length() * 8, start, min, max, increment, yes(it.cycle)];
         Some([table_name(cx, relation), rest].concat())
     };
     cx.catalog.relations().filter(|it| is_visible(cx, &***it)).filter_map(describe).collect()
@@ -338,7 +396,13 @@ fn triggers(cx: &Context) -> Vec<Row> {
             if trigger.before { "BEFORE" } else { "AFTER" },
         ];
         rows.extend(definitions::trigger_events(trigger).map(|event| {
-            [name(cx, table.schema, &trigger.name), row![event], table_name(cx, table), rest.clone()].concat()
+            [
+                name(cx, table.schema, &trigger.name),
+                row![event],
+                table_name(cx, table),
+                rest.clone(),
+            ]
+            .concat()
         }));
     }
     rows

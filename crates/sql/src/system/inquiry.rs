@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Counter, PAGE_BYTES, TreeId};
+use ledgerline_engine::{Counter, TreeId};
+use ledgerline_log::page::PAGE_SIZE;
 use ledgerline_value::{Field, ObjectNames, Result, Type, Value, bail, state};
 
 use super::classes::PG_CLASS;
@@ -16,7 +17,8 @@ use crate::{Context, EngineResult};
 const UTF8: i64 = 6;
 
 pub(super) fn functions() -> Vec<Function> {
-    let mut all = [identity(), sequences(), names(), sizes()].into_iter().flatten().collect::<Vec<_>>();
+    let mut all =
+        [identity(), sequences(), names(), sizes()].into_iter().flatten().collect::<Vec<_>>();
     let lenient = builtins! { |cx, args|
         Stable "format_type" [(Oid, Int4)] -> Text = format_type(cx, &args[0], &args[1]);
     };
@@ -203,17 +205,20 @@ async fn bytes(cx: &mut Context, trees: Vec<TreeId>) -> Result<i64> {
     for tree in trees {
         pages += cx.txn.tree_size(tree).await.sql()?.pages as i64;
     }
-    Ok(pages * PAGE_BYTES as i64)
+    Ok(pages * PAGE_SIZE as i64)
 }
 
 fn option_fields() -> Arc<[Field]> {
-    Arc::new(["option_name", "option_value"].map(|name| Field { name: name.into(), ty: Type::Text }))
+    Arc::new(
+        ["option_name", "option_value"].map(|name| Field { name: name.into(), ty: Type::Text }),
+    )
 }
 
 fn options_to_table(options: &Value) -> Value {
     let items = options.as_array().into_iter().flat_map(|array| array.items());
     Value::array(items.map(|item| {
-        let (name, value) = text(item).split_once('=').map_or((text(item), None), |(n, v)| (n, Some(v)));
+        let (name, value) =
+            text(item).split_once('=').map_or((text(item), None), |(n, v)| (n, Some(v)));
         Value::record(option_fields(), vec![name.into(), value.into()])
     }))
 }

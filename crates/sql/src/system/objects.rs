@@ -113,7 +113,14 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 
 fn role_relations() -> Vec<SystemRelation> {
     fn attributes(role: &Role) -> Row {
-        row![&*role.name, role.superuser, role.inherit, role.create_role, role.create_db, role.login]
+        row![
+            &*role.name,
+            role.superuser,
+            role.inherit,
+            role.create_role,
+            role.create_db,
+            role.login
+        ]
     }
     vec![
         SystemRelation::new(
@@ -124,7 +131,10 @@ fn role_relations() -> Vec<SystemRelation> {
              rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz=null",
             |cx| {
                 let verifier = |role: &Role| row![role.verifier.as_ref().map(|it| it.to_text())];
-                cx.catalog.roles().map(|it| [row![it.oid], attributes(it), verifier(it)].concat()).collect()
+                cx.catalog
+                    .roles()
+                    .map(|it| [row![it.oid], attributes(it), verifier(it)].concat())
+                    .collect()
             },
         )
         .for_superusers(),
@@ -137,7 +147,9 @@ fn role_relations() -> Vec<SystemRelation> {
              rolconfig _text, oid oid",
             |cx| {
                 let roles = cx.catalog.roles();
-                roles.map(|it| [attributes(it), row![settings(&it.settings), it.oid]].concat()).collect()
+                roles
+                    .map(|it| [attributes(it), row![settings(&it.settings), it.oid]].concat())
+                    .collect()
             },
         ),
         SystemRelation::new(
@@ -159,15 +171,23 @@ fn role_relations() -> Vec<SystemRelation> {
             "roleid oid, member oid, grantor oid, admin_option bool",
             |cx| {
                 let of = |role: &Role| -> Vec<Row> {
-                    role.member_of.iter().map(|it| row![it.role, role.oid, it.grantor, it.admin]).collect()
+                    role.member_of
+                        .iter()
+                        .map(|it| row![it.role, role.oid, it.grantor, it.admin])
+                        .collect()
                 };
                 cx.catalog.roles().flat_map(|role| of(role)).collect()
             },
         ),
-        SystemRelation::new(2964, "pg_db_role_setting", "setdatabase oid=0, setrole oid, setconfig _text", |cx| {
-            let roles = cx.catalog.roles().filter(|role| !role.settings.is_empty());
-            roles.map(|role| row![role.oid, settings(&role.settings)]).collect()
-        }),
+        SystemRelation::new(
+            2964,
+            "pg_db_role_setting",
+            "setdatabase oid=0, setrole oid, setconfig _text",
+            |cx| {
+                let roles = cx.catalog.roles().filter(|role| !role.settings.is_empty());
+                roles.map(|role| row![role.oid, settings(&role.settings)]).collect()
+            },
+        ),
     ]
 }
 
@@ -181,7 +201,8 @@ fn describe_function(namer: &Namer, function: &Function) -> Row {
         ParameterMode::Table => "t",
     });
     let has_names = parameters().any(|parameter| !parameter.name.is_empty());
-    let defaults: Vec<_> = parameters().flat_map(|it| &it.default).map(|it| it.shown(namer)).collect();
+    let defaults: Vec<_> =
+        parameters().flat_map(|it| &it.default).map(|it| it.shown(namer)).collect();
     row![
         function.oid,
         &*function.name,
@@ -255,13 +276,17 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
     }
     for table in catalog.user_relations() {
         let columns = table.live_columns();
-        all.extend(columns.map(|(id, it)| (table.oid, PG_CLASS, attnum(id), it.comment.as_deref())));
+        all.extend(
+            columns.map(|(id, it)| (table.oid, PG_CLASS, attnum(id), it.comment.as_deref())),
+        );
         all.extend(table.indexes().map(|it| (it.oid, PG_CLASS, 0, it.comment.as_deref())));
     }
     all.extend(constraints::all(catalog).iter().map(|it| (it.oid, PG_CONSTRAINT, 0, it.comment())));
     let triggers = constraints::triggers(catalog);
     all.extend(triggers.map(|(_, it)| (it.oid, PG_TRIGGER, 0, it.comment.as_deref())));
     all.into_iter()
-        .filter_map(|(object, class, column, text)| Some(Comment { object, class, column, text: text? }))
+        .filter_map(|(object, class, column, text)| {
+            Some(Comment { object, class, column, text: text? })
+        })
         .collect()
 }

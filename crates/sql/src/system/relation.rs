@@ -40,7 +40,12 @@ impl SystemRelation {
     /// `columns` reads `name type, name type=constant, …`, where a constant is `null` or in the
     /// type's text form. `rows` gives the other columns, in order. Oids above that of
     /// `information_schema` are in that schema.
-    pub fn new(oid: Oid, name: &'static str, columns: &str, rows: fn(&Context) -> Vec<Row>) -> Self {
+    pub fn new(
+        oid: Oid,
+        name: &'static str,
+        columns: &str,
+        rows: fn(&Context) -> Vec<Row>,
+    ) -> Self {
         let columns = columns.split(',').map(|column| declare(column.trim())).collect();
         SystemRelation { oid, name, columns, source: Source::Now(rows), public: true }
     }
@@ -88,7 +93,10 @@ impl SystemRelation {
         let complete = |row: Row| {
             assert_eq!(row.len(), varying, "a row of {} has the wrong width", self.name);
             let mut given = row.into_iter();
-            self.columns.iter().filter_map(|(_, value)| value.clone().or_else(|| given.next())).collect()
+            self.columns
+                .iter()
+                .filter_map(|(_, value)| value.clone().or_else(|| given.next()))
+                .collect()
         };
         Ok(rows.into_iter().map(complete).collect())
     }

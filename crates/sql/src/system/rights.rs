@@ -118,9 +118,14 @@ fn question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<
 }
 
 /// Whether the role has any of the privileges; null if there is no such object.
-fn holds(cx: &Context, args: &[Value], find: fn(&Context, &Value) -> Result<Oid>) -> Result<Option<bool>> {
+fn holds(
+    cx: &Context,
+    args: &[Value],
+    find: fn(&Context, &Value) -> Result<Oid>,
+) -> Result<Option<bool>> {
     let (role, object, asked) = question(cx, args)?;
-    let Some(object) = cx.catalog.object(find(cx, object)?).and_then(|object| object.secured()) else {
+    let Some(object) = cx.catalog.object(find(cx, object)?).and_then(|object| object.secured())
+    else {
         return Ok(None);
     };
     let mut any = false;

@@ -19,7 +19,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",
             |cx| {
                 let tables = cx.catalog.relations().filter(|relation| relkind(relation) == "r");
-                let flags = |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
+                let flags =
+                    |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
                 tables.map(|table| [heading(cx, table), flags(table)].concat()).collect()
             },
         ),
@@ -51,7 +52,11 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 }
 
 fn heading(cx: &Context, relation: &Relation) -> Row {
-    row![cx.catalog.schema_name(relation.schema), &*relation.name, cx.catalog.role_name(relation.owner)]
+    row![
+        cx.catalog.schema_name(relation.schema),
+        &*relation.name,
+        cx.catalog.role_name(relation.owner)
+    ]
 }
 
 fn indexes(cx: &Context) -> Vec<Row> {
@@ -73,9 +78,19 @@ async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
         let Some(it) = relation.sequence() else { continue };
         let position = it.position(cx).await?;
         let readable = Privileges::SELECT.with(Privileges::USAGE);
-        let shown = position.called && catalog.privileges(cx.path.role, &**relation).intersects(readable);
+        let shown =
+            position.called && catalog.privileges(cx.path.role, &**relation).intersects(readable);
         let (ty, last) = (Value::Reg(it.ty.oid(), Arc::new(it.ty.to_string())), position.last);
-        let rest = row![ty, it.start, it.min, it.max, it.increment, it.cycle, it.cache, shown.then_some(last)];
+        let rest = row![
+            ty,
+            it.start,
+            it.min,
+            it.max,
+            it.increment,
+            it.cycle,
+            it.cache,
+            shown.then_some(last)
+        ];
         rows.push([heading(cx, relation), rest].concat());
     }
     Ok(rows)

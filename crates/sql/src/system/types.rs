@@ -182,7 +182,9 @@ fn labels(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for ty in cx.catalog.enum_types() {
         let labels = ty.labels.iter().zip(1_u16..);
-        rows.extend(labels.map(|(label, place)| row![label.oid, ty.oid, f32::from(place), &*label.name]));
+        rows.extend(
+            labels.map(|(label, place)| row![label.oid, ty.oid, f32::from(place), &*label.name]),
+        );
     }
     rows
 }
@@ -199,7 +201,8 @@ fn default_class(ty: &Type) -> Oid {
 }
 
 pub(super) fn operator_class(key: &IndexKey) -> Oid {
-    let named = PATTERN_CLASSES.into_iter().find(|class| key.operator_class.as_deref() == Some(class.1));
+    let named =
+        PATTERN_CLASSES.into_iter().find(|class| key.operator_class.as_deref() == Some(class.1));
     named.map_or_else(|| default_class(&key.ty), |class| class.0)
 }
 
@@ -212,5 +215,7 @@ fn operator_classes(_: &Context) -> Vec<Row> {
         let name = format!("{}_ops", ty.name().trim_start_matches("any"));
         row![default_class(ty), BTREE, name, ty.oid(), true]
     });
-    defaults.chain(PATTERN_CLASSES.map(|(oid, name, ty)| row![oid, BTREE, name, ty.oid(), false])).collect()
+    defaults
+        .chain(PATTERN_CLASSES.map(|(oid, name, ty)| row![oid, BTREE, name, ty.oid(), false]))
+        .collect()
 }
