@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use disk::{Disk, File};
 pub use futures::future::BoxFuture;
-pub use metrics::{Counter, Gauge, Histogram, Metrics};
+pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
 pub use time::Instant;
 

@@ -34,7 +34,9 @@ enum Series {
     Counter(Counter),
     Gauge(Gauge),
     Sampled(Arc<dyn Fn() -> f64 + Send + Sync>),
+    SampledCounter(Arc<dyn Fn() -> u64 + Send + Sync>),
     Histogram(Histogram),
+    SampledHistogram(Arc<dyn Fn() -> Distribution + Send + Sync>),
 }
 
 impl Metrics {
@@ -77,8 +79,31 @@ impl Metrics {
         help: &'static str,
         sample: impl Fn() -> f64 + Send + Sync + 'static,
     ) {
-        let series = BTreeMap::from([(Labels::new(), Series::Sampled(Arc::new(sample)))]);
-        self.0.lock().insert(name, Family { help, series });
+        self.replace(name, help, Series::Sampled(Arc::new(sample)));
+    }
+
+    /// A counter that is kept elsewhere.
+    pub fn sampled_counter(
+        &self,
+        name: &'static str,
+        help: &'static str,
+        sample: impl Fn() -> u64 + Send + Sync + 'static,
+    ) {
+        self.replace(name, help, Series::SampledCounter(Arc::new(sample)));
+    }
+
+    /// A histogram that is kept elsewhere.
+    pub fn sampled_histogram(
+        &self,
+        name: &'static str,
+        help: &'static str,
+        sample: impl Fn() -> Distribution + Send + Sync + 'static,
+    ) {
+        self.replace(name, help, Series::SampledHistogram(Arc::new(sample)));
+    }
+
+    fn replace(&self, name: &'static str, help: &'static str, series: Series) {
+        self.0.lock().insert(name, Family { help, series: [(Labels::new(), series)].into() });
     }
 
     /// A distribution of durations. By convention its name ends in `_seconds`.
@@ -87,27 +112,6 @@ impl Metrics {
             Series::Histogram(histogram) => histogram,
             _ => panic!("metric {name} is not a histogram"),
         }
-    }
-
-    /// Every counter and gauge, summed over its labels.
-    pub fn values(&self) -> BTreeMap<&'static str, f64> {
-        let value = |series: &Series| match series {
-            Series::Counter(counter) => Some(counter.get() as f64),
-            Series::Gauge(gauge) => Some(gauge.get() as f64),
-            Series::Sampled(sample) => Some(sample()),
-            Series::Histogram(_) => None,
-        };
-        let sum = |family: Family| family.series.values().map(value).sum::<Option<f64>>();
-        self.families().into_iter().filter_map(|(name, it)| Some((name, sum(it)?))).collect()
-    }
-
-    /// Every histogram's counts, by bucket.
-    pub fn distributions(&self) -> BTreeMap<&'static str, Vec<u64>> {
-        let counts = |family: Family| match family.series.values().next() {
-            Some(Series::Histogram(histogram)) => Some(histogram.counts()),
-            _ => None,
-        };
-        self.families().into_iter().filter_map(|(name, it)| Some((name, counts(it)?))).collect()
     }
 
     /// The text that Prometheus scrapes.
@@ -149,8 +153,8 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for (name, family) in self.families() {
             let kind = match family.series.values().next() {
-                Some(Series::Counter(_)) => MetricType::Counter,
-                Some(Series::Histogram(_)) => MetricType::Histogram,
+                Some(Series::Counter(_) | Series::SampledCounter(_)) => MetricType::Counter,
+                Some(Series::Histogram(_) | Series::SampledHistogram(_)) => MetricType::Histogram,
                 _ => MetricType::Gauge,
             };
             let mut encoder = encoder.encode_descriptor(name, family.help, None, kind)?;
@@ -172,14 +176,40 @@ impl Series {
             Self::Counter(it) => encoder.encode_counter::<NoLabelSet, _, u64>(&it.get(), None),
             Self::Gauge(gauge) => encoder.encode_gauge(&gauge.get()),
             Self::Sampled(sample) => encoder.encode_gauge(&sample()),
-            Self::Histogram(histogram) => {
-                let counts = histogram.counts();
-                let buckets: Vec<_> =
-                    (0..BUCKETS).map(|at| (upper_bound(at), counts[at])).collect();
-                let sum = histogram.0.micros.load(Relaxed) as f64 / 1e6;
-                encoder.encode_histogram::<NoLabelSet>(sum, counts.iter().sum(), &buckets, None)
-            }
+            Self::SampledCounter(it) => encoder.encode_counter::<NoLabelSet, _, u64>(&it(), None),
+            Self::Histogram(histogram) => histogram.distribution().encode(encoder),
+            Self::SampledHistogram(sample) => sample().encode(encoder),
         }
+    }
+}
+
+/// A reading of a histogram, in seconds.
+pub struct Distribution {
+    /// Each upper bound, with the count above the bound before it. The last bound is `f64::MAX`.
+    pub buckets: Vec<(f64, u64)>,
+    pub sum: f64,
+}
+
+impl Distribution {
+    /// An estimate, which takes each bucket to be evenly filled.
+    pub fn quantile(&self, quantile: f64) -> Option<f64> {
+        let (mut rank, mut low) = (self.count() as f64 * quantile, 0.0);
+        for &(high, count) in &self.buckets {
+            if count > 0 && rank <= count as f64 {
+                let width = if high == f64::MAX { 0.0 } else { high - low };
+                return Some(low + width * rank / count as f64);
+            }
+            (rank, low) = (rank - count as f64, high);
+        }
+        None
+    }
+
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().map(|bucket| bucket.1).sum()
+    }
+
+    fn encode(&self, encoder: &mut prometheus_client::encoding::MetricEncoder) -> fmt::Result {
+        encoder.encode_histogram::<NoLabelSet>(self.sum, self.count(), &self.buckets, None)
     }
 }
 
@@ -217,21 +247,10 @@ impl Histogram {
         self.0.micros.fetch_add(micros.wrapping_mul(count), Relaxed);
     }
 
-    pub fn counts(&self) -> Vec<u64> {
-        self.0.counts.iter().map(|count| count.load(Relaxed)).collect()
-    }
-
-    /// An estimate in seconds from bucket counts, which may be the difference of two readings.
-    pub fn quantile(counts: &[u64], quantile: f64) -> Option<f64> {
-        let mut rank = counts.iter().sum::<u64>() as f64 * quantile;
-        for (at, &count) in counts.iter().enumerate().filter(|(_, count)| **count > 0) {
-            if rank <= count as f64 {
-                let low = at.checked_sub(1).map_or(0.0, upper_bound);
-                return Some(low + (upper_bound(at.min(BUCKETS - 2)) - low) * rank / count as f64);
-            }
-            rank -= count as f64;
-        }
-        None
+    pub fn distribution(&self) -> Distribution {
+        let bucket = |at| (upper_bound(at), self.0.counts[at].load(Relaxed));
+        let sum = self.0.micros.load(Relaxed) as f64 / 1e6;
+        Distribution { buckets: (0..BUCKETS).map(bucket).collect(), sum }
     }
 }
 
@@ -263,7 +282,7 @@ mod tests {
         let histogram = Histogram::default();
         histogram.observe_many(Duration::from_millis(2), 98);
         histogram.observe_many(Duration::from_millis(50), 2);
-        let at = |quantile| Histogram::quantile(&histogram.counts(), quantile).unwrap();
+        let at = |quantile| histogram.distribution().quantile(quantile).unwrap();
         assert!((0.001536..=0.002048).contains(&at(0.5)));
         assert!((0.049152..=0.065536).contains(&at(0.99)));
     }

@@ -1,1 +1,43 @@
-fn main() {}
+//! The one binary: every role of a node, and every operator's tool.
+
+mod admin;
+mod cli;
+mod clients;
+mod config;
+mod console;
+mod control;
+mod demo;
+mod http;
+mod local;
+mod logging;
+mod metadata;
+mod node;
+mod secrets;
+mod status;
+
+use std::process::{ExitCode, exit};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    // A writer has a socket for each client and two for each storage node.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
+    // Whatever the build profile, a broken invariant stops the process and not just one thread.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        exit(101);
+    }));
+
+    match cli::run(cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -41,11 +41,17 @@ const START_DELAY: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub struct Live {
     pub ledger: Arc<Ledger>,
-    pub last_second: Mutex<Option<Period>>,
+    last_second: Mutex<Period>,
+    ticked: Notify,
     stop: Notify,
 }
 
 impl Live {
+    pub async fn next_second(&self) -> Period {
+        self.ticked.notified().await;
+        self.last_second.lock().clone()
+    }
+
     /// Ends the run early. It still settles what is in flight, and checks the ledger.
     pub fn stop(&self) {
         self.stop.notify_one();
@@ -183,7 +189,8 @@ impl Drivers {
             }
             let tallies = self.collect(at(second));
             timeline.push(period(&tallies, second, 1));
-            *live.last_second.lock() = timeline.last().cloned();
+            *live.last_second.lock() = period(&tallies, second, 1);
+            live.ticked.notify_one();
             add(&mut window, &tallies);
             if second > args.warmup {
                 add(&mut overall, &tallies);

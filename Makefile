@@ -1,0 +1,26 @@
+DIR ?= data
+LEDGERLINE := target/release/ledgerline
+
+.PHONY: run demo stop build test lint
+
+run: build ## Start a cluster in the background
+	$(LEDGERLINE) up --dir $(DIR) --detach
+
+demo: build ## A cluster under load, with the console, to break and watch heal
+	$(LEDGERLINE) demo
+
+stop: ## Stop the cluster, and keep its data
+	$(LEDGERLINE) down --dir $(DIR)
+
+build:
+	@scripts/setup.sh run
+	cargo build --release --locked -p ledgerline
+
+test: ## Every test, optimised because many run whole clusters
+	@scripts/setup.sh test
+	cargo test --workspace --locked --profile quick --no-fail-fast
+
+lint:
+	@scripts/setup.sh test
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings

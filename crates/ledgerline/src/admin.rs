@@ -1,0 +1,119 @@
+//! Operators' commands that change a running cluster.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use ledgerline_protocol::layout::COPIES_PER_ZONE;
+use ledgerline_protocol::metadata::DATABASE_PREFIX;
+use ledgerline_volume::admin;
+use tokio::time::sleep;
+
+use crate::control::{Answer, Call};
+use crate::local;
+use crate::status::{NodeRole, Observer, Status};
+
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(15);
+const STOP_LIMIT: Duration = Duration::from_secs(2);
+const QUICK_POLL: Duration = Duration::from_millis(10);
+const DRAIN_POLL: Duration = Duration::from_millis(250);
+
+pub async fn switchover(observer: &Observer, to: Option<String>) -> anyhow::Result<()> {
+    let before = observer.observe(false).await;
+    let writer = before.writer().context("there is no writer; see `ledgerline status`")?;
+    if to.as_ref() == Some(&writer.name) {
+        println!("{} is the writer already", writer.name);
+        return Ok(());
+    }
+    let (started, call) = (Instant::now(), Call::HandOver { to });
+    let successor = match observer.caller.call(&writer.address, &call, HAND_OVER_LIMIT).await {
+        Some(Answer::HandedTo(name)) => before.node(&name)?,
+        Some(Answer::Refused(why)) => bail!(why),
+        _ => bail!("{} did not answer; see `ledgerline status`", writer.name),
+    };
+    while started.elapsed() < HAND_OVER_LIMIT {
+        let report = observer.report(&successor.address, false).await;
+        if let Some(db) = report.and_then(|report| report.db).filter(|db| db.takes_writes()) {
+            let (name, epoch, took) = (&successor.name, db.volume.epoch.0, started.elapsed().as_millis());
+            println!("{name} is the writer, in epoch {epoch}, after {took} ms");
+            return Ok(());
+        }
+        sleep(QUICK_POLL).await;
+    }
+    bail!("{} has not taken over; see `ledgerline status`", successor.name)
+}
+
+pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
+    check_room(&observer.observe(false).await, name)?;
+    admin::drain(&*observer.meta, name).await?;
+    if !wait {
+        return Ok(());
+    }
+    let total = admin::segments_on(&*observer.meta, name).await? as u64;
+    let template = "draining {msg} {wide_bar} {pos}/{len} segments, {eta} left";
+    let bar = ProgressBar::new(total).with_style(ProgressStyle::with_template(template)?);
+    bar.set_message(name.to_owned());
+    loop {
+        // The drain is recorded, so it outlasts an outage of the store; so does this wait.
+        match admin::segments_on(&*observer.meta, name).await {
+            Ok(0) => break,
+            Ok(left) => bar.set_position(total.saturating_sub(left as u64)),
+            Err(_) => bar.tick(),
+        }
+        sleep(DRAIN_POLL).await;
+    }
+    bar.finish_and_clear();
+    println!("{name} is empty: {total} segments moved in {:.1} s", bar.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// A segment never leaves its zone, and no node holds two of one group.
+fn check_room(status: &Status, name: &str) -> anyhow::Result<()> {
+    let node = status.node(name)?;
+    ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+    let others = status.nodes.iter().filter(|other| {
+        other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
+    });
+    ensure!(
+        others.filter(|other| other.up && !other.draining).count() >= COPIES_PER_ZONE,
+        "zone {} needs two other working storage nodes to take {name}'s segments; add one first",
+        node.zone.as_deref().unwrap_or_default()
+    );
+    Ok(())
+}
+
+pub async fn undrain(observer: &Observer, name: &str) -> anyhow::Result<()> {
+    Ok(admin::undrain(&*observer.meta, name).await?)
+}
+
+pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    for name in names {
+        admin::vouch(&*observer.meta, name).await?;
+    }
+    Ok(())
+}
+
+pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    let node = status.node(name)?;
+    match node.role {
+        NodeRole::Meta => bail!("a cluster cannot do without its metadata store"),
+        NodeRole::Storage => drain(observer, name, true).await?,
+        NodeRole::Writer => switchover(observer, None).await?,
+        NodeRole::Replica => {}
+    }
+    match &observer.dir {
+        Some(dir) => local::forget(dir, name).await?,
+        None => drop(observer.caller.call(&node.address, &Call::Stop, STOP_LIMIT).await),
+    }
+    if node.role == NodeRole::Storage {
+        admin::remove(&*observer.meta, name).await?;
+    } else {
+        let key = format!("{DATABASE_PREFIX}{name}");
+        while let Some(entry) = observer.meta.get(&key).await? {
+            let _deleted_or_rewritten = observer.meta.delete_if(&key, entry.version).await?;
+        }
+    }
+    println!("{name} is removed");
+    Ok(())
+}

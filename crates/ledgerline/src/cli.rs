@@ -1,0 +1,235 @@
+//! The subcommands. `docs/cli.md` lists those that scripts rely on.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use clap::error::{ContextKind, ErrorKind};
+use clap::{Parser, Subcommand};
+
+use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
+use crate::status::Observer;
+use crate::{admin, clients, demo, local, node, secrets};
+
+/// A relational database that ships only its log. Clients speak PostgreSQL.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Watch a cluster under load in the console, break it, and see it heal
+    Demo(demo::Args),
+    /// Create a cluster on this machine, or restart the one in the folder
+    Up {
+        #[arg(long)]
+        dir: PathBuf,
+        /// Return once a commit would succeed, and leave the cluster running
+        #[arg(long)]
+        detach: bool,
+        #[command(flatten)]
+        shape: local::Shape,
+    },
+    /// Stop every process of a local cluster, and keep its data
+    Down {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Start a node of a local cluster, on whatever its data folder now holds
+    Start {
+        name: String,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Add a replica or a storage node to a local cluster, while it runs
+    Add {
+        #[arg(value_parser = ["replica", "storage"])]
+        kind: String,
+        /// [default: the one with the fewest]
+        #[arg(long, value_parser = local::ZONES)]
+        zone: Option<String>,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Show the cluster's state, what is wrong, and what is being done about it
+    Status {
+        #[arg(long)]
+        json: bool,
+        /// List every storage node, however many there are
+        #[arg(long)]
+        all: bool,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Open a SQL prompt on the writer
+    Psql {
+        #[command(flatten)]
+        cluster: Locate,
+        /// Passed on to psql, after `--`
+        #[arg(last = true)]
+        arguments: Vec<String>,
+    },
+    /// Load Farepath into any PostgreSQL-protocol server, drive it, and check the ledger
+    Bench {
+        #[command(flatten)]
+        args: ledgerline_audit::bench::Args,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Make a replica the writer
+    Switchover {
+        /// [default: the one that is furthest along]
+        #[arg(long, value_name = "NAME")]
+        to: Option<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Move every segment off a storage node
+    Drain {
+        name: String,
+        /// Return at once, and let the move go on
+        #[arg(long)]
+        no_wait: bool,
+        /// Let the node hold segments again
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Take a node out for good: a writer hands over first, and a storage node is drained first
+    Remove {
+        name: String,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// State that these nodes' disks lost nothing, so that recovery need not wait for a fourth copy.
+    /// If that is untrue, acknowledged commits can be lost
+    Vouch {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Make a cluster's certificates, password and console token, or issue a new node certificate
+    Certs {
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Names and addresses by which clients reach database nodes, and nodes reach etcd
+        #[arg(long, value_delimiter = ',')]
+        hosts: Vec<String>,
+    },
+    /// Run one node of a configuration file
+    Node {
+        name: String,
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run a database node, which is a replica until it has to be the writer
+    Db(DbFlags),
+    /// Run a storage node
+    Storage(StorageFlags),
+    /// Run the embedded metadata store. Real clusters use etcd
+    Meta(MetaFlags),
+}
+
+/// A wrong flag gets one line, in place of clap's several paragraphs.
+pub fn parse() -> Command {
+    let error = match Cli::try_parse() {
+        Ok(cli) => return cli.command,
+        Err(error) => error,
+    };
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let problem: Vec<_> = text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
+    let meant = [ContextKind::SuggestedArg, ContextKind::SuggestedSubcommand];
+    match meant.into_iter().find_map(|kind| error.get(kind)) {
+        Some(meant) => eprintln!("{}; did you mean {meant}?", problem.join(" ")),
+        None => eprintln!("{}; see --help", problem.join(" ")),
+    }
+    std::process::exit(2)
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    let (cluster, node) = match command {
+        Command::Db(flags) => flags.describe()?,
+        Command::Storage(flags) => flags.describe()?,
+        Command::Meta(flags) => flags.describe()?,
+        Command::Node { name, config } => {
+            let cluster = Cluster::read(&config)?;
+            let node = cluster.node(&name)?.clone();
+            (cluster, node)
+        }
+        tool => return node::block_on(TOOL_THREADS, run_tool(tool)),
+    };
+    node::run(cluster, node)
+}
+
+/// Enough for `status` to shake hands with a thousand nodes in its two seconds.
+const TOOL_THREADS: usize = 4;
+
+async fn run_tool(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(args) => demo::run(args).await,
+        Command::Up { dir, detach, shape } => up(&dir, &shape, detach).await,
+        Command::Down { dir } => local::down(&dir).await,
+        Command::Start { name, dir } => local::start(&dir, &name).await,
+        Command::Add { kind, zone, dir } => {
+            let role = if kind == "replica" { Role::Db } else { Role::Storage };
+            println!("{}", local::add(&dir, role, zone.as_deref()).await?);
+            Ok(())
+        }
+        Command::Status { json, all, cluster } => {
+            let status = observe(cluster)?.observe(true).await.without_series();
+            let text = if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
+            // A reader that has seen enough, such as `head`, is no error.
+            writeln!(std::io::stdout(), "{text}").ok();
+            Ok(())
+        }
+        Command::Psql { cluster, arguments } => clients::psql(&observe(cluster)?, &arguments).await,
+        Command::Bench { args, cluster } => {
+            let observer = cluster.is_given().then(|| observe(cluster)).transpose()?;
+            clients::bench(args, observer).await
+        }
+        Command::Switchover { to, cluster } => admin::switchover(&observe(cluster)?, to).await,
+        Command::Drain { name, cancel: true, cluster, .. } => admin::undrain(&observe(cluster)?, &name).await,
+        Command::Drain { name, no_wait, cluster, .. } => admin::drain(&observe(cluster)?, &name, !no_wait).await,
+        Command::Remove { name, cluster } => admin::remove(&observe(cluster)?, &name).await,
+        Command::Vouch { names, cluster } => admin::vouch(&observe(cluster)?, &names).await,
+        Command::Certs { out, hosts } => {
+            secrets::create(&out, &hosts)?;
+            println!("Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.", out.display());
+            Ok(())
+        }
+        Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {
+            unreachable!("nodes are not tools")
+        }
+    }
+}
+
+fn observe(locate: Locate) -> anyhow::Result<Observer> {
+    let dir = locate.dir.clone();
+    Observer::connect(locate.cluster()?, dir.as_deref())
+}
+
+async fn up(dir: &Path, shape: &local::Shape, detach: bool) -> anyhow::Result<()> {
+    let mut signals = node::Signals::watch()?;
+    let serve = async {
+        let cluster = local::up(dir, shape).await?;
+        let observer = Observer::connect(cluster.clone(), Some(dir))?;
+        local::print_welcome(dir, &cluster, &observer.observe(false).await)?;
+        if !detach {
+            println!("\nCtrl-C stops the cluster.");
+            local::narrate(&observer).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = serve => return outcome,
+        _ = signals.next() => {}
+    }
+    local::down(dir).await
+}

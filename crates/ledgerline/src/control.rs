@@ -1,0 +1,134 @@
+//! Status and admin calls. They share each node's port, and its mutual TLS, with the protocol
+//! proper, so the credential for them is the cluster's certificate.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{BoxFuture, Inbox, Link, Network};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::config::Address;
+use crate::status::Report;
+
+/// The first byte of every other message is a format version, which is never this.
+const TAG: u8 = 0xff;
+const MAX_CALLS_IN_PROGRESS: usize = 64;
+const BROKEN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// With recent events and traffic, if `history` is set.
+    Report { history: bool },
+    HandOver { to: Option<String> },
+    /// As on SIGTERM.
+    Stop,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Report(Box<Report>),
+    HandedTo(String),
+    Stopping,
+    Refused(String),
+}
+
+pub type Handler = Arc<dyn Fn(Call) -> BoxFuture<'static, Answer> + Send + Sync>;
+
+/// JSON, so that tools and nodes of neighbouring versions understand each other during an upgrade.
+fn encode(id: u64, body: &impl Serialize) -> Bytes {
+    let mut bytes = vec![TAG];
+    serde_json::to_writer(&mut bytes, &(id, body)).expect("plain data can be encoded");
+    bytes.into()
+}
+
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<(u64, T)> {
+    serde_json::from_slice(message.strip_prefix(&[TAG])?).ok()
+}
+
+/// A network whose listener answers control calls itself, and passes everything else on.
+pub struct Controlled {
+    pub inner: Arc<dyn Network>,
+    pub handler: Handler,
+}
+
+impl Network for Controlled {
+    fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
+        let (handler, slots) = (self.handler.clone(), Arc::new(Semaphore::new(MAX_CALLS_IN_PROGRESS)));
+        let sort = move |link: &Link, message: Bytes| {
+            if message.first() != Some(&TAG) {
+                return inbox(link, message);
+            }
+            if let (Some((id, call)), Ok(slot)) = (decode(&message), slots.clone().try_acquire_owned()) {
+                let (link, answer) = (link.clone(), handler(call));
+                tokio::spawn(async move {
+                    link.send(encode(id, &answer.await));
+                    drop(slot);
+                });
+            }
+        };
+        self.inner.listen(address, Arc::new(sort))
+    }
+
+    fn dial(&self, address: &str, inbox: Inbox) -> Link {
+        self.inner.dial(address, inbox)
+    }
+}
+
+type Waiting = Arc<Mutex<HashMap<u64, oneshot::Sender<Answer>>>>;
+
+pub struct Caller {
+    network: Arc<dyn Network>,
+    links: Mutex<HashMap<Address, Link>>,
+    waiting: Waiting,
+    next_id: AtomicU64,
+}
+
+impl Caller {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self { network, links: Mutex::default(), waiting: Arc::default(), next_id: AtomicU64::new(0) }
+    }
+
+    /// `None` if the node refuses connections, or says nothing for `limit`.
+    pub async fn call(&self, address: &Address, call: &Call, limit: Duration) -> Option<Answer> {
+        let (link, id) = (self.link(address), self.next_id.fetch_add(1, Relaxed));
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.lock().insert(id, sender);
+        let broken = async {
+            let sent = link.send(encode(id, call));
+            while sent && !link.is_broken() {
+                tokio::time::sleep(BROKEN_CHECK_INTERVAL).await;
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = receiver => answer.ok(),
+            _ = tokio::time::timeout(limit, broken) => None,
+        };
+        self.waiting.lock().remove(&id);
+        if answer.is_none() {
+            // The next call dials afresh, and a node that has left is not dialled for ever.
+            self.links.lock().remove(address);
+        }
+        answer
+    }
+
+    fn link(&self, address: &Address) -> Link {
+        let waiting = self.waiting.clone();
+        let deliver = move |_: &Link, message: Bytes| {
+            if let Some((id, answer)) = decode(&message)
+                && let Some(caller) = waiting.lock().remove(&id)
+            {
+                caller.send(answer).ok();
+            }
+        };
+        let dial = || self.network.dial(&address.to_string(), Arc::new(deliver));
+        self.links.lock().entry(address.clone()).or_insert_with(dial).clone()
+    }
+}

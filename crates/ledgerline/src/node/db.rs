@@ -1,0 +1,185 @@
+//! A database node: the volume under the engine under the SQL server.
+
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::get;
+use ledgerline_engine::Engine;
+use ledgerline_host::{Host, Metrics};
+use ledgerline_protocol::layout::COPIES;
+use ledgerline_server::{self as server, Server, Superuser};
+use ledgerline_volume::status::Role;
+use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::traffic::{self, History};
+use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
+use crate::secrets::{DATABASE, SUPERUSER};
+use crate::status::{DbReport, Observer};
+use crate::{console, metadata};
+
+/// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
+const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
+const RETIRE_POLL: Duration = Duration::from_millis(5);
+
+pub struct Db {
+    pub volume: Volume,
+    engine: Arc<Engine>,
+    server: Server,
+    history: Mutex<History>,
+}
+
+impl Db {
+    pub fn start(cluster: &Cluster, node: &Node, host: &Host, url: String) -> anyhow::Result<Arc<Self>> {
+        let server_config = server_config(cluster, node)?;
+        let volume = Volume::new(host.clone(), metadata::connect(cluster, host)?, volume_config(cluster, node, url));
+        let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
+        let engine_config = ledgerline_engine::Config { cache_bytes, ..Default::default() };
+        let engine = Engine::new(host.clone(), engine_config, volume.pages());
+        let server = Server::start(engine.clone(), server_config)
+            .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
+        volume.start(engine.clone())?;
+
+        let db = Arc::new(Self { volume, engine, server, history: Mutex::default() });
+        db.export(&host.metrics);
+        let sampled = db.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(traffic::until_next_second()).await;
+                let (stats, status) = (sampled.server.stats(), sampled.volume.status());
+                sampled.history.lock().record(stats, status.fleet.as_ref());
+            }
+        });
+        Ok(db)
+    }
+
+    pub fn report(&self, with_traffic: bool) -> DbReport {
+        let (volume, history) = (self.volume.status(), self.history.lock());
+        DbReport {
+            volume,
+            readable: self.engine.check_readable().is_ok(),
+            connections: self.server.stats().connections,
+            repair: history.repair(),
+            traffic: history.traffic(with_traffic),
+        }
+    }
+
+    /// Checks for load balancers, which need no credential, and the console, if there is a token.
+    pub fn routes(self: &Arc<Self>, cluster: &Cluster, host: &Host) -> anyhow::Result<Router> {
+        let check = |passes: fn(&DbReport) -> bool| {
+            let db = self.clone();
+            get(async move || match passes(&db.report(false)) {
+                true => (StatusCode::OK, "yes\n"),
+                false => (StatusCode::SERVICE_UNAVAILABLE, "no\n"),
+            })
+        };
+        let checks = Router::new()
+            .route("/writer", check(DbReport::takes_writes))
+            .route("/replica", check(DbReport::is_fresh_replica));
+        match cluster.console_token() {
+            Ok(token) => {
+                let observer = Arc::new(Observer::on(host, cluster.clone(), None)?);
+                Ok(checks.merge(console::routes(console::status_api(observer), &token)))
+            }
+            Err(_) if cluster.secrets.is_none() => Ok(checks),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Hands over if this is the writer, and then lets clients go with the replies they have earned.
+    pub async fn retire(&self) {
+        let epoch = self.volume.status().epoch;
+        let hand_over = async {
+            if self.volume.hand_over(None).await.is_ok() {
+                // The successor may not have heard yet, and nobody else can tell it.
+                while self.volume.status().epoch == epoch {
+                    sleep(RETIRE_POLL).await;
+                }
+            }
+        };
+        timeout(RETIRE_STEP_LIMIT, hand_over).await.ok();
+        timeout(RETIRE_STEP_LIMIT, self.server.shutdown()).await.ok();
+    }
+
+    fn export(self: &Arc<Self>, metrics: &Metrics) {
+        let counter = |name, help, read: fn(&Self) -> u64| {
+            let db = self.clone();
+            metrics.sampled_counter(name, help, move || read(&db));
+        };
+        counter("commits", "Writing transactions acknowledged", |db| db.server.stats().commits);
+        counter("statements", "Statements run", |db| db.server.stats().statements);
+        counter("errors", "Statements that failed", |db| db.server.stats().errors);
+        counter("refusals", "Statements refused for overload or lag", |db| db.server.stats().refusals);
+        counter("failed_logins", "Logins refused", |db| db.server.stats().failed_logins);
+        counter("cache_misses", "Pages read from storage", |db| db.engine.stats().cache_misses);
+        counter("lock_waits", "Waits for a lock", |db| db.engine.stats().lock_waits);
+        counter("deadlocks", "Deadlocks broken", |db| db.engine.stats().deadlocks);
+
+        let gauge = |name, help, read: fn(&Self) -> f64| {
+            let db = self.clone();
+            metrics.sampled(name, help, move || read(&db));
+        };
+        gauge("connections", "Open SQL connections", |db| db.server.stats().connections as f64);
+        gauge("cache_bytes", "Pages in the cache", |db| db.engine.stats().cached_bytes as f64);
+        gauge("commits_in_flight", "Commits ordered and not yet durable", |db| {
+            db.engine.stats().commits_in_flight as f64
+        });
+        gauge("writable", "1 if a commit here would succeed", |db| db.report(false).takes_writes().into());
+        gauge("recovering", "1 while this node is taking the volume over", |db| {
+            (db.volume.status().role == Role::Recovering).into()
+        });
+        gauge("lag_seconds", "How stale reads here may be", |db| {
+            db.engine.lag().map_or(f64::INFINITY, |lag| lag.as_secs_f64())
+        });
+        let db = self.clone();
+        metrics.sampled_histogram("commit_wait_seconds", "From ordering to acknowledgment", move || {
+            traffic::commit_waits(&db.server.stats(), &server::Stats::default())
+        });
+    }
+}
+
+fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Config> {
+    let address = node.sql_listen();
+    let resolved = address.to_string().to_socket_addrs().ok().and_then(|mut all| all.next());
+    let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
+    let mut config = server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
+    config.database = DATABASE.to_owned();
+    config.threads = cluster.threads.map_or(config.threads, usize::from);
+    config.tls = cluster.public_tls()?.map(|tls| server::Tls {
+        server: tls.server,
+        certificate_pem: tls.certificate_pem,
+        required: !address.is_loopback() && !cluster.insecure,
+    });
+    Ok(config)
+}
+
+fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config {
+    let mut repair = RepairPolicy::default();
+    if let Some(seconds) = cluster.repair_grace_s {
+        repair.away_grace = Duration::from_secs(seconds.into());
+    }
+    volume::Config {
+        name: node.name.clone(),
+        zone: node.zone.clone().unwrap_or_default(),
+        listen: node.listen.to_string(),
+        advertise: node.advertised().to_string(),
+        sql_address: node.public(&node.sql_listen()).to_string(),
+        http_address: Some(url),
+        creation: Creation {
+            groups: cluster.groups.unwrap_or(DEFAULT_GROUPS),
+            group_bytes: cluster.group_mb.unwrap_or(DEFAULT_GROUP_MB) << 20,
+            storage_nodes: cluster.storage_nodes.unwrap_or(COPIES),
+        },
+        fan_out: match cluster.fan_out {
+            None | Some(FanOut::Auto) => volume::FanOut::Auto,
+            Some(FanOut::Direct) => volume::FanOut::Direct,
+            Some(FanOut::Relays) => volume::FanOut::Relays,
+        },
+        repair,
+    }
+}

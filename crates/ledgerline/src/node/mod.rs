@@ -1,0 +1,187 @@
+//! Running one node: what every role shares, and the two roles that need little else.
+
+mod db;
+mod traffic;
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+use ledgerline_host::real::{self, Folder};
+use ledgerline_host::{BoxFuture, Host, Metrics};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::Notify;
+
+use crate::config::{Cluster, Node, Role};
+use crate::control::{Answer, Call, Controlled};
+use crate::logging::{self, Recent};
+use crate::status::Report;
+use crate::{console, http, metadata};
+use db::Db;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn block_on<T>(threads: usize, main: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(threads).thread_name("net").enable_all().build()?;
+    let outcome = runtime.block_on(main);
+    // Dedicated threads still use it, and the process is about to end.
+    std::mem::forget(runtime);
+    outcome
+}
+
+pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
+    // These threads only move messages. Disks and SQL have threads of their own, and a thousand
+    // nodes may share one machine.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = match node.role {
+        Role::Db => (cores / 2).clamp(1, 4),
+        Role::Storage => (cores / 2).clamp(1, 2),
+        Role::Meta => 1,
+    };
+    block_on(threads, serve(cluster, node))
+}
+
+/// What control calls can reach.
+struct Controls {
+    name: String,
+    recent: Recent,
+    db: OnceLock<Arc<Db>>,
+    stop: Notify,
+}
+
+async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
+    let mut signals = Signals::watch()?;
+    let recent = logging::start(&node.name);
+    let controls = Arc::new(Controls { name: node.name.clone(), recent, db: OnceLock::new(), stop: Notify::new() });
+    let mut host = real::host(cluster.node_tls()?);
+    let handler = controls.clone();
+    host.network = Arc::new(Controlled {
+        inner: host.network,
+        handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
+    });
+    measure_process(&host.metrics);
+
+    let until_told = async {
+        start(&cluster, &node, &host, &controls).await?;
+        controls.stop.notified().await;
+        anyhow::Ok(true)
+    };
+    let graceful = tokio::select! {
+        outcome = until_told => outcome?,
+        graceful = signals.next() => graceful,
+    };
+    // Storage and metadata have nothing to finish: all that they acknowledged is on disk.
+    if let Some(db) = controls.db.get().filter(|_| graceful) {
+        tokio::select! {
+            () = db.retire() => {}
+            _ = signals.next() => {}
+        }
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn start(cluster: &Cluster, node: &Node, host: &Host, controls: &Controls) -> anyhow::Result<()> {
+    // Whatever can fail at once does so before the node tells the metadata store that it exists.
+    let folder = node.data.as_deref().map(Folder::lock).transpose()?.map(Arc::new);
+    drop(real::bind(&node.listen.to_string())?);
+    let http_address = node.http_listen();
+    let listener = real::bind(&http_address.to_string())?;
+    let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback()).map(|tls| tls.server);
+    let url = console::url(&node.public(&http_address), tls.is_some());
+    let metrics = host.metrics.clone();
+    let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
+    let serve_http = |routes: Router| tokio::spawn(http::serve(listener, tls, routes.route("/metrics", get(scrape))));
+
+    match node.role {
+        Role::Db => {
+            let db = Db::start(cluster, node, host, url)?;
+            serve_http(controls.db.get_or_init(|| db).routes(cluster, host)?);
+        }
+        Role::Meta => {
+            serve_http(Router::new());
+            let folder = folder.context("the metadata store has no data folder")?;
+            ledgerline_meta::embedded::serve(host, folder, &node.listen.to_string())?;
+        }
+        Role::Storage => {
+            serve_http(Router::new());
+            let folder = folder.context("the node has no data folder")?;
+            let config = storage_config(cluster, node, url);
+            ledgerline_storage::start(host.clone(), folder, metadata::connect(cluster, host)?, config).await?;
+        }
+    }
+    tracing::info!(listen = %node.listen, version = %env!("CARGO_PKG_VERSION"), "started");
+    Ok(())
+}
+
+fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_storage::Config {
+    let mut limits = ledgerline_storage::Limits::default();
+    if let Some(megabytes) = cluster.journal_mb {
+        limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;
+        limits.journal_bytes = megabytes << 20;
+    }
+    ledgerline_storage::Config {
+        name: node.name.clone(),
+        zone: node.zone.clone().unwrap_or_default(),
+        listen: node.listen.to_string(),
+        advertise: node.advertised().to_string(),
+        http_address: Some(url),
+        limits,
+    }
+}
+
+impl Controls {
+    async fn answer(self: Arc<Self>, call: Call) -> Answer {
+        match (call, self.db.get()) {
+            (Call::Report { history }, db) => Answer::Report(Box::new(Report {
+                name: self.name.clone(),
+                pid: std::process::id(),
+                events: if history { self.recent.events() } else { Vec::new() },
+                db: db.map(|db| db.report(history)),
+            })),
+            (Call::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
+                Ok(successor) => Answer::HandedTo(successor),
+                Err(error) => Answer::Refused(error.to_string()),
+            },
+            (Call::HandOver { .. }, None) => Answer::Refused("this is not a database node".into()),
+            (Call::Stop, _) => {
+                self.stop.notify_one();
+                Answer::Stopping
+            }
+        }
+    }
+}
+
+fn measure_process(metrics: &Metrics) {
+    metrics.sampled("process_resident_bytes", "Memory in use", || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default();
+        line.trim_end_matches("kB").trim().parse().unwrap_or(0.0) * 1024.0
+    });
+    metrics.sampled_counter("process_cpu_microseconds", "Processor time, user and system", || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        (time.tv_sec * 1_000_000 + time.tv_nsec / 1000) as u64
+    });
+}
+
+pub struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    pub fn watch() -> std::io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    /// Whether to stop gracefully (SIGTERM), or at once (SIGINT).
+    pub async fn next(&mut self) -> bool {
+        tokio::select! {
+            _ = self.terminate.recv() => true,
+            _ = self.interrupt.recv() => false,
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! One picture from many reports, any of which may be missing or out of date.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
+
+use super::observer::{Records, Sighting};
+use super::render::{count, size};
+use super::{DbReport, Groups, Health, NodeRole, NodeView, Second, Status, Trouble, diagnose};
+use crate::config::{Address, Cluster, Role};
+use crate::logging::Event;
+use crate::secrets::{DATABASE, SUPERUSER};
+
+const SHOWN_EVENTS: usize = 50;
+
+pub(super) fn status(
+    cluster: &Cluster,
+    mut seen: Vec<Sighting>,
+    records: Result<Records, String>,
+    password: Option<&str>,
+) -> Status {
+    // Shorter names first puts db-2 before db-10.
+    seen.sort_by_key(|Sighting { member, .. }| {
+        let zone = member.zone.clone().filter(|_| member.role == Role::Storage);
+        (member.role as u8, zone, member.name.len(), member.name.clone())
+    });
+    let databases: Vec<&DbReport> = seen.iter().filter_map(|it| it.report.as_ref()?.db.as_ref()).collect();
+    let recorded = records.as_ref().ok().and_then(|records| records.volume.as_ref());
+    let epochs = databases.iter().map(|db| db.volume.epoch).chain(recorded.map(|it| it.epoch));
+    let epoch = epochs.max().unwrap_or_default();
+    // A deposed writer may not know it yet.
+    let holder = databases.iter().copied().find(|db| db.volume.role != VolumeRole::Replica && db.volume.epoch == epoch);
+    let fleet = holder.and_then(|db| db.volume.fleet.as_ref());
+
+    let nodes = views(&seen, holder, password);
+    let copies = copies(fleet, records.as_ref().ok(), &nodes);
+    let mut by_copies = BTreeMap::new();
+    copies.iter().for_each(|&copies| *by_copies.entry(copies).or_default() += 1);
+    let total = if copies.is_empty() { cluster.groups.unwrap_or(0) as usize } else { copies.len() };
+
+    let mut status = Status {
+        health: Health::Unavailable,
+        headline: String::new(),
+        epoch: epoch.0.into(),
+        writable: holder.is_some_and(DbReport::takes_writes),
+        dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
+            .map(|dsn| dsn + "?target_session_attrs=read-write"),
+        problems: Vec::new(),
+        nodes,
+        groups: Groups { total, by_copies, copies: Some(copies) },
+        repair: holder.and_then(|db| db.repair.clone()),
+        events: events(&seen),
+        traffic: traffic(&databases),
+    };
+    let blockage = match holder {
+        Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),
+        None => databases.iter().find_map(|db| db.volume.blockage.as_ref()),
+    };
+    status.problems = diagnose::problems(&status, blockage, records.as_ref());
+    if status.writable {
+        status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
+    }
+    status.headline = headline(&status);
+    status
+}
+
+fn views(seen: &[Sighting], holder: Option<&DbReport>, password: Option<&str>) -> Vec<NodeView> {
+    let mut disks = BTreeMap::<&str, Vec<&StorageStatus>>::new();
+    for disk in holder.iter().flat_map(|db| &db.volume.fleet).flat_map(|fleet| &fleet.storage) {
+        disks.entry(&disk.name).or_default().push(disk);
+    }
+    let view = |it: &Sighting| {
+        let mut view = NodeView::new(it, password);
+        if let Some(db) = it.report.as_ref().and_then(|report| report.db.as_ref()) {
+            view.describe_db(db, holder.is_some_and(|holder| holder.volume.name == db.volume.name));
+        }
+        if let Some(disks) = disks.get(&*view.name) {
+            view.describe_storage(disks);
+        }
+        view
+    };
+    seen.iter().map(view).collect()
+}
+
+fn dsn<'a>(addresses: impl Iterator<Item = &'a Address>, password: Option<&str>) -> Option<String> {
+    let hosts = addresses.map(Address::to_string).collect::<Vec<_>>().join(",");
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    let password = password.map(|text| format!(":{}", text.bytes().map(escape).collect::<String>()));
+    let password = password.unwrap_or_default();
+    (!hosts.is_empty()).then(|| format!("postgresql://{SUPERUSER}{password}@{hosts}/{DATABASE}"))
+}
+
+/// The holder knows which disks may vote, but may not yet have noticed a node that we found gone.
+fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeView]) -> Vec<u8> {
+    let up: BTreeSet<_> = nodes.iter().filter(|node| node.up).map(|node| &node.name).collect();
+    let reached = records.and_then(|records| {
+        let answering = records.storage.iter().filter(|(name, _)| up.contains(name));
+        let answering: BTreeSet<_> = answering.map(|(_, entry)| entry.id).collect();
+        let groups = records.volume.as_ref()?.layout.groups.iter();
+        Some(groups.map(move |seats| seats.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8))
+    });
+    let unnoticed = |disk: &StorageStatus| disk.state == StorageState::Up && !up.contains(&disk.name);
+    match (fleet, reached) {
+        (Some(fleet), Some(reached)) if fleet.storage.iter().any(unnoticed) => {
+            fleet.copies.iter().zip(reached).map(|(&heard, reached)| heard.min(reached)).collect()
+        }
+        (Some(fleet), _) => fleet.copies.clone(),
+        (None, reached) => reached.into_iter().flatten().collect(),
+    }
+}
+
+fn events(seen: &[Sighting]) -> Vec<Event> {
+    // Storage nodes are many, and the writer already says what matters of them.
+    let reports = seen.iter().filter_map(|it| it.report.as_ref());
+    let notable = reports.flat_map(|report| report.events.iter().filter(|event| event.warning || report.db.is_some()));
+    let mut events: Vec<_> = notable.cloned().collect();
+    events.sort_by_key(|event| event.unix_ms);
+    events.split_off(events.len().saturating_sub(SHOWN_EVENTS))
+}
+
+/// Each second is told by whichever node was the writer then.
+fn traffic(databases: &[&DbReport]) -> Vec<Second> {
+    let mut all: Vec<_> = databases.iter().flat_map(|db| &db.traffic).collect();
+    all.sort_by_key(|second| (second.unix, std::cmp::Reverse(second.commits)));
+    all.dedup_by_key(|second| second.unix);
+    all.into_iter().cloned().collect()
+}
+
+fn headline(status: &Status) -> String {
+    let tally = |role, name| {
+        let nodes = || status.nodes.iter().filter(move |node| node.role == role);
+        let (up, all) = (nodes().filter(|node| node.up).count(), nodes().count());
+        if up == all { count(all, name) } else { format!("{up} of {}", count(all, name)) }
+    };
+    format!(
+        "{}, epoch {}, {}, {}, {}",
+        status.writer().map_or("no writer".to_owned(), |writer| format!("writer {}", writer.name)),
+        status.epoch,
+        tally(NodeRole::Replica, "replica"),
+        tally(NodeRole::Storage, "storage node"),
+        count(status.groups.total, "group"),
+    )
+}
+
+impl NodeView {
+    fn new(Sighting { member, report, pid }: &Sighting, password: Option<&str>) -> Self {
+        let (trouble, summary) = match (report, pid) {
+            (Some(_), _) => (None, "up"),
+            (None, Some(_)) => (Some(Trouble::Silent), "not answering"),
+            (None, None) => (Some(Trouble::Down), "down"),
+        };
+        Self {
+            name: member.name.clone(),
+            role: match member.role {
+                Role::Db => NodeRole::Replica,
+                Role::Storage => NodeRole::Storage,
+                Role::Meta => NodeRole::Meta,
+            },
+            zone: member.zone.clone(),
+            up: report.is_some(),
+            pid: *pid,
+            trouble,
+            summary: summary.to_owned(),
+            address: member.address.clone(),
+            http: member.http.clone(),
+            sql: member.sql.clone(),
+            dsn: dsn(member.sql.iter(), password),
+            lag_ms: None,
+            data_dir: member.data.as_ref().map(|path| path.display().to_string()),
+            segments: None,
+            stored_bytes: None,
+            draining: false,
+        }
+    }
+
+    fn describe_db(&mut self, db: &DbReport, holds_epoch: bool) {
+        let connections = count(db.connections as usize, "connection");
+        self.lag_ms = db.volume.lag.map(|lag| lag.as_millis() as u64);
+        (self.trouble, self.summary) = match (holds_epoch, db.volume.role, self.lag_ms) {
+            (true, VolumeRole::Writer, _) => {
+                self.role = NodeRole::Writer;
+                (None, format!("writer, {connections}"))
+            }
+            (true, ..) => {
+                let step = db.volume.fleet.as_ref().and_then(|fleet| fleet.recovery_step.as_deref());
+                (Some(Trouble::Recovering), format!("taking over: {}", step.unwrap_or("claiming")))
+            }
+            (false, _, Some(lag)) if db.is_fresh_replica() => (None, format!("replica, lag {lag} ms, {connections}")),
+            (false, _, Some(lag)) => (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms")),
+            (false, _, None) => (Some(Trouble::Stale), "looking for the writer".to_owned()),
+        };
+    }
+
+    /// A node has two disks on record while the segments of a lost one are being replaced.
+    fn describe_storage(&mut self, disks: &[&StorageStatus]) {
+        let Some(disk) = disks.iter().min_by_key(|disk| disk.state == StorageState::DiskLost) else { return };
+        let lost = disks.iter().any(|disk| disk.state == StorageState::DiskLost && disk.segments > 0);
+        self.segments = Some(disk.segments);
+        self.stored_bytes = Some(disk.health.stored_bytes);
+        self.draining = disk.draining;
+        if !self.up {
+            return;
+        }
+        let (trouble, note) = match disk.state {
+            StorageState::DiskFull => (Some(Trouble::DiskFull), "disk full, "),
+            _ if lost => (Some(Trouble::DiskLost), "data lost, "),
+            StorageState::Away { .. } => (Some(Trouble::CutOff), "not heard by the writer, "),
+            _ if disk.slow => (Some(Trouble::Slow), "slow, "),
+            _ if disk.draining => (None, "draining, "),
+            _ => (None, ""),
+        };
+        self.trouble = trouble;
+        self.summary = format!("{note}{}, ", count(disk.segments as usize, "segment"));
+        self.summary += &match (disk.newcomers, disk.segments_behind) {
+            (0, 0) => format!("{}, fsync {:.1} ms", size(disk.health.stored_bytes), f64::from(disk.health.fsync_micros) / 1e3),
+            (0, behind) => format!("{behind} catching up"),
+            (arriving, _) => format!("{arriving} arriving"),
+        };
+    }
+}

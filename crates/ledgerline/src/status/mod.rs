@@ -1,0 +1,193 @@
+//! The state of a cluster as seen from outside: gathered (`observer`), put together (`assemble`),
+//! explained (`diagnose`) and printed (`render`). It is also the JSON of `status` and the console.
+
+mod assemble;
+mod diagnose;
+mod observer;
+mod render;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::Context;
+use ledgerline_volume::status::{NodeStatus, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::config::Address;
+use crate::logging::Event;
+pub use observer::Observer;
+
+/// The width of the console's charts.
+pub const KEPT_SECONDS: usize = 120;
+
+/// What a node says of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub pid: u32,
+    pub events: Vec<Event>,
+    pub db: Option<DbReport>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DbReport {
+    pub volume: NodeStatus,
+    /// Whether the engine would serve a statement now.
+    pub readable: bool,
+    pub connections: u64,
+    pub repair: Option<Repair>,
+    pub traffic: Vec<Second>,
+}
+
+impl DbReport {
+    pub fn takes_writes(&self) -> bool {
+        self.volume.role == Role::Writer && self.volume.serving && self.readable
+    }
+
+    pub fn is_fresh_replica(&self) -> bool {
+        self.volume.role == Role::Replica && self.volume.serving && self.readable
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Second {
+    pub unix: u64,
+    pub commits: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+/// In segments, since there was last nothing to repair.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Repair {
+    pub done: u32,
+    pub left: u32,
+    pub bytes_per_second: u64,
+    pub seconds_left: Option<u64>,
+    pub summary: String,
+}
+
+impl Repair {
+    pub fn new(done: u32, left: u32, bytes_per_second: u64, seconds_left: Option<u64>) -> Self {
+        let mut summary =
+            format!("{done} of {} segments done, {}/s", done + left, render::size(bytes_per_second));
+        summary.extend(seconds_left.map(|seconds| format!(", about {} left", render::span(seconds))));
+        Self { done, left, bytes_per_second, seconds_left, summary }
+    }
+}
+
+#[derive(Clone, Serialize)]
+pub struct Status {
+    pub health: Health,
+    pub headline: String,
+    pub epoch: u64,
+    pub writable: bool,
+    /// Lists every database node. It holds the password only if the reader can read that anyway.
+    pub dsn: Option<String>,
+    pub problems: Vec<Problem>,
+    pub nodes: Vec<NodeView>,
+    pub groups: Groups,
+    pub repair: Option<Repair>,
+    pub events: Vec<Event>,
+    pub traffic: Vec<Second>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Healthy,
+    /// Commits succeed, but something is wrong.
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Problem {
+    pub what: String,
+    /// What is being done about it, or what the operator must do.
+    pub remedy: String,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.what, self.remedy)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeRole {
+    Writer,
+    /// Any other database node, even one that is down or is taking over.
+    Replica,
+    Storage,
+    Meta,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    Down,
+    /// Its process exists, and does not answer.
+    Silent,
+    /// It answers here, but the writer does not hear it.
+    CutOff,
+    DiskFull,
+    DiskLost,
+    Slow,
+    Stale,
+    Recovering,
+}
+
+#[derive(Clone, Serialize)]
+pub struct NodeView {
+    pub name: String,
+    pub role: NodeRole,
+    pub zone: Option<String>,
+    pub up: bool,
+    pub pid: Option<u32>,
+    pub trouble: Option<Trouble>,
+    pub summary: String,
+    pub address: Address,
+    pub http: Option<String>,
+    #[serde(skip)]
+    pub sql: Option<Address>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dsn: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lag_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub segments: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stored_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub draining: bool,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Groups {
+    pub total: usize,
+    /// Groups, by their reachable voting segments. Empty if nobody who knows can be reached.
+    pub by_copies: BTreeMap<u8, usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copies: Option<Vec<u8>>,
+}
+
+impl Status {
+    pub fn writer(&self) -> Option<&NodeView> {
+        self.nodes.iter().find(|node| node.role == NodeRole::Writer)
+    }
+
+    pub fn node(&self, name: &str) -> anyhow::Result<&NodeView> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node named {name}"))
+    }
+
+    /// Leaves out what only the console draws.
+    pub fn without_series(mut self) -> Self {
+        self.groups.copies = None;
+        self.traffic.drain(..self.traffic.len().saturating_sub(1));
+        self
+    }
+}

@@ -1,0 +1,35 @@
+#!/bin/bash
+# Installs whatever is missing on Debian or Ubuntu, saying so first. Rust must already be there.
+#
+#   scripts/setup.sh run     what building and a SQL prompt need
+#   scripts/setup.sh test    that, and what the tests need
+set -euo pipefail
+
+packages=(build-essential pkg-config clang libclang-dev protobuf-compiler postgresql-client)
+if [[ ${1:-run} == test ]]; then
+    # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
+    packages+=(postgresql etcd-server chromium curl python3)
+fi
+
+command -v cargo >/dev/null || { echo "Rust is not installed: see https://rustup.rs" >&2; exit 1; }
+if ! command -v dpkg-query >/dev/null; then
+    echo "This is not Debian. Make sure that you have the equivalents of: ${packages[*]}" >&2
+    exit 0
+fi
+
+missing=()
+for package in "${packages[@]}"; do
+    [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+done
+if ((${#missing[@]})); then
+    echo "Installing with apt-get: ${missing[*]}"
+    as_root=(env DEBIAN_FRONTEND=noninteractive)
+    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+    "${as_root[@]}" apt-get update -qq
+    "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+fi
+
+if [[ ${1:-run} == test ]] && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+    echo "Installing with rustup: rustfmt clippy"
+    rustup component add rustfmt clippy
+fi
