@@ -34,7 +34,8 @@ pub async fn switchover(observer: &Observer, to: Option<String>) -> anyhow::Resu
     while started.elapsed() < HAND_OVER_LIMIT {
         let report = observer.report(&successor.address, false).await;
         if let Some(db) = report.and_then(|report| report.db).filter(|db| db.takes_writes()) {
-            let (name, epoch, took) = (&successor.name, db.volume.epoch.0, started.elapsed().as_millis());
+            let (name, epoch, took) =
+                (&successor.name, db.volume.epoch.0, started.elapsed().as_millis());
             println!("{name} is the writer, in epoch {epoch}, after {took} ms");
             return Ok(());
         }

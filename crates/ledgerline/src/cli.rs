@@ -8,7 +8,7 @@ use clap::{Parser, Subcommand};
 
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
 use crate::status::Observer;
-use crate::{admin, clients, demo, local, node, secrets};
+use crate::{admin, clients, demo, local, node, offline, secrets};
 
 /// A relational database that ships only its log. Clients speak PostgreSQL.
 #[derive(Parser)]
@@ -112,6 +112,15 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Read a storage node's data folder, without a node and without changing it
+    Inspect {
+        folder: PathBuf,
+        /// Check every block too, and fail if one is bad
+        #[arg(long)]
+        verify: bool,
+        #[arg(long)]
+        json: bool,
+    },
     /// Make a cluster's certificates, password and console token, or issue a new node certificate
     Certs {
         #[arg(long, value_name = "DIR")]
@@ -184,7 +193,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Status { json, all, cluster } => {
             let status = observe(cluster)?.observe(true).await.without_series();
-            let text = if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
+            let text =
+                if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
             // A reader that has seen enough, such as `head`, is no error.
             writeln!(std::io::stdout(), "{text}").ok();
             Ok(())
@@ -195,13 +205,21 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             clients::bench(args, observer).await
         }
         Command::Switchover { to, cluster } => admin::switchover(&observe(cluster)?, to).await,
-        Command::Drain { name, cancel: true, cluster, .. } => admin::undrain(&observe(cluster)?, &name).await,
-        Command::Drain { name, no_wait, cluster, .. } => admin::drain(&observe(cluster)?, &name, !no_wait).await,
+        Command::Drain { name, cancel: true, cluster, .. } => {
+            admin::undrain(&observe(cluster)?, &name).await
+        }
+        Command::Drain { name, no_wait, cluster, .. } => {
+            admin::drain(&observe(cluster)?, &name, !no_wait).await
+        }
         Command::Remove { name, cluster } => admin::remove(&observe(cluster)?, &name).await,
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster)?, &names).await,
+        Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
         Command::Certs { out, hosts } => {
             secrets::create(&out, &hosts)?;
-            println!("Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.", out.display());
+            println!(
+                "Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.",
+                out.display()
+            );
             Ok(())
         }
         Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {

@@ -23,7 +23,8 @@ pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<(
         ("PGPASSWORD", &observer.cluster.password()?),
         ("PGTARGETSESSIONATTRS", "read-write"),
     ]);
-    if let Some(folder) = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls()) {
+    if let Some(folder) = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls())
+    {
         psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", folder.join(AUTHORITY));
     }
     Err(psql.exec()).context("cannot run psql; Debian has it in postgresql-client")
@@ -42,7 +43,8 @@ pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::
         }
         Some(path) => {
             print!("{report}");
-            std::fs::write(path, serde_json::to_vec(&report)?).context(path.display().to_string())?;
+            std::fs::write(path, serde_json::to_vec(&report)?)
+                .context(path.display().to_string())?;
         }
         None => print!("{report}"),
     }

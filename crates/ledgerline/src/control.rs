@@ -25,8 +25,12 @@ const BROKEN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Serialize, Deserialize)]
 pub enum Call {
     /// With recent events and traffic, if `history` is set.
-    Report { history: bool },
-    HandOver { to: Option<String> },
+    Report {
+        history: bool,
+    },
+    HandOver {
+        to: Option<String>,
+    },
     /// As on SIGTERM.
     Stop,
 }
@@ -60,12 +64,15 @@ pub struct Controlled {
 
 impl Network for Controlled {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
-        let (handler, slots) = (self.handler.clone(), Arc::new(Semaphore::new(MAX_CALLS_IN_PROGRESS)));
+        let (handler, slots) =
+            (self.handler.clone(), Arc::new(Semaphore::new(MAX_CALLS_IN_PROGRESS)));
         let sort = move |link: &Link, message: Bytes| {
             if message.first() != Some(&TAG) {
                 return inbox(link, message);
             }
-            if let (Some((id, call)), Ok(slot)) = (decode(&message), slots.clone().try_acquire_owned()) {
+            if let (Some((id, call)), Ok(slot)) =
+                (decode(&message), slots.clone().try_acquire_owned())
+            {
                 let (link, answer) = (link.clone(), handler(call));
                 tokio::spawn(async move {
                     link.send(encode(id, &answer.await));
@@ -92,7 +99,12 @@ pub struct Caller {
 
 impl Caller {
     pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, links: Mutex::default(), waiting: Arc::default(), next_id: AtomicU64::new(0) }
+        Self {
+            network,
+            links: Mutex::default(),
+            waiting: Arc::default(),
+            next_id: AtomicU64::new(0),
+        }
     }
 
     /// `None` if the node refuses connections, or says nothing for `limit`.

@@ -71,7 +71,8 @@ struct Page {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let temporary = || std::env::temp_dir().join(format!("ledgerline-demo-{:08x}", rand::random::<u32>()));
+    let temporary =
+        || std::env::temp_dir().join(format!("ledgerline-demo-{:08x}", rand::random::<u32>()));
     let dir = args.dir.clone().unwrap_or_else(temporary);
     let mut signals = Signals::watch()?;
     let outcome = tokio::select! {
@@ -88,7 +89,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
     let address = Address::loopback(args.console_port);
-    let listener = ledgerline_host::real::bind(&address.to_string()).context("choose another --console-port")?;
+    let listener = ledgerline_host::real::bind(&address.to_string())
+        .context("choose another --console-port")?;
     let shape = args.shape.clone().beside(args.console_port);
     let cluster = local::up(&dir, &shape).await?;
     let token = cluster.console_token()?;
@@ -100,7 +102,10 @@ async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
     let database = Locator::start(Target::parse(&dsn, None)?);
     bench::load(&database, Some(args.riders.into()), false).await?;
     let before = Totals::read(&database).await?.payments;
-    let flags = format!("bench --quiet --clients 64 --threads 1 --pipeline 8 --rate {} -T {LOAD_SECONDS}", args.rate);
+    let flags = format!(
+        "bench --quiet --clients 64 --threads 1 --pipeline 8 --rate {} -T {LOAD_SECONDS}",
+        args.rate
+    );
     let load = bench::Args { dsn: Some(dsn), ..bench::Args::try_parse_from(flags.split(' '))? };
 
     let view = Mutex::new(View { ledger: "checking the ledger".to_owned(), ..View::default() });
@@ -112,7 +117,9 @@ async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
         .with_state(demo.clone());
     tokio::spawn(http::serve(listener, None, console::routes(api, &token)));
     println!("\nOpen {}#token={token}", console::url(&address, false));
-    println!("Kill the writer, a zone or a node there, and watch the ledger. Ctrl-C ends the demo.\n");
+    println!(
+        "Kill the writer, a zone or a node there, and watch the ledger. Ctrl-C ends the demo.\n"
+    );
 
     tokio::select! {
         report = bench::run(&load, &demo.live) => {
@@ -139,13 +146,16 @@ impl Demo {
                 let mut view = self.view.lock();
                 view.ledger_is_true = Some(is_true);
                 if !is_true {
-                    view.ledger = format!("LEDGER WRONG: expected {at_least} to {at_most}, found {totals:?}");
+                    view.ledger =
+                        format!("LEDGER WRONG: expected {at_least} to {at_most}, found {totals:?}");
                     eprintln!("{}", view.ledger);
                     break;
                 }
-                view.ledger = format!("ledger true: {} payments, none lost, all balanced", totals.payments);
+                view.ledger =
+                    format!("ledger true: {} payments, none lost, all balanced", totals.payments);
             }
-            sleep((started.elapsed() * CHECK_REST).clamp(MIN_CHECK_PAUSE, 15 * MIN_CHECK_PAUSE)).await;
+            sleep((started.elapsed() * CHECK_REST).clamp(MIN_CHECK_PAUSE, 15 * MIN_CHECK_PAUSE))
+                .await;
         }
         // A wrong ledger stays on show.
         std::future::pending().await
@@ -160,7 +170,12 @@ impl Demo {
             if traffic.len() == KEPT_SECONDS {
                 traffic.pop_front();
             }
-            traffic.push_back(Second { unix: logging::unix_ms() / 1000, commits: figures.done, p50_ms, p99_ms });
+            traffic.push_back(Second {
+                unix: logging::unix_ms() / 1000,
+                commits: figures.done,
+                p50_ms,
+                p99_ms,
+            });
         }
     }
 

@@ -12,6 +12,7 @@ mod local;
 mod logging;
 mod metadata;
 mod node;
+mod offline;
 mod secrets;
 mod status;
 

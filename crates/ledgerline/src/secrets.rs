@@ -37,15 +37,22 @@ const SECRET_CHARS: usize = 24;
 
 /// Makes whatever is missing from `folder`, and issues a node certificate that is good for `hosts`.
 pub fn create(folder: &Path, hosts: &[String]) -> anyhow::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)
+        .with_context(|| folder.display().to_string())?;
     for name in [PASSWORD, CONSOLE_TOKEN] {
         if !folder.join(name).exists() {
             write(folder, name, &Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARS))?;
         }
     }
     let is_new = !folder.join(AUTHORITY).exists();
-    let authority_key =
-        if is_new { KeyPair::generate()? } else { KeyPair::from_pem(&read_secret(folder, AUTHORITY_KEY)?)? };
+    let authority_key = if is_new {
+        KeyPair::generate()?
+    } else {
+        KeyPair::from_pem(&read_secret(folder, AUTHORITY_KEY)?)?
+    };
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
@@ -83,7 +90,8 @@ fn write(folder: &Path, name: &str, text: &str) -> anyhow::Result<()> {
 
 fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
     let path = folder.join(name);
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_end().to_owned())
 }
 
@@ -130,7 +138,8 @@ impl Cluster {
         let encrypted = self.etcd.iter().any(|url| url.starts_with("https:"));
         let Some(folder) = self.secrets.as_deref().filter(|_| encrypted) else { return Ok(None) };
         let own = folder.join(ETCD_FILES[0]).exists();
-        let [authority, certificate, key] = if own { ETCD_FILES } else { [AUTHORITY, CERTIFICATE, KEY] };
+        let [authority, certificate, key] =
+            if own { ETCD_FILES } else { [AUTHORITY, CERTIFICATE, KEY] };
         let identity = (read(folder, certificate)?.into(), read_secret(folder, key)?.into());
         Ok(Some(etcd::Tls { authority: read(folder, authority)?.into(), identity: Some(identity) }))
     }

@@ -41,7 +41,8 @@ impl FromStr for Address {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let parts = text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains('/'));
+        let parts =
+            text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains('/'));
         match parts.map(|(host, port)| (host, port.parse())) {
             Some((host, Ok(port @ 1..))) => Ok(Self { host: host.to_owned(), port }),
             _ => Err(format!("`{text}` is not an address; write host:port, as in 10.0.0.1:7400")),

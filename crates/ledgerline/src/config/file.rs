@@ -88,11 +88,17 @@ impl Cluster {
         }
         self.check_etcd().or_else(|text| at("etcd", text))?;
         for (index, node) in self.nodes.iter().enumerate() {
-            self.check_node(node, &self.nodes[..index])
-                .map_err(|(key, text)| Mistake { node: Some(index), key, text })?;
+            self.check_node(node, &self.nodes[..index]).map_err(|(key, text)| Mistake {
+                node: Some(index),
+                key,
+                text,
+            })?;
         }
         if self.etcd.is_empty() && self.meta.is_none() {
-            return at("etcd", "there is no metadata store; add etcd = [\"https://…:2379\"]".into());
+            return at(
+                "etcd",
+                "there is no metadata store; add etcd = [\"https://…:2379\"]".into(),
+            );
         }
         self.check_zones()
     }
@@ -131,7 +137,8 @@ impl Cluster {
         if zones.len() == 3 && smallest.is_some_and(|(_, node)| size(&node.zone) >= 2) {
             return Ok(());
         }
-        let counts = zones.iter().map(|zone| format!("{} in {}", size(zone), zone.as_deref().unwrap_or("")));
+        let counts =
+            zones.iter().map(|zone| format!("{} in {}", size(zone), zone.as_deref().unwrap_or("")));
         let text = format!(
             "storage needs exactly three zones of at least two nodes, and has [{}]; add nodes, or \
              correct their zones",
@@ -144,7 +151,9 @@ impl Cluster {
 impl Mistake {
     fn offset(&self, text: &str) -> Option<usize> {
         let keys: Keys = match self.node {
-            Some(index) => toml::from_str::<Places>(text).ok()?.node.swap_remove(index).into_inner(),
+            Some(index) => {
+                toml::from_str::<Places>(text).ok()?.node.swap_remove(index).into_inner()
+            }
             None => toml::from_str(text).ok()?,
         };
         keys.keys().find(|key| key.get_ref() == self.key).map(|key| key.span().start)

@@ -157,7 +157,10 @@ impl SecurityFlags {
 impl ClusterFlags {
     fn cluster(self) -> anyhow::Result<Cluster> {
         let Self { meta, etcd, etcd_prefix, security } = self;
-        ensure!(meta.is_some() || !etcd.is_empty(), "name the metadata store with --etcd or --meta");
+        ensure!(
+            meta.is_some() || !etcd.is_empty(),
+            "name the metadata store with --etcd or --meta"
+        );
         let cluster = Cluster { meta, etcd, etcd_prefix, ..security.cluster() };
         cluster.check_etcd().map_err(as_flags)?;
         Ok(cluster)

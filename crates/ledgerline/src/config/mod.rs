@@ -128,15 +128,21 @@ impl Cluster {
     pub fn check_etcd(&self) -> Result<(), String> {
         for url in &self.etcd {
             let parts = url.split_once("://");
-            match parts.map(|(scheme, rest)| (scheme, rest.trim_end_matches('/').parse::<Address>())) {
+            match parts
+                .map(|(scheme, rest)| (scheme, rest.trim_end_matches('/').parse::<Address>()))
+            {
                 Some(("https", Ok(_))) if self.secrets.is_none() => {
                     return Err(format!("{url} needs certificates; set secrets to their folder"));
                 }
                 Some(("http", Ok(address))) if !address.is_loopback() && !self.insecure => {
-                    return Err(format!("{url} has no TLS; use https, or accept the risk with insecure"));
+                    return Err(format!(
+                        "{url} has no TLS; use https, or accept the risk with insecure"
+                    ));
                 }
                 Some(("http" | "https", Ok(_))) => {}
-                _ => return Err(format!("`{url}` is not a URL; write it as https://10.0.0.1:2379")),
+                _ => {
+                    return Err(format!("`{url}` is not a URL; write it as https://10.0.0.1:2379"));
+                }
             }
         }
         Ok(())

@@ -38,7 +38,9 @@ pub fn routes(api: Router, token: &str) -> Router {
         }
     });
     let file = |kind: &'static str, text: &'static str| {
-        get(async move || ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)], text))
+        get(async move || {
+            ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)], text)
+        })
     };
     Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("index.html")))

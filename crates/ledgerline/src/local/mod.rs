@@ -93,7 +93,11 @@ impl Launch<'_> {
             self.lost.push(node);
             let lost = self.lost.iter().filter(|lost| lost.role == node.role).count();
             let left = self.cluster.with_role(node.role).count() - lost;
-            let needed = if node.role == Role::Storage { ledgerline_protocol::layout::WRITE_QUORUM } else { 1 };
+            let needed = if node.role == Role::Storage {
+                ledgerline_protocol::layout::WRITE_QUORUM
+            } else {
+                1
+            };
             ensure!(left >= needed, last_words(self.dir, &node.name));
             eprintln!("warning: {}", last_words(self.dir, &node.name));
         }
@@ -108,8 +112,11 @@ impl Launch<'_> {
             self.note_losses()?;
             self.start_missing()?;
             if status.writable {
-                let settled = status.nodes.iter().all(|node| node.pid.is_none() || node.trouble.is_none());
-                if settled || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE {
+                let settled =
+                    status.nodes.iter().all(|node| node.pid.is_none() || node.trouble.is_none());
+                if settled
+                    || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
+                {
                     return Ok(());
                 }
             } else if explained.elapsed() > EXPLAIN_EVERY {

@@ -56,7 +56,10 @@ impl Shape {
         let is_new = !dir.join(LOCAL_FILE).exists();
         let mut cluster = if is_new { self.blank(dir)? } else { Cluster::read_local(dir)? };
         let groups = cluster.groups.unwrap_or(DEFAULT_GROUPS);
-        ensure!(self.tuning.groups.is_none_or(|it| it == groups), "this volume was made with --groups {groups}");
+        ensure!(
+            self.tuning.groups.is_none_or(|it| it == groups),
+            "this volume was made with --groups {groups}"
+        );
         if !self.etcd.is_empty() {
             ensure!(!cluster.etcd.is_empty(), "this cluster was made without --etcd");
             cluster.etcd = self.etcd.clone();
@@ -68,7 +71,10 @@ impl Shape {
         let running = cluster.nodes.iter().any(|node| Process::running(dir, &node.name).is_some());
         let moved = self.port.filter(|&port| port != first_port(&cluster));
         let changes_all = moved.is_some() || self.no_tls && !cluster.no_tls;
-        ensure!(!(running && changes_all), "the cluster is running with other settings; run `down` first");
+        ensure!(
+            !(running && changes_all),
+            "the cluster is running with other settings; run `down` first"
+        );
         cluster.no_tls |= self.no_tls;
 
         let defaults = is_new.then_some((DEFAULT_REPLICAS, DEFAULT_STORAGE_NODES)).unzip();
@@ -110,16 +116,30 @@ pub fn save(cluster: &Cluster, dir: &Path) -> anyhow::Result<Cluster> {
     Cluster::read_local(dir)
 }
 
-fn grow(cluster: &mut Cluster, dir: &Path, role: Role, wanted: Option<usize>) -> anyhow::Result<()> {
+fn grow(
+    cluster: &mut Cluster,
+    dir: &Path,
+    role: Role,
+    wanted: Option<usize>,
+) -> anyhow::Result<()> {
     let present = cluster.with_role(role).count();
     let wanted = wanted.unwrap_or(present);
-    ensure!(wanted >= present, "the cluster has more nodes than that; `ledgerline remove NAME` takes one away");
+    ensure!(
+        wanted >= present,
+        "the cluster has more nodes than that; `ledgerline remove NAME` takes one away"
+    );
     (present..wanted).try_for_each(|_| add(cluster, dir, role, None).map(drop))
 }
 
 /// Adds a node on the next ports, in `zone` or else the one with the fewest of its role.
-pub fn add(cluster: &mut Cluster, dir: &Path, role: Role, zone: Option<&str>) -> anyhow::Result<Node> {
-    let count = |zone: &&str| cluster.with_role(role).filter(|it| it.zone.as_deref() == Some(zone)).count();
+pub fn add(
+    cluster: &mut Cluster,
+    dir: &Path,
+    role: Role,
+    zone: Option<&str>,
+) -> anyhow::Result<Node> {
+    let count =
+        |zone: &&str| cluster.with_role(role).filter(|it| it.zone.as_deref() == Some(zone)).count();
     let zone = zone.or(ZONES.into_iter().min_by_key(count)).unwrap_or_default();
     let data = |name: &str| -> PathBuf { dir.join("data").join(name) };
     let name = (1..)
@@ -157,7 +177,10 @@ fn first_port(cluster: &Cluster) -> u16 {
 /// SQL ports come first, so that the first port given is the first one in the connection string.
 fn number_ports(cluster: &mut Cluster, first: u16) -> anyhow::Result<()> {
     let needed = cluster.nodes.iter().flat_map(Node::addresses).count();
-    ensure!(usize::from(first) + needed <= 1 << 16, "the cluster needs {needed} ports; lower --port");
+    ensure!(
+        usize::from(first) + needed <= 1 << 16,
+        "the cluster needs {needed} ports; lower --port"
+    );
     let mut ports = (first..=u16::MAX).map(Address::loopback);
     for node in cluster.nodes.iter_mut().filter(|node| node.role == Role::Db) {
         node.sql = ports.next();

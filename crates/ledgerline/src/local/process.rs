@@ -66,7 +66,8 @@ impl Process {
         command.args(["node", name, "--config"]).arg(std::path::absolute(dir.join(LOCAL_FILE))?);
         // In a group of its own, so that Ctrl-C reaches only the command that started it.
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
-        let mut child = tokio::process::Command::from(command).spawn().context("cannot start a node")?;
+        let mut child =
+            tokio::process::Command::from(command).spawn().context("cannot start a node")?;
         let pid = child.id().context("a new process has an id")?;
         let started = stat(pid).map_or(0, |stat| stat.started);
         fs::write(pid_file(dir, name), format!("{pid}\n{started}\n"))?;
@@ -87,7 +88,9 @@ impl Process {
     }
 
     pub fn state(self) -> State {
-        stat(self.pid).filter(|stat| stat.started == self.started).map_or(State::Gone, |it| it.state)
+        stat(self.pid)
+            .filter(|stat| stat.started == self.started)
+            .map_or(State::Gone, |it| it.state)
     }
 
     pub fn signal(self, signal: Signal) {

@@ -35,9 +35,18 @@ pub struct Db {
 }
 
 impl Db {
-    pub fn start(cluster: &Cluster, node: &Node, host: &Host, url: String) -> anyhow::Result<Arc<Self>> {
+    pub fn start(
+        cluster: &Cluster,
+        node: &Node,
+        host: &Host,
+        url: String,
+    ) -> anyhow::Result<Arc<Self>> {
         let server_config = server_config(cluster, node)?;
-        let volume = Volume::new(host.clone(), metadata::connect(cluster, host)?, volume_config(cluster, node, url));
+        let volume = Volume::new(
+            host.clone(),
+            metadata::connect(cluster, host)?,
+            volume_config(cluster, node, url),
+        );
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
         let engine_config = ledgerline_engine::Config { cache_bytes, ..Default::default() };
         let engine = Engine::new(host.clone(), engine_config, volume.pages());
@@ -114,7 +123,9 @@ impl Db {
         counter("commits", "Writing transactions acknowledged", |db| db.server.stats().commits);
         counter("statements", "Statements run", |db| db.server.stats().statements);
         counter("errors", "Statements that failed", |db| db.server.stats().errors);
-        counter("refusals", "Statements refused for overload or lag", |db| db.server.stats().refusals);
+        counter("refusals", "Statements refused for overload or lag", |db| {
+            db.server.stats().refusals
+        });
         counter("failed_logins", "Logins refused", |db| db.server.stats().failed_logins);
         counter("cache_misses", "Pages read from storage", |db| db.engine.stats().cache_misses);
         counter("lock_waits", "Waits for a lock", |db| db.engine.stats().lock_waits);
@@ -129,7 +140,9 @@ impl Db {
         gauge("commits_in_flight", "Commits ordered and not yet durable", |db| {
             db.engine.stats().commits_in_flight as f64
         });
-        gauge("writable", "1 if a commit here would succeed", |db| db.report(false).takes_writes().into());
+        gauge("writable", "1 if a commit here would succeed", |db| {
+            db.report(false).takes_writes().into()
+        });
         gauge("recovering", "1 while this node is taking the volume over", |db| {
             (db.volume.status().role == Role::Recovering).into()
         });
@@ -137,9 +150,11 @@ impl Db {
             db.engine.lag().map_or(f64::INFINITY, |lag| lag.as_secs_f64())
         });
         let db = self.clone();
-        metrics.sampled_histogram("commit_wait_seconds", "From ordering to acknowledgment", move || {
-            traffic::commit_waits(&db.server.stats(), &server::Stats::default())
-        });
+        metrics.sampled_histogram(
+            "commit_wait_seconds",
+            "From ordering to acknowledgment",
+            move || traffic::commit_waits(&db.server.stats(), &server::Stats::default()),
+        );
     }
 }
 
@@ -147,7 +162,8 @@ fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Confi
     let address = node.sql_listen();
     let resolved = address.to_string().to_socket_addrs().ok().and_then(|mut all| all.next());
     let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
-    let mut config = server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
+    let mut config =
+        server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
     config.database = DATABASE.to_owned();
     config.threads = cluster.threads.map_or(config.threads, usize::from);
     config.tls = cluster.public_tls()?.map(|tls| server::Tls {

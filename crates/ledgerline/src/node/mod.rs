@@ -23,7 +23,10 @@ use db::Db;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn block_on<T>(threads: usize, main: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+pub fn block_on<T>(
+    threads: usize,
+    main: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("net").enable_all().build()?;
     let outcome = runtime.block_on(main);
@@ -55,7 +58,12 @@ struct Controls {
 async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     let mut signals = Signals::watch()?;
     let recent = logging::start(&node.name);
-    let controls = Arc::new(Controls { name: node.name.clone(), recent, db: OnceLock::new(), stop: Notify::new() });
+    let controls = Arc::new(Controls {
+        name: node.name.clone(),
+        recent,
+        db: OnceLock::new(),
+        stop: Notify::new(),
+    });
     let mut host = real::host(cluster.node_tls()?);
     let handler = controls.clone();
     host.network = Arc::new(Controlled {
@@ -84,7 +92,12 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn start(cluster: &Cluster, node: &Node, host: &Host, controls: &Controls) -> anyhow::Result<()> {
+async fn start(
+    cluster: &Cluster,
+    node: &Node,
+    host: &Host,
+    controls: &Controls,
+) -> anyhow::Result<()> {
     // Whatever can fail at once does so before the node tells the metadata store that it exists.
     let folder = node.data.as_deref().map(Folder::lock).transpose()?.map(Arc::new);
     drop(real::bind(&node.listen.to_string())?);
@@ -94,7 +107,9 @@ async fn start(cluster: &Cluster, node: &Node, host: &Host, controls: &Controls)
     let url = console::url(&node.public(&http_address), tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
-    let serve_http = |routes: Router| tokio::spawn(http::serve(listener, tls, routes.route("/metrics", get(scrape))));
+    let serve_http = |routes: Router| {
+        tokio::spawn(http::serve(listener, tls, routes.route("/metrics", get(scrape))))
+    };
 
     match node.role {
         Role::Db => {
@@ -110,7 +125,13 @@ async fn start(cluster: &Cluster, node: &Node, host: &Host, controls: &Controls)
             serve_http(Router::new());
             let folder = folder.context("the node has no data folder")?;
             let config = storage_config(cluster, node, url);
-            ledgerline_storage::start(host.clone(), folder, metadata::connect(cluster, host)?, config).await?;
+            ledgerline_storage::start(
+                host.clone(),
+                folder,
+                metadata::connect(cluster, host)?,
+                config,
+            )
+            .await?;
         }
     }
     tracing::info!(listen = %node.listen, version = %env!("CARGO_PKG_VERSION"), "started");
@@ -174,7 +195,10 @@ pub struct Signals {
 
 impl Signals {
     pub fn watch() -> std::io::Result<Self> {
-        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
     }
 
     /// Whether to stop gracefully (SIGTERM), or at once (SIGINT).

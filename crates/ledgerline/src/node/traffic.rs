@@ -18,7 +18,8 @@ pub fn until_next_second() -> Duration {
 /// The waits of the commits between two readings.
 pub fn commit_waits(now: &Stats, before: &Stats) -> Distribution {
     let bounds = WAIT_BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6).chain([f64::MAX]);
-    let counts = now.commit_waits.iter().zip(&before.commit_waits).map(|(now, before)| now - before);
+    let counts =
+        now.commit_waits.iter().zip(&before.commit_waits).map(|(now, before)| now - before);
     let sum = (now.commit_wait_micros - before.commit_wait_micros) as f64 / 1e6;
     Distribution { buckets: bounds.zip(counts).collect(), sum }
 }

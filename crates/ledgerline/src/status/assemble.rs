@@ -24,12 +24,16 @@ pub(super) fn status(
         let zone = member.zone.clone().filter(|_| member.role == Role::Storage);
         (member.role as u8, zone, member.name.len(), member.name.clone())
     });
-    let databases: Vec<&DbReport> = seen.iter().filter_map(|it| it.report.as_ref()?.db.as_ref()).collect();
+    let databases: Vec<&DbReport> =
+        seen.iter().filter_map(|it| it.report.as_ref()?.db.as_ref()).collect();
     let recorded = records.as_ref().ok().and_then(|records| records.volume.as_ref());
     let epochs = databases.iter().map(|db| db.volume.epoch).chain(recorded.map(|it| it.epoch));
     let epoch = epochs.max().unwrap_or_default();
     // A deposed writer may not know it yet.
-    let holder = databases.iter().copied().find(|db| db.volume.role != VolumeRole::Replica && db.volume.epoch == epoch);
+    let holder = databases
+        .iter()
+        .copied()
+        .find(|db| db.volume.role != VolumeRole::Replica && db.volume.epoch == epoch);
     let fleet = holder.and_then(|db| db.volume.fleet.as_ref());
 
     let nodes = views(&seen, holder, password);
@@ -88,7 +92,8 @@ fn dsn<'a>(addresses: impl Iterator<Item = &'a Address>, password: Option<&str>)
         true => char::from(byte).to_string(),
         false => format!("%{byte:02X}"),
     };
-    let password = password.map(|text| format!(":{}", text.bytes().map(escape).collect::<String>()));
+    let password =
+        password.map(|text| format!(":{}", text.bytes().map(escape).collect::<String>()));
     let password = password.unwrap_or_default();
     (!hosts.is_empty()).then(|| format!("postgresql://{SUPERUSER}{password}@{hosts}/{DATABASE}"))
 }
@@ -100,9 +105,12 @@ fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeV
         let answering = records.storage.iter().filter(|(name, _)| up.contains(name));
         let answering: BTreeSet<_> = answering.map(|(_, entry)| entry.id).collect();
         let groups = records.volume.as_ref()?.layout.groups.iter();
-        Some(groups.map(move |seats| seats.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8))
+        Some(groups.map(move |seats| {
+            seats.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8
+        }))
     });
-    let unnoticed = |disk: &StorageStatus| disk.state == StorageState::Up && !up.contains(&disk.name);
+    let unnoticed =
+        |disk: &StorageStatus| disk.state == StorageState::Up && !up.contains(&disk.name);
     match (fleet, reached) {
         (Some(fleet), Some(reached)) if fleet.storage.iter().any(unnoticed) => {
             fleet.copies.iter().zip(reached).map(|(&heard, reached)| heard.min(reached)).collect()
@@ -115,7 +123,9 @@ fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeV
 fn events(seen: &[Sighting]) -> Vec<Event> {
     // Storage nodes are many, and the writer already says what matters of them.
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
-    let notable = reports.flat_map(|report| report.events.iter().filter(|event| event.warning || report.db.is_some()));
+    let notable = reports.flat_map(|report| {
+        report.events.iter().filter(|event| event.warning || report.db.is_some())
+    });
     let mut events: Vec<_> = notable.cloned().collect();
     events.sort_by_key(|event| event.unix_ms);
     events.split_off(events.len().saturating_sub(SHOWN_EVENTS))
@@ -185,19 +195,28 @@ impl NodeView {
                 (None, format!("writer, {connections}"))
             }
             (true, ..) => {
-                let step = db.volume.fleet.as_ref().and_then(|fleet| fleet.recovery_step.as_deref());
+                let step =
+                    db.volume.fleet.as_ref().and_then(|fleet| fleet.recovery_step.as_deref());
                 (Some(Trouble::Recovering), format!("taking over: {}", step.unwrap_or("claiming")))
             }
-            (false, _, Some(lag)) if db.is_fresh_replica() => (None, format!("replica, lag {lag} ms, {connections}")),
-            (false, _, Some(lag)) => (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms")),
+            (false, _, Some(lag)) if db.is_fresh_replica() => {
+                (None, format!("replica, lag {lag} ms, {connections}"))
+            }
+            (false, _, Some(lag)) => {
+                (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms"))
+            }
             (false, _, None) => (Some(Trouble::Stale), "looking for the writer".to_owned()),
         };
     }
 
     /// A node has two disks on record while the segments of a lost one are being replaced.
     fn describe_storage(&mut self, disks: &[&StorageStatus]) {
-        let Some(disk) = disks.iter().min_by_key(|disk| disk.state == StorageState::DiskLost) else { return };
-        let lost = disks.iter().any(|disk| disk.state == StorageState::DiskLost && disk.segments > 0);
+        let Some(disk) = disks.iter().min_by_key(|disk| disk.state == StorageState::DiskLost)
+        else {
+            return;
+        };
+        let lost =
+            disks.iter().any(|disk| disk.state == StorageState::DiskLost && disk.segments > 0);
         self.segments = Some(disk.segments);
         self.stored_bytes = Some(disk.health.stored_bytes);
         self.draining = disk.draining;
@@ -215,7 +234,11 @@ impl NodeView {
         self.trouble = trouble;
         self.summary = format!("{note}{}, ", count(disk.segments as usize, "segment"));
         self.summary += &match (disk.newcomers, disk.segments_behind) {
-            (0, 0) => format!("{}, fsync {:.1} ms", size(disk.health.stored_bytes), f64::from(disk.health.fsync_micros) / 1e3),
+            (0, 0) => format!(
+                "{}, fsync {:.1} ms",
+                size(disk.health.stored_bytes),
+                f64::from(disk.health.fsync_micros) / 1e3
+            ),
             (0, behind) => format!("{behind} catching up"),
             (arriving, _) => format!("{arriving} arriving"),
         };

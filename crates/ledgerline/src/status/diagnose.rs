@@ -51,16 +51,24 @@ fn sentence(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
-fn why_unwritable(status: &Status, blockage: Option<&Blockage>, records: Option<&Records>) -> Problem {
+fn why_unwritable(
+    status: &Status,
+    blockage: Option<&Blockage>,
+    records: Option<&Records>,
+) -> Problem {
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
     if let Some(blockage) = blockage {
-        problem(sentence(&blockage.to_string()), "It resumes by itself once they have enough copies.")
+        problem(
+            sentence(&blockage.to_string()),
+            "It resumes by itself once they have enough copies.",
+        )
     } else if databases().next().is_none() {
         problem("No database node answers.", "Start one, and it will take over.")
     } else if let Some(node) = databases().find(|node| node.trouble == Some(Trouble::Recovering)) {
         problem("There is no writer.", format!("{} is {}.", node.name, node.summary))
     } else if let Some(writer) = status.writer() {
-        let remedy = "It serves again once four copies of a group answer, or else a replica takes over.";
+        let remedy =
+            "It serves again once four copies of a group answer, or else a replica takes over.";
         problem(format!("{} cannot confirm that it is still the writer.", writer.name), remedy)
     } else if records.is_some_and(|records| records.volume.is_none()) {
         let remedy = "A new one is made once all storage nodes have started, two or more in each of \
@@ -74,18 +82,25 @@ fn why_unwritable(status: &Status, blockage: Option<&Blockage>, records: Option<
 fn short_groups(status: &Status) -> Option<Problem> {
     let short = || status.groups.by_copies.range(..COPIES as u8);
     let (&fewest, _) = short().next()?;
-    let parts: Vec<_> = short().map(|(copies, &groups)| format!("{} with {copies}", count(groups, "group"))).collect();
+    let parts: Vec<_> = short()
+        .map(|(copies, &groups)| format!("{} with {copies}", count(groups, "group")))
+        .collect();
     let remedy = match &status.repair {
         Some(repair) => format!("Repairing: {}.", repair.summary),
-        None if usize::from(fewest) < WRITE_QUORUM => "Commits need four; bring nodes back.".to_owned(),
-        None if usize::from(fewest) == WRITE_QUORUM => "One more loss there stops commits until repair.".to_owned(),
+        None if usize::from(fewest) < WRITE_QUORUM => {
+            "Commits need four; bring nodes back.".to_owned()
+        }
+        None if usize::from(fewest) == WRITE_QUORUM => {
+            "One more loss there stops commits until repair.".to_owned()
+        }
         None => "Commits need four.".to_owned(),
     };
     Some(problem(format!("Short of six copies: {}.", parts.join(", ")), remedy))
 }
 
 fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
-    let rebuilt = "Caught up on return, or rebuilt on other nodes of the zone after a grace period.";
+    let rebuilt =
+        "Caught up on return, or rebuilt on other nodes of the zone after a grace period.";
     let rejoins = "A database node rejoins as a replica, with nothing to copy.";
     match (trouble, role) {
         (Trouble::Down, NodeRole::Storage) => ("Storage down", rebuilt),
@@ -93,11 +108,21 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         (Trouble::Down, _) => ("Database down", rejoins),
         (Trouble::Silent, _) => ("Database running but not answering", rejoins),
         (Trouble::CutOff, _) => ("Not heard by the writer", rebuilt),
-        (Trouble::DiskFull, _) => ("Disk full", "It acknowledges nothing until space is freed, then catches up."),
-        (Trouble::DiskLost, _) => ("Disk found empty, old or damaged", "Its segments are being rebuilt from peers."),
-        (Trouble::Slow, _) => ("Slow disk", "Commits do not wait for it. It is drained if it stays slow."),
-        (Trouble::Stale, _) => ("Refusing reads", "A replica serves again once it is within 1 s of the writer."),
-        (Trouble::Recovering, _) => ("Taking over", "It opens once every group has been fenced and copied."),
+        (Trouble::DiskFull, _) => {
+            ("Disk full", "It acknowledges nothing until space is freed, then catches up.")
+        }
+        (Trouble::DiskLost, _) => {
+            ("Disk found empty, old or damaged", "Its segments are being rebuilt from peers.")
+        }
+        (Trouble::Slow, _) => {
+            ("Slow disk", "Commits do not wait for it. It is drained if it stays slow.")
+        }
+        (Trouble::Stale, _) => {
+            ("Refusing reads", "A replica serves again once it is within 1 s of the writer.")
+        }
+        (Trouble::Recovering, _) => {
+            ("Taking over", "It opens once every group has been fenced and copied.")
+        }
     }
 }
 
@@ -107,7 +132,11 @@ fn name_them(status: &Status, nodes: &[&NodeView]) -> String {
     nodes.iter().for_each(|node| by_zone.entry(&node.zone).or_default().push(*node));
     let (mut names, mut singles) = (Vec::new(), Vec::new());
     for (zone, nodes) in by_zone {
-        let all = status.nodes.iter().filter(|it| it.zone == *zone && it.role == NodeRole::Storage).count();
+        let all = status
+            .nodes
+            .iter()
+            .filter(|it| it.zone == *zone && it.role == NodeRole::Storage)
+            .count();
         match zone {
             Some(zone) if nodes[0].role == NodeRole::Storage && nodes.len() == all => {
                 names.push(format!("all of zone {zone} ({})", count(all, "node")));

@@ -69,9 +69,13 @@ pub struct Repair {
 
 impl Repair {
     pub fn new(done: u32, left: u32, bytes_per_second: u64, seconds_left: Option<u64>) -> Self {
-        let mut summary =
-            format!("{done} of {} segments done, {}/s", done + left, render::size(bytes_per_second));
-        summary.extend(seconds_left.map(|seconds| format!(", about {} left", render::span(seconds))));
+        let mut summary = format!(
+            "{done} of {} segments done, {}/s",
+            done + left,
+            render::size(bytes_per_second)
+        );
+        summary
+            .extend(seconds_left.map(|seconds| format!(", about {} left", render::span(seconds))));
         Self { done, left, bytes_per_second, seconds_left, summary }
     }
 }
@@ -181,7 +185,10 @@ impl Status {
     }
 
     pub fn node(&self, name: &str) -> anyhow::Result<&NodeView> {
-        self.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node named {name}"))
+        self.nodes
+            .iter()
+            .find(|node| node.name == name)
+            .with_context(|| format!("there is no node named {name}"))
     }
 
     /// Leaves out what only the console draws.

@@ -54,7 +54,6 @@ pub struct Observer {
     pub cluster: Cluster,
     /// The folder of a local cluster.
     pub dir: Option<PathBuf>,
-    pub host: Host,
     pub meta: Arc<dyn Store>,
     pub caller: Caller,
     /// As of the last time that the metadata store answered.
@@ -72,7 +71,6 @@ impl Observer {
             meta: metadata::connect(&cluster, host)?,
             cluster,
             dir: dir.map(Path::to_owned),
-            host: host.clone(),
             caller: Caller::new(host.network.clone()),
             registered: Mutex::default(),
             last: tokio::sync::Mutex::default(),
@@ -104,7 +102,8 @@ impl Observer {
     }
 
     async fn look(&self, history: bool, password: Option<String>) -> Status {
-        let (records, mut seen) = tokio::join!(self.read_records(), self.sight(self.members(), history));
+        let (records, mut seen) =
+            tokio::join!(self.read_records(), self.sight(self.members(), history));
         if let Ok(records) = &records {
             *self.registered.lock() = records.members();
             let mut members = self.members();
@@ -119,12 +118,16 @@ impl Observer {
     fn members(&self) -> Vec<Member> {
         let listed = self.cluster.nodes.iter().map(|node| Member::listed(node, &self.cluster));
         let all = self.registered.lock().clone().into_iter().chain(listed);
-        all.map(|member| (member.name.clone(), member)).collect::<BTreeMap<_, _>>().into_values().collect()
+        all.map(|member| (member.name.clone(), member))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .collect()
     }
 
     async fn sight(&self, members: Vec<Member>, history: bool) -> Vec<Sighting> {
         join_all(members.into_iter().map(|member| async move {
-            let report = self.report(&member.address, history).await.filter(|it| it.name == member.name);
+            let report =
+                self.report(&member.address, history).await.filter(|it| it.name == member.name);
             let local = || Some(Process::running(self.dir.as_ref()?, &member.name)?.pid);
             let pid = report.as_ref().map(|report| report.pid).or_else(local);
             Sighting { member, report, pid }
@@ -153,7 +156,15 @@ impl Records {
     fn members(&self) -> Vec<Member> {
         let member = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
             let (name, zone, http) = (name.clone(), Some(zone.clone()), http.clone());
-            Some(Member { name, role, zone, address: address.parse().ok()?, sql: None, http, data: None })
+            Some(Member {
+                name,
+                role,
+                zone,
+                address: address.parse().ok()?,
+                sql: None,
+                http,
+                data: None,
+            })
         };
         let storage = self.storage.iter().filter_map(|(name, it)| {
             member(name, Role::Storage, &it.zone, &it.address, &it.http_address)
@@ -175,7 +186,10 @@ impl Member {
             zone: node.zone.clone(),
             address: node.advertised().clone(),
             sql: (node.role == Role::Db).then(|| node.public(&node.sql_listen())),
-            http: Some(console::url(&node.public(&http), cluster.uses_tls() && !http.is_loopback())),
+            http: Some(console::url(
+                &node.public(&http),
+                cluster.uses_tls() && !http.is_loopback(),
+            )),
             data: node.data.clone(),
         }
     }

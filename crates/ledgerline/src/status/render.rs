@@ -17,10 +17,11 @@ impl Status {
             Health::Unavailable => "UNAVAILABLE",
         };
         let problems = self.problems.iter().map(|it| format!("! {}\n  {}", it.what, it.remedy));
-        let events = self.events[self.events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|event| {
-            let age = span(unix_ms().saturating_sub(event.unix_ms) / 1000);
-            [format!("{age} ago"), event.node.clone(), event.text.clone()]
-        });
+        let events =
+            self.events[self.events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|event| {
+                let age = span(unix_ms().saturating_sub(event.unix_ms) / 1000);
+                [format!("{age} ago"), event.node.clone(), event.text.clone()]
+            });
         let sections = [
             vec![format!("{health}  {}", self.headline)],
             problems.collect(),
@@ -28,7 +29,8 @@ impl Status {
             table(self.node_rows(every_node)),
             table(events.collect()),
         ];
-        let sections = sections.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
+        let sections =
+            sections.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
         sections.collect::<Vec<_>>().join("\n\n")
     }
 
@@ -36,11 +38,16 @@ impl Status {
         let mut rows = Vec::new();
         if let Some(second) = self.traffic.last().filter(|_| self.writable) {
             let waits = second.p50_ms.zip(second.p99_ms);
-            let waits = waits.map(|(p50, p99)| format!(", durable after {p50:.1} ms (p50), {p99:.1} ms (p99)"));
-            rows.push(["commits".to_owned(), format!("{}/s{}", second.commits, waits.unwrap_or_default())]);
+            let waits = waits
+                .map(|(p50, p99)| format!(", durable after {p50:.1} ms (p50), {p99:.1} ms (p99)"));
+            rows.push([
+                "commits".to_owned(),
+                format!("{}/s{}", second.commits, waits.unwrap_or_default()),
+            ]);
         }
         let by_copies = self.groups.by_copies.iter().rev();
-        let groups: Vec<_> = by_copies.map(|(copies, groups)| format!("{groups} with {copies} copies")).collect();
+        let groups: Vec<_> =
+            by_copies.map(|(copies, groups)| format!("{groups} with {copies} copies")).collect();
         rows.extend((!groups.is_empty()).then(|| ["groups".to_owned(), groups.join(", ")]));
         rows.extend(self.repair.iter().map(|repair| ["repair".to_owned(), repair.summary.clone()]));
         rows
@@ -74,7 +81,8 @@ impl Status {
 }
 
 fn table<const N: usize>(rows: Vec<[String; N]>) -> Vec<String> {
-    let widths: [usize; N] = std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
+    let widths: [usize; N] =
+        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
     let line = |row: &[String; N]| {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         cells.collect::<String>().trim_end().to_owned()

@@ -1,0 +1,99 @@
+//! The console in a real browser, and the demo behind it.
+
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::harness::{Cluster, Site, http, ledgerline, succeed, until};
+
+/// The page as Chromium has it once its scripts have run.
+async fn render(site: &Site, url: &str) -> String {
+    let mut chromium = Command::new("chromium");
+    chromium.args([
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--no-proxy-server",
+        "--incognito",
+    ]);
+    chromium.args([
+        "--disable-background-networking",
+        "--virtual-time-budget=900",
+        "--dump-dom",
+        url,
+    ]);
+    succeed(chromium.arg(format!("--user-data-dir={}", site.path("chromium").display()))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_console_asks_for_its_token_and_then_draws_the_cluster() {
+    let cluster = Cluster::up("").await;
+    let url = cluster.status().await.with_role("replica")[0].http.clone();
+    let locked = render(&cluster.site, &url).await;
+    assert!(locked.contains(">locked<") && !locked.contains("store-a1"), "{locked}");
+
+    cluster.kill(&["store-c1", "store-c2", "store-c3"]).await;
+    let url = format!("{url}#token={}", cluster.secret("console-token"));
+    let drawn =
+        async || Some(render(&cluster.site, &url).await).filter(|page| page.contains(">degraded<"));
+    let page = until("the console shows the loss", drawn).await;
+    assert_eq!(page.matches("class=\"copies-4\" title=\"group").count(), 400);
+    for expected in ["Zone a", "store-b2", "all of zone c", "replica, lag", "<path"] {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+    assert!(!page.contains("://"), "the page refers to another host");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_demo_keeps_its_ledger_true_while_things_are_killed() {
+    let site = Site::reserve().await;
+    let dir = site.path("cluster");
+    let flags = format!(
+        "demo --riders 5000 --rate 300 --journal-mb 64 --threads 2 --console-port {}",
+        site.first_port
+    );
+    let mut demo = ledgerline(&flags)
+        .arg("--dir")
+        .arg(&dir)
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let cluster = Cluster { site, dir, dsn: String::new() };
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    let link = loop {
+        if let Some(link) =
+            lines.next_line().await.unwrap().expect("the demo ended").strip_prefix("Open ")
+        {
+            break link.to_owned();
+        }
+    };
+    let (url, token) = link.split_once("#token=").unwrap();
+    let bearer = format!("Authorization: Bearer {token}");
+    let press = async |button: &str| {
+        http(&format!("{url}api/{button}"), &["-X", "POST", "-H", &bearer]).await.0
+    };
+    assert_eq!(http(&format!("{url}api/kill/all"), &["-X", "POST"]).await.0, 401);
+
+    let epoch = cluster.until_healthy().await.epoch;
+    assert_eq!((press("kill/writer").await, press("kill/c").await), (204, 204));
+    cluster.until_status("another writer has opened", |it| it.writable && it.epoch > epoch).await;
+    press("start/all").await;
+    cluster.until_healthy().await;
+
+    let ledger = async || {
+        let page = http(&format!("{url}api/status"), &["-H", &bearer]).await.1;
+        serde_json::from_str::<serde_json::Value>(&page).unwrap()["demo"]["ledger"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let earlier = ledger().await;
+    let later = until("the ledger is checked again", async || {
+        Some(ledger().await).filter(|it| *it != earlier)
+    })
+    .await;
+    assert!(later.starts_with("ledger true"), "{later}");
+    assert!(render(&cluster.site, &link).await.contains("ledger true"));
+}

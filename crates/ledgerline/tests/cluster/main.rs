@@ -1,0 +1,9 @@
+//! Whole clusters of real processes, driven only through the command line and their sockets.
+//! One binary, because each one is slow to link.
+
+mod bad_input;
+mod console;
+mod doors;
+mod harness;
+mod main_job;
+mod operations;

@@ -1,0 +1,136 @@
+//! Paying for rides, end to end.
+
+use ledgerline_audit::bench::Report;
+use tokio::process::Command;
+
+use crate::harness::{Cluster, connect, metric, query, succeed, until, workload};
+
+/// Fails unless `check.sql` counts these payments, and finds nothing wrong.
+async fn check(cluster: &Cluster, payments: u64) {
+    let row = succeed(cluster.psql().arg("-f").arg(workload("check.sql"))).await;
+    assert_eq!(row.trim(), format!("{payments}|0|0|0"));
+}
+
+fn acknowledged(report: &Report) -> u64 {
+    let ledger = report.ledger.as_ref().unwrap();
+    assert_eq!(ledger.unknown, 0);
+    ledger.acknowledged
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_five_workload_files_run_unchanged_through_psql_and_pgbench() {
+    let cluster = Cluster::up("").await;
+    succeed(cluster.psql().arg("-f").arg(workload("schema.sql"))).await;
+    succeed(cluster.psql().args(["-v", "riders=20000", "-f"]).arg(workload("load.sql"))).await;
+    let pgbench = async |script, dsn: &str| {
+        let mut pgbench = Command::new("pgbench");
+        pgbench.args("-n -M prepared -c 8 -t 500 -D riders=20000 -D n=0 -D run=1 -f".split(' '));
+        let output = succeed(pgbench.arg(workload(script)).arg(dsn)).await;
+        assert!(output.contains("processed: 4000/4000"), "{output}");
+    };
+    pgbench("pay.pgbench", &cluster.dsn).await;
+    // Every 50th call is a repeat.
+    check(&cluster, 3920).await;
+
+    let status = cluster.until_healthy().await;
+    assert_eq!((status.groups.total, status.groups.by_copies["6"]), (400, 400));
+    let replica = status.with_role("replica")[0].dsn.as_ref().unwrap();
+    let (client, sql) =
+        (connect(replica).await.unwrap(), std::fs::read_to_string(workload("check.sql")).unwrap());
+    until("the replica has it all", async || {
+        (query(&client, &sql).await.ok()? == "3920|0|0|0").then_some(())
+    })
+    .await;
+    pgbench("lookup.pgbench", replica).await;
+}
+
+async fn survives_the_death_of_every_process(cluster: &Cluster, flags: &str) {
+    let load = cluster.pay(flags).await;
+    for _ in 0..2 {
+        load.until_more(2000).await;
+        cluster.kill(&cluster.names(|_| true).await).await;
+        cluster.run("up --detach").await;
+    }
+    load.until_more(2000).await;
+    check(cluster, acknowledged(&load.finish().await)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn acknowledged_payments_survive_the_death_of_every_process() {
+    survives_the_death_of_every_process(&Cluster::up("").await, "--pipeline 4 --rate 5000").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn that_holds_with_a_cache_a_tenth_of_the_data() {
+    // 3.3 million accounts take more than 80 MB.
+    let cluster = Cluster::up("--cache-mb 8").await;
+    survives_the_death_of_every_process(&cluster, "--riders 3000000 --pipeline 4 --rate 5000")
+        .await;
+    let writer = cluster.status().await.writer().clone();
+    assert!(metric(&writer, "cache_misses_total").await > 5000.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_go_on_without_a_zone() {
+    let cluster = Cluster::up("").await;
+    let load = cluster.pay("").await;
+    let zone =
+        cluster.names(|node| node.role == "storage" && node.zone.as_deref() == Some("b")).await;
+    cluster.kill(&zone).await;
+    load.until_more(2000).await;
+    let status = cluster
+        .until_status("the loss shows", |it| it.groups.by_copies.get("4") == Some(&400))
+        .await;
+    assert!(status.writable);
+    cluster.start(&zone).await;
+    cluster.until_healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_acknowledged_on_three_copies_and_commits_resume_with_a_fourth() {
+    // With six nodes, each holds a copy of every group.
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0").await;
+    let client = cluster.writer().await;
+    query(&client, "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    let load = cluster.pay("").await;
+    cluster.kill(&["store-a1", "store-a2", "store-b1"]).await;
+    let insert = tokio::spawn(async move { query(&client, "INSERT INTO t VALUES (1)").await });
+
+    let stalled = |it: &crate::harness::Status| {
+        !it.writable && format!("{:?}", it.problems).contains("store-b1")
+    };
+    cluster.until_status("status names the missing copies", stalled).await;
+    let before = load.acknowledged();
+    // The absence of an event has no condition to wait for; a longer wait only makes this stricter.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(load.acknowledged(), before);
+    if insert.is_finished() {
+        insert.await.unwrap().expect_err("acknowledged on three copies");
+    }
+
+    cluster.start(&["store-b1"]).await;
+    load.until_more(1000).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bench_drives_every_mix_and_fails_when_the_ledger_is_wrong() {
+    let cluster = Cluster::up("").await;
+    for mix in
+        ["--statements --hot none", "--hot one --pipeline 8", "--rate 500 --lookup-rate 500 --lag"]
+    {
+        let json = cluster
+            .run(&format!("bench --riders 5000 -T 2 -c 8 -j 1 --lookup-clients 4 --json - {mix}"))
+            .await;
+        let report: serde_json::Value = serde_json::from_str(&json).unwrap();
+        assert_eq!(report["ledger"]["found"], report["ledger"]["acknowledged"]);
+        assert_eq!(report["timeline"].as_array().unwrap().len(), 2);
+    }
+    query(&cluster.writer().await, "UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+        .await
+        .unwrap();
+    let output = crate::harness::run(&mut cluster.command("bench -T 1 -c 2")).await;
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ledger DIFFERS"));
+}
