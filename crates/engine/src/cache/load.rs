@@ -1,0 +1,123 @@
+//! Cache misses.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
+use tokio::sync::oneshot;
+
+use super::{Cache, Entry, Frame, State};
+use crate::{Error, Result, wait_until};
+
+/// Buckets that one miss looks at for a page to evict.
+const EVICTION_EFFORT: usize = 256;
+const RETRY: Duration = Duration::from_millis(20);
+
+/// Stands in for a page that is on its way.
+///
+/// It is in place before the read point is chosen, and a replica moves that point before it applies
+/// a batch. So each batch is either in the page that arrives, or in `missed`.
+pub(super) struct Load {
+    /// Tells this load from a later one, should this one be called off.
+    identity: Arc<()>,
+    pub missed: Vec<(Lsn, Vec<u8>)>,
+    /// Dropped once there is something new to look at.
+    waiters: Vec<oneshot::Sender<Error>>,
+    pinned: u32,
+}
+
+impl Cache {
+    /// Brings a page in. It may be gone again by the time the caller looks.
+    pub async fn load(self: &Arc<Self>, id: PageId, pin: bool) -> Result<()> {
+        let (waiter, outcome) = oneshot::channel();
+        self.start_load(id, Some(waiter), pin);
+        outcome.await.map_or(Ok(()), Err)
+    }
+
+    /// Like `load`, but outlasts an outage: an ordered commit cannot be given up.
+    pub async fn load_for_applier(self: &Arc<Self>, id: PageId) -> Result<()> {
+        match self.load(id, true).await {
+            _ if self.is_closed() => return Err(Error::Deposed),
+            Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => self.host.sleep(RETRY).await,
+            outcome => outcome?,
+        }
+        Ok(())
+    }
+
+    pub fn prefetch(self: &Arc<Self>, id: PageId) {
+        if self.peek(id, |_| ()).is_none() {
+            self.start_load(id, None, false);
+        }
+    }
+
+    /// Reads a page for one reader, around the cache.
+    pub(super) async fn read_at(&self, id: PageId, point: ReadPoint) -> Result<Page> {
+        wait_until(&self.progress, || match self.durable() >= point.lsn() {
+            true => Some(Ok(())),
+            false => self.is_closed().then_some(Err(Error::Deposed)),
+        })
+        .await?;
+        self.fetch(id, point).await
+    }
+
+    async fn fetch(&self, id: PageId, point: ReadPoint) -> Result<Page> {
+        self.counters.cache_misses.inc();
+        let page = self.pages.read(id, point).await?;
+        page.check()?;
+        Ok(page)
+    }
+
+    fn start_load(self: &Arc<Self>, id: PageId, waiter: Option<oneshot::Sender<Error>>, pin: bool) {
+        let pinned = if pin { self.round.load(Relaxed) } else { 0 };
+        let mut bucket = self.bucket(id).write();
+        if self.is_closed() {
+            return;
+        }
+        if let Some(entry) = bucket.iter_mut().find(|entry| entry.id == id) {
+            if let State::Loading(load) = &mut entry.state {
+                load.waiters.extend(waiter);
+                load.pinned = load.pinned.max(pinned);
+            }
+            return;
+        }
+        let identity = Arc::new(());
+        let waiters = waiter.into_iter().collect();
+        let load = Load { identity: identity.clone(), missed: Vec::new(), waiters, pinned };
+        bucket.push(Entry { id, state: State::Loading(Box::new(load)) });
+        drop(bucket);
+
+        // In a task of its own, so that a reader that gives up does not strand the others.
+        let cache = self.clone();
+        self.host.spawn(async move {
+            let point = cache.durable.lock().clone();
+            let page = cache.fetch(id, point).await;
+            cache.trim(EVICTION_EFFORT);
+            cache.finish_load(id, &identity, page);
+        });
+    }
+
+    fn finish_load(&self, id: PageId, identity: &Arc<()>, page: Result<Page>) {
+        let mut bucket = self.bucket(id).write();
+        let ours = |entry: &Entry| {
+            matches!(&entry.state, State::Loading(load) if Arc::ptr_eq(&load.identity, identity))
+        };
+        let Some(index) = bucket.iter().position(ours) else { return };
+        let State::Loading(load) = bucket.swap_remove(index).state else { return };
+        let frame = page.and_then(|page| {
+            let mut frame = Frame::new(page, load.pinned);
+            for (lsn, change) in &load.missed {
+                self.apply_to(&mut frame, *lsn, ledgerline_log::Record { page: id, change })?;
+            }
+            Ok(frame)
+        });
+        match frame {
+            Ok(frame) => {
+                bucket.push(Entry { id, state: State::Ready(frame) });
+                self.cached.fetch_add(1, Relaxed);
+                drop(bucket);
+            }
+            Err(error) => load.waiters.into_iter().for_each(|waiter| _ = waiter.send(error)),
+        }
+    }
+}

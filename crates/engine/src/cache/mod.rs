@@ -1,0 +1,255 @@
+//! The page cache. A cached page has every applied batch in it; records change it in place.
+//! [`Base`] reads pages as they were at some earlier point.
+
+mod base;
+mod evict;
+mod load;
+mod undo;
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+pub(crate) use base::{Ahead, Base};
+use ledgerline_host::Host;
+use ledgerline_log::page::starts_afresh;
+use ledgerline_log::port::Pages;
+use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record};
+use load::Load;
+use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+use undo::{Link, Undo};
+
+use crate::Padded;
+use crate::engine::Counters;
+
+/// Enough for a few paths from root to leaf.
+const MIN_PAGES: usize = 16;
+/// A few seconds of changes at full load. Older snapshots read from storage.
+const MAX_UNDO_BYTES: usize = 64 << 20;
+/// Buckets are allocated this many at a time, so that a large empty cache costs nothing.
+const SHELF_BUCKETS: usize = 512;
+
+/// Page ids are dense, so a bucket seldom has two pages, and its lock serves as the page's latch.
+type Bucket = Padded<RwLock<SmallVec<[Entry; 1]>>>;
+
+struct Entry {
+    id: PageId,
+    state: State,
+}
+
+enum State {
+    Loading(Box<Load>),
+    Ready(Frame),
+}
+
+pub(crate) struct Frame {
+    pub page: Page,
+    /// No cell has left the page, and so no split has narrowed it, after this batch.
+    pub reshaped: Lsn,
+    undo: Link,
+    /// The last round of the applier that needed the page.
+    pinned: AtomicU32,
+    /// How many more passes of the clock the page survives.
+    credit: AtomicU8,
+}
+
+impl Frame {
+    fn new(page: Page, pinned: u32) -> Self {
+        let (reshaped, pinned) = (page.lsn(), AtomicU32::new(pinned));
+        Self { page, reshaped, undo: Link::NONE, pinned, credit: AtomicU8::new(1) }
+    }
+
+    #[inline]
+    fn touch(&self) {
+        let credit = if self.page.level() == 0 { 2 } else { 4 };
+        if self.credit.load(Relaxed) != credit {
+            self.credit.store(credit, Relaxed);
+        }
+    }
+}
+
+pub(crate) struct Cache {
+    host: Host,
+    pages: Arc<dyn Pages>,
+    counters: Arc<Counters>,
+    shelves: Box<[OnceLock<Box<[Bucket; SHELF_BUCKETS]>>]>,
+    /// A power of two.
+    buckets: usize,
+    capacity: usize,
+    undo: Undo,
+    /// Set once the contents cannot be trusted. Old snapshots then read from storage.
+    closed: AtomicBool,
+    /// Where misses are read. No uncached page has changed since.
+    durable: Padded<Mutex<ReadPoint>>,
+    /// Follows `durable`, never leads it.
+    durable_lsn: AtomicU64,
+    /// Notified when `durable` or `closed` changes.
+    progress: Notify,
+    /// Odd while the applier is at work.
+    round: AtomicU32,
+    cached: Padded<AtomicUsize>,
+    hand: AtomicUsize,
+    evictions: AtomicU64,
+}
+
+impl Cache {
+    pub fn new(
+        host: Host,
+        pages: Arc<dyn Pages>,
+        counters: Arc<Counters>,
+        bytes: usize,
+        durable: ReadPoint,
+    ) -> Arc<Self> {
+        let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
+        let capacity = (bytes.saturating_sub(undo_bytes) / PAGE_SIZE).max(MIN_PAGES);
+        let buckets = capacity.next_power_of_two();
+        Arc::new(Self {
+            host,
+            pages,
+            counters,
+            shelves: (0..buckets.div_ceil(SHELF_BUCKETS)).map(|_| OnceLock::new()).collect(),
+            buckets,
+            capacity,
+            undo: Undo::new(undo_bytes),
+            closed: AtomicBool::new(false),
+            durable_lsn: AtomicU64::new(durable.lsn().0),
+            durable: Padded(Mutex::new(durable)),
+            progress: Notify::new(),
+            round: AtomicU32::new(0),
+            cached: Padded::default(),
+            hand: AtomicUsize::new(0),
+            evictions: AtomicU64::new(0),
+        })
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cached.load(Relaxed) * PAGE_SIZE
+    }
+
+    pub fn durable(&self) -> Lsn {
+        Lsn(self.durable_lsn.load(Acquire))
+    }
+
+    /// On a replica this comes before the batch is applied: see [`Load`].
+    pub fn set_durable(&self, point: ReadPoint) {
+        let lsn = point.lsn();
+        let _old = std::mem::replace(&mut *self.durable.lock(), point);
+        self.durable_lsn.store(lsn.0, Release);
+        self.progress.notify_waiters();
+    }
+
+    /// Calls `read` under the page's latch, if the page is cached.
+    #[inline]
+    pub fn peek<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
+        let bucket = self.bucket(id).read();
+        let State::Ready(frame) = &bucket.iter().find(|entry| entry.id == id)?.state else {
+            return None;
+        };
+        if self.is_closed() {
+            return None;
+        }
+        frame.touch();
+        Some(read(frame))
+    }
+
+    /// Like `peek`, and the page stays until the applier's round ends.
+    #[inline]
+    pub fn peek_and_pin<R>(&self, id: PageId, read: impl FnOnce(&Page) -> R) -> Option<R> {
+        self.peek(id, |frame| {
+            frame.pinned.store(self.round.load(Relaxed), Relaxed);
+            read(&frame.page)
+        })
+    }
+
+    /// Starts or ends a round of the applier.
+    pub fn turn_round(&self) {
+        self.round.fetch_add(1, Release);
+    }
+
+    /// Applies a record on the writer, where the page is pinned or else starts afresh.
+    pub fn apply_own(&self, lsn: Lsn, record: Record<'_>) {
+        let mut bucket = self.bucket(record.page).write();
+        if self.is_closed() {
+            return;
+        }
+        if let Some(Entry { state: State::Ready(frame), .. }) =
+            bucket.iter_mut().find(|entry| entry.id == record.page)
+        {
+            self.apply_to(frame, lsn, record).expect("a record fits the page it was planned for");
+            return;
+        }
+        assert!(starts_afresh(record.change), "a page was evicted while pinned");
+        let mut page = Page::zeroed();
+        page.apply(lsn, record.change).expect("a new page's cells fit");
+        bucket.retain(|entry| entry.id != record.page);
+        bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
+        self.cached.fetch_add(1, Relaxed);
+    }
+
+    /// Applies a record on a replica, if the page is cached or on its way.
+    #[inline]
+    pub fn follow(&self, lsn: Lsn, record: Record<'_>) {
+        let mut bucket = self.bucket(record.page).write();
+        let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else { return };
+        match &mut entry.state {
+            State::Loading(load) => load.missed.push((lsn, record.change.to_vec())),
+            State::Ready(frame) => {
+                if let Err(error) = self.apply_to(frame, lsn, record) {
+                    tracing::error!(page = record.page.0, %lsn, %error, "dropping a cached page");
+                    self.remove(&mut bucket, record.page);
+                }
+            }
+        }
+    }
+
+    pub fn forget(&self, id: PageId) {
+        self.remove(&mut self.bucket(id).write(), id);
+    }
+
+    pub fn close(&self) {
+        self.closed.store(true, Release);
+        for bucket in self.shelves.iter().filter_map(OnceLock::get).flat_map(|shelf| shelf.iter()) {
+            bucket.write().clear();
+        }
+        self.progress.notify_waiters();
+    }
+
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Acquire)
+    }
+
+    #[inline]
+    fn apply_to(&self, frame: &mut Frame, lsn: Lsn, record: Record<'_>) -> Result<(), Malformed> {
+        // A page that has just come from storage may have this batch already.
+        if frame.page.lsn() < lsn {
+            let target = (record.page, &mut frame.page, &mut frame.undo);
+            if self.undo.apply(target, lsn, record.change)? {
+                frame.reshaped = lsn;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&self, bucket: &mut SmallVec<[Entry; 1]>, id: PageId) {
+        if let Some(index) = bucket.iter().position(|entry| entry.id == id)
+            && let State::Ready(_) = bucket.swap_remove(index).state
+        {
+            self.cached.fetch_sub(1, Relaxed);
+        }
+    }
+
+    #[inline]
+    fn bucket(&self, id: PageId) -> &Bucket {
+        let index = id.0 as usize & (self.buckets - 1);
+        let shelf = self.shelves[index / SHELF_BUCKETS].get_or_init(new_shelf);
+        &shelf[index % SHELF_BUCKETS]
+    }
+}
+
+#[cold]
+fn new_shelf() -> Box<[Bucket; SHELF_BUCKETS]> {
+    Box::new(std::array::from_fn(|_| Bucket::default()))
+}

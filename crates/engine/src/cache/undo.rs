@@ -1,0 +1,92 @@
+//! Recent changes in reverse, so that a slightly old snapshot need not ask storage for a page.
+//!
+//! Entries lie in rings of fixed size, and each page's entries are linked from newest to oldest.
+//! Nothing is ever freed: an entry is gone once its ring has come round.
+
+use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use parking_lot::Mutex;
+
+use crate::Padded;
+
+const RINGS: usize = 16;
+/// An entry is three words (the length of its change, the page's LSN before it, and the link to
+/// the entry before it) and then the change.
+const HEADER_BYTES: usize = 24;
+
+/// Counts all the bytes that ever passed through a ring.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Link(u64);
+
+impl Link {
+    pub const NONE: Self = Self(u64::MAX);
+}
+
+pub(super) struct Undo {
+    rings: [Padded<Mutex<Ring>>; RINGS],
+    ring_bytes: usize,
+}
+
+#[derive(Default)]
+struct Ring {
+    bytes: Vec<u8>,
+    end: u64,
+    entry: Vec<u8>,
+}
+
+impl Undo {
+    pub fn new(bytes: usize) -> Self {
+        Self { rings: Default::default(), ring_bytes: bytes / RINGS }
+    }
+
+    /// Applies a record and moves `link` to its reverse. Says whether any cell left the page.
+    pub fn apply(
+        &self,
+        (id, page, link): (PageId, &mut Page, &mut Link),
+        lsn: Lsn,
+        change: &[u8],
+    ) -> Result<bool, Malformed> {
+        let ring = &mut *self.ring(id).lock();
+        ring.entry.clear();
+        ring.entry.extend_from_slice([0, page.lsn().0, link.0].map(u64::to_le_bytes).as_flattened());
+        let shrank = page.apply_reversibly(lsn, change, &mut ring.entry)?;
+        let length = ring.entry.len();
+        ring.entry[..8].copy_from_slice(&((length - HEADER_BYTES) as u64).to_le_bytes());
+
+        *link = Link::NONE;
+        if length <= self.ring_bytes {
+            if ring.bytes.is_empty() {
+                ring.bytes = vec![0; self.ring_bytes];
+            }
+            if self.offset(ring.end) + length > self.ring_bytes {
+                ring.end = ring.end.next_multiple_of(self.ring_bytes as u64);
+            }
+            ring.bytes[self.offset(ring.end)..][..length].copy_from_slice(&ring.entry);
+            *link = Link(ring.end);
+            ring.end += length as u64;
+        }
+        Ok(shrank)
+    }
+
+    /// Takes a copy of a page back to `to`, unless an entry on the way is gone.
+    pub fn rewind(&self, id: PageId, mut page: Page, mut link: Link, to: Lsn) -> Option<Page> {
+        while page.lsn() > to {
+            let ring = self.ring(id).lock();
+            if link == Link::NONE || ring.end - link.0 > self.ring_bytes as u64 {
+                return None;
+            }
+            let (header, rest) = ring.bytes[self.offset(link.0)..].split_at(HEADER_BYTES);
+            let [length, lsn, older] = [0, 1, 2].map(|i| u64::from_le_bytes(header.as_chunks().0[i]));
+            page.apply(Lsn(lsn), &rest[..length as usize]).expect("a change can be undone");
+            link = Link(older);
+        }
+        Some(page)
+    }
+
+    fn ring(&self, id: PageId) -> &Mutex<Ring> {
+        &self.rings[id.0 as usize % RINGS]
+    }
+
+    fn offset(&self, position: u64) -> usize {
+        (position % self.ring_bytes as u64) as usize
+    }
+}

@@ -1,0 +1,120 @@
+//! One connection's presence in the engine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_log::Lsn;
+use parking_lot::Mutex;
+
+use crate::commit::{Handle, Seen};
+use crate::lock::Owner;
+use crate::view::{Local, STRIPES, State, View};
+use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
+
+/// One connection, with one transaction at a time. Dropping the last clone frees its session locks.
+#[derive(Clone)]
+pub struct Client(Arc<Connection>);
+
+struct Connection {
+    engine: Arc<Engine>,
+    owner: Arc<Owner>,
+    /// For the last term that this client met.
+    handle: Mutex<Option<Arc<Handle>>>,
+}
+
+impl Client {
+    pub(crate) fn new(engine: Arc<Engine>, label: i32) -> Self {
+        let owner = engine.locks.add_owner(label);
+        Self(Arc::new(Connection { engine, owner, handle: Mutex::default() }))
+    }
+
+    #[inline]
+    pub fn engine(&self) -> &Arc<Engine> {
+        &self.0.engine
+    }
+
+    /// Cheap, and takes no snapshot yet.
+    pub fn begin(&self, isolation: Isolation) -> Transaction {
+        Transaction::new(self.clone(), isolation)
+    }
+
+    /// From any task, on a clone: lock waits, scans and long writes fail with `Cancelled` until
+    /// `clear_cancel`.
+    pub fn cancel(&self) {
+        self.0.owner.set_cancelled(true);
+    }
+
+    pub fn clear_cancel(&self) {
+        self.0.owner.set_cancelled(false);
+    }
+
+    #[inline]
+    pub fn check_cancelled(&self) -> Result<()> {
+        self.0.owner.check_cancelled()
+    }
+
+    pub fn set_lock_timeout(&self, limit: Option<Duration>) {
+        self.0.owner.set_timeout(limit);
+    }
+
+    /// A position that covers all that this client has seen or committed.
+    pub async fn position(&self) -> Result<Lsn> {
+        let view = self.engine().views.current();
+        match &view.state {
+            State::Starting => Err(Error::Stale { lag: None }),
+            State::Replica => Ok(view.base.lsn()),
+            State::Writer(writer) => {
+                let seen = Seen { commit: writer.last_commit(), lsn: Lsn::ZERO };
+                writer.progress.settled(seen, self.stripe()).await;
+                let durable = writer.progress.is_durable(seen);
+                durable.then(|| writer.progress.durable_lsn()).ok_or(Error::Deposed)
+            }
+        }
+    }
+
+    /// Held until unlocked as many times, whatever becomes of transactions.
+    pub async fn lock_for_session(&self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
+        let term = self.handle(&self.view()).map_or(0, |writer| writer.term);
+        self.engine().locks.lock_name(self.owner(), (term, name, mode), true, wait).await
+    }
+
+    /// False if it was not held.
+    pub fn unlock_for_session(&self, name: LockName, mode: LockMode) -> bool {
+        self.engine().locks.unlock_session_name(self.owner(), name, mode)
+    }
+
+    pub fn unlock_all_for_session(&self) {
+        self.engine().locks.unlock_session(self.owner());
+    }
+
+    #[inline]
+    pub(crate) fn owner(&self) -> &Arc<Owner> {
+        &self.0.owner
+    }
+
+    #[inline]
+    pub(crate) fn view(&self) -> Arc<Local> {
+        self.engine().views.local(self.stripe())
+    }
+
+    /// The view's writer, if it has one.
+    #[inline]
+    pub(crate) fn handle(&self, view: &View) -> Option<Arc<Handle>> {
+        let State::Writer(writer) = &view.state else { return None };
+        let mut handle = self.0.handle.lock();
+        handle.take_if(|handle| handle.term != writer.term);
+        let new = || Arc::new(Handle { writer: writer.clone(), stripe: self.stripe() });
+        Some(handle.get_or_insert_with(new).clone())
+    }
+
+    #[inline]
+    fn stripe(&self) -> usize {
+        self.0.owner.id as usize % STRIPES
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.engine.locks.remove_owner(&self.owner);
+    }
+}

@@ -1,0 +1,17 @@
+//! The commit path: a transaction's [`Writes`] get their place in the order from the [`Writer`],
+//! are read from the overlay until the applier has merged them into pages, and are acknowledged
+//! when their [`Ticket`] is ready.
+
+mod applier;
+mod overlay;
+mod progress;
+mod reclaim;
+mod ticket;
+mod writer;
+mod writes;
+
+pub(crate) use overlay::{Chunk, Commit, Overlay, Task};
+pub(crate) use progress::Seen;
+pub use ticket::Ticket;
+pub(crate) use writer::{Handle, Writer};
+pub(crate) use writes::{RowKey, Writes, keys_in};

@@ -1,0 +1,236 @@
+//! Commits that are ordered, and may not be in the pages yet.
+//!
+//! They lie in chunks that only grow, so readers take no lock and nothing is ever removed: a view
+//! just stops listing a chunk once it is applied.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
+
+use super::writes::{RowKey, Write, Writes, keys_in};
+use crate::tree::{Direction, Extent, KeyRange};
+use crate::{Key, Padded, TreeId};
+
+/// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
+/// than ordering a small one.
+const SMALL_COMMIT_WRITES: usize = 256;
+const SMALL_COMMIT_BYTES: usize = 64 << 10;
+const MIN_CHUNK_COMMITS: usize = 16;
+const MAX_CHUNK_COMMITS: usize = 1024;
+const BUCKETS_PER_COMMIT: usize = 8;
+
+/// Work that only the applier can do.
+pub(crate) enum Task {
+    /// Makes an empty tree, doomed until its creator commits.
+    CreateTree(Arc<OnceLock<TreeId>>),
+    Free { root: Option<TreeId>, extents: Vec<Extent> },
+}
+
+pub(crate) struct Commit {
+    pub writes: Writes,
+    /// For a large commit, what [`Writes::sort`] gave.
+    pub sorted: Option<Vec<u32>>,
+    pub task: Option<Task>,
+    pub changes_catalog: bool,
+}
+
+impl Commit {
+    pub fn new(mut writes: Writes) -> Box<Self> {
+        let large = writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
+        let sorted = large.then(|| writes.sort());
+        let changes_catalog = writes.all().iter().any(|write| write.tree == TreeId::CATALOG);
+        Box::new(Self { writes, sorted, task: None, changes_catalog })
+    }
+
+    /// The writes in the order they were made, or else only the last of each key.
+    pub fn effective(&self) -> impl Iterator<Item = &Write> {
+        let all = self.writes.all();
+        let sorted = self.sorted.iter().flatten().map(move |&at| &all[at as usize]);
+        sorted.chain(if self.sorted.is_none() { all } else { &[] })
+    }
+}
+
+pub(crate) struct Chunk {
+    /// The number of the first commit. A term's commits are numbered from one.
+    pub first: u64,
+    commits: Box<[OnceLock<Box<Commit>>]>,
+    /// The newest write's link in the low half; a filter of the chain's hashes in the high half. A
+    /// link is one more than `commit << 16 | write`. No buckets if the chunk is for a large commit.
+    buckets: Box<[AtomicU64]>,
+    len: Padded<AtomicUsize>,
+    /// Weak, so that an old snapshot does not keep all later commits alive.
+    pub next: OnceLock<Weak<Chunk>>,
+}
+
+impl Chunk {
+    /// A chunk with room for about `commits`. It gets its number when it joins the order.
+    pub fn for_small(commits: usize) -> Self {
+        let commits = commits.next_power_of_two().clamp(MIN_CHUNK_COMMITS, MAX_CHUNK_COMMITS);
+        Self::with_room(commits, commits * BUCKETS_PER_COMMIT)
+    }
+
+    pub fn for_large() -> Self {
+        Self::with_room(1, 0)
+    }
+
+    fn with_room(commits: usize, buckets: usize) -> Self {
+        Self {
+            first: 0,
+            commits: (0..commits).map(|_| OnceLock::new()).collect(),
+            buckets: (0..buckets).map(|_| AtomicU64::new(0)).collect(),
+            len: Padded::default(),
+            next: OnceLock::new(),
+        }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len.load(Acquire)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.commits.len()
+    }
+
+    /// Without its commits.
+    pub fn memory(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.commits) + size_of_val(&*self.buckets)
+    }
+
+    /// Whether another small commit is welcome, given the writes that the chunk has.
+    #[inline]
+    pub fn has_room(&self, writes: usize) -> bool {
+        self.len() < self.commits.len() && writes < self.buckets.len()
+    }
+
+    /// Only under the writer's lock on the order.
+    #[inline]
+    pub fn push(&self, commit: Box<Commit>) {
+        let index = self.len.load(Relaxed);
+        let commit = self.commits[index].get_or_init(|| commit);
+        if !self.buckets.is_empty() {
+            for (at, write) in commit.writes.all().iter().enumerate() {
+                let bucket = self.bucket(write.hash);
+                let old = bucket.load(Relaxed);
+                write.next.store(old as u32, Relaxed);
+                let link = (index << 16 | at) as u64 + 1;
+                bucket.store(old >> 32 << 32 | filter_bit(write.hash) | link, Release);
+            }
+        }
+        self.len.store(index + 1, Release);
+    }
+
+    #[inline]
+    pub fn commit(&self, index: usize) -> &Commit {
+        self.commits[index].get().expect("a commit is stored before it is counted or linked")
+    }
+
+    pub fn commits(&self, count: usize) -> impl Iterator<Item = &Commit> {
+        (0..count).map(|index| self.commit(index))
+    }
+
+    /// The key's newest write in the first `count` commits.
+    #[inline]
+    pub fn find(&self, row: RowKey<'_>, count: usize) -> Option<Written<'_>> {
+        let written = |index: usize, write| {
+            let value = self.commit(index).writes.row(write).value;
+            Written { commit: self.first + index as u64, value }
+        };
+        if count == 0 {
+            return None;
+        }
+        if self.buckets.is_empty() {
+            return self.commit(0).writes.find(row, u32::MAX).map(|write| written(0, write));
+        }
+        let bucket = self.bucket(row.hash).load(Acquire);
+        let mut link = if bucket & filter_bit(row.hash) == 0 { 0 } else { bucket as u32 };
+        while let Some(place) = link.checked_sub(1) {
+            let index = place as usize >> 16;
+            let writes = &self.commit(index).writes;
+            let write = &writes.all()[place as usize & 0xffff];
+            if index < count && writes.is_of(write, row) {
+                return Some(written(index, write));
+            }
+            link = write.next.load(Relaxed);
+        }
+        None
+    }
+
+    #[inline]
+    fn bucket(&self, hash: u64) -> &AtomicU64 {
+        &self.buckets[hash as usize & (self.buckets.len() - 1)]
+    }
+}
+
+#[inline]
+fn filter_bit(hash: u64) -> u64 {
+    1 << (32 + (hash >> 59))
+}
+
+pub(crate) struct Written<'a> {
+    pub commit: u64,
+    /// `None` for a delete.
+    pub value: Option<&'a [u8]>,
+}
+
+/// The commits that one snapshot sees above its pages.
+#[derive(Clone, Copy)]
+pub(crate) struct Overlay<'a> {
+    /// Oldest first.
+    pub chunks: &'a [Arc<Chunk>],
+    /// How many commits of the last chunk are in. The others are in whole.
+    pub visible: usize,
+}
+
+impl<'a> Overlay<'a> {
+    #[inline]
+    pub fn find(self, row: RowKey<'_>) -> Option<Written<'a>> {
+        self.newest_first().find_map(|(chunk, count)| chunk.find(row, count))
+    }
+
+    /// The number of the last commit that is in, here or in the pages.
+    pub fn last_commit(self) -> u64 {
+        self.chunks.last().map_or(0, |chunk| chunk.first + self.visible as u64 - 1)
+    }
+
+    /// The keys in `range` that small commits wrote, in order.
+    pub fn small_keys(self, tree: TreeId, range: &KeyRange) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for (chunk, count) in self.newest_first().filter(|(chunk, _)| !chunk.buckets.is_empty()) {
+            for Commit { writes, .. } in chunk.commits(count) {
+                let written = writes.all().iter().filter(|write| write.tree == tree);
+                let written = written.map(|write| writes.key(write));
+                keys.extend(written.filter(|key| range.contains(key)).map(Key::from_slice));
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    /// Appends the first `limit` keys in `window` of each large commit.
+    pub fn large_keys(
+        self,
+        tree: TreeId,
+        window: &KeyRange,
+        direction: Direction,
+        limit: usize,
+        keys: &mut Vec<Key>,
+    ) {
+        for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.buckets.is_empty()) {
+            for Commit { writes, sorted, .. } in chunk.commits(count) {
+                let write = |at: u32| &writes.all()[at as usize];
+                let sorted = sorted.as_deref().unwrap_or_default();
+                let sorted = &sorted[sorted.partition_point(|&at| write(at).tree < tree)..];
+                let count = sorted.partition_point(|&at| write(at).tree == tree);
+                keys_in((count, |at| writes.key(write(sorted[at]))), window, direction, limit, keys);
+            }
+        }
+    }
+
+    #[inline]
+    fn newest_first(self) -> impl Iterator<Item = (&'a Chunk, usize)> {
+        let chunks = self.chunks.iter().rev().enumerate();
+        chunks.map(move |(age, chunk)| (&**chunk, if age == 0 { self.visible } else { chunk.len() }))
+    }
+}

@@ -1,0 +1,174 @@
+//! How far one term's commits have come, and who is waiting for that.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use ledgerline_host::Instant;
+use ledgerline_log::Lsn;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::{Error, Padded, Result, wait_until};
+
+const WAIT_LISTS: usize = 16;
+
+/// What an answer depends on: a commit that was read from the overlay, and a batch that was read
+/// from pages.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Seen {
+    pub commit: u64,
+    pub lsn: Lsn,
+}
+
+impl Seen {
+    #[inline]
+    pub fn add_commit(&mut self, commit: u64) {
+        self.commit = self.commit.max(commit);
+    }
+
+    #[inline]
+    pub fn add_lsn(&mut self, lsn: Lsn) {
+        self.lsn = self.lsn.max(lsn);
+    }
+}
+
+/// Commits that become durable with one batch.
+pub(super) struct Shipped {
+    pub lsn: Lsn,
+    pub last_commit: u64,
+    /// Of all the term's commits up to here.
+    pub weight: u64,
+}
+
+/// A waiter is woken by dropping its sender.
+type WaitList = Mutex<Vec<(Seen, oneshot::Sender<()>)>>;
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    durable_lsn: AtomicU64,
+    durable_commit: AtomicU64,
+    durable_weight: AtomicU64,
+    applied_commit: AtomicU64,
+    lease_end: AtomicU64,
+    deposed: AtomicBool,
+    shipped: Padded<Mutex<VecDeque<Shipped>>>,
+    /// Replies wait here, so that a batch wakes only its own.
+    wait_lists: [Padded<WaitList>; WAIT_LISTS],
+    /// For rarer waits. Notified whenever anything above changes.
+    pub changed: Notify,
+}
+
+impl Progress {
+    pub fn new(cut: Lsn) -> Self {
+        Self { durable_lsn: AtomicU64::new(cut.0), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn is_durable(&self, seen: Seen) -> bool {
+        self.durable_commit() >= seen.commit && self.durable_lsn() >= seen.lsn
+    }
+
+    #[inline]
+    pub fn durable_lsn(&self) -> Lsn {
+        Lsn(self.durable_lsn.load(Acquire))
+    }
+
+    #[inline]
+    pub fn durable_commit(&self) -> u64 {
+        self.durable_commit.load(Acquire)
+    }
+
+    #[inline]
+    pub fn durable_weight(&self) -> u64 {
+        self.durable_weight.load(Acquire)
+    }
+
+    #[inline]
+    pub fn is_deposed(&self) -> bool {
+        self.deposed.load(Acquire)
+    }
+
+    #[inline]
+    pub fn lease_end(&self) -> Instant {
+        Instant::from_nanos(self.lease_end.load(Acquire))
+    }
+
+    /// Waits for a condition on this struct, unless the term ends first.
+    pub async fn until(&self, mut ready: impl FnMut() -> bool) -> Result<()> {
+        wait_until(&self.changed, || match self.is_deposed() {
+            true => Some(Err(Error::Deposed)),
+            false => ready().then_some(Ok(())),
+        })
+        .await
+    }
+
+    pub async fn applied(&self, commit: u64) -> Result<()> {
+        self.until(|| self.applied_commit.load(Acquire) >= commit).await
+    }
+
+    /// Returns when `seen` is durable or the term has ended.
+    pub async fn settled(&self, seen: Seen, stripe: usize) {
+        let woken = {
+            let mut list = self.wait_lists[stripe % WAIT_LISTS].lock();
+            if self.is_durable(seen) || self.is_deposed() {
+                return;
+            }
+            // While storage is away nothing else would clear out waits that were given up.
+            if list.len() == list.capacity() {
+                list.retain(|(_, sender)| !sender.is_closed());
+            }
+            let (sender, woken) = oneshot::channel();
+            list.push((seen, sender));
+            woken
+        };
+        _ = woken.await;
+    }
+
+    /// Comes before the batch is handed to the log.
+    pub(super) fn ship(&self, shipped: Shipped) {
+        let lsn = shipped.lsn;
+        self.shipped.lock().push_back(shipped);
+        // Commits that changed nothing ride on the batch before them.
+        if lsn <= self.durable_lsn() {
+            self.set_durable(lsn);
+        }
+    }
+
+    pub fn set_durable(&self, lsn: Lsn) {
+        let mut shipped = self.shipped.lock();
+        self.durable_lsn.fetch_max(lsn.0, Release);
+        while let Some(batch) = shipped.front().filter(|batch| batch.lsn <= self.durable_lsn()) {
+            self.durable_weight.store(batch.weight, Release);
+            self.durable_commit.store(batch.last_commit, Release);
+            shipped.pop_front();
+        }
+        drop(shipped);
+        self.wake();
+    }
+
+    pub(super) fn set_applied(&self, commit: u64) {
+        self.applied_commit.store(commit, Release);
+        self.changed.notify_waiters();
+    }
+
+    pub fn set_lease(&self, end: Instant) {
+        self.lease_end.store(end.as_nanos(), Release);
+        self.changed.notify_waiters();
+    }
+
+    pub(super) fn set_deposed(&self) {
+        self.lease_end.store(0, Release);
+        self.deposed.store(true, Release);
+        self.wake();
+    }
+
+    fn wake(&self) {
+        let mut woken = Vec::new();
+        for list in &self.wait_lists {
+            let settled = |(seen, _): &mut (Seen, _)| self.is_durable(*seen) || self.is_deposed();
+            woken.extend(list.lock().extract_if(.., settled));
+        }
+        self.changed.notify_waiters();
+    }
+}

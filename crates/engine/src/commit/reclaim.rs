@@ -1,0 +1,89 @@
+//! Giving the pages of doomed trees back, in the background.
+//!
+//! A tree is listed as doomed when it is created, struck off when its creator commits, and listed
+//! again by the commit that drops it. So whatever a rollback or a crash leaves behind is on the list.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ledgerline_log::Malformed;
+use tokio::sync::mpsc;
+
+use super::{Commit, RowKey, Task, Writer, Writes};
+use crate::cache::Base;
+use crate::tree::{Direction, Hint, KeyRange, Rows, Scan, list_pages, lookup};
+use crate::{Error, Result, TreeId};
+
+/// Keeps one commit's changes to the bitmaps small. A crash between the commits of a tree this
+/// large leaks the rest of its pages.
+const MAX_EXTENTS_PER_COMMIT: usize = 1 << 20;
+const RETRY: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(
+    writer: Arc<Writer>,
+    cut: Arc<Base>,
+    mut suspects: mpsc::UnboundedReceiver<Option<Arc<OnceLock<TreeId>>>>,
+) {
+    let inherited = persist(&writer, || list_doomed(&cut)).await;
+    drop(cut);
+    for tree in inherited.unwrap_or_default() {
+        writer.suspect(Arc::new(tree.into()));
+    }
+    while let Some(Some(tree)) = suspects.recv().await {
+        persist(&writer, || free_if_doomed(&writer, &tree)).await;
+    }
+}
+
+async fn persist<T, F>(writer: &Writer, mut attempt: impl FnMut() -> F) -> Option<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    while !writer.progress.is_deposed() {
+        match attempt().await {
+            Ok(done) => return Some(done),
+            Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => writer.host.sleep(RETRY).await,
+            Err(Error::Deposed) => break,
+            Err(error) => {
+                tracing::warn!(%error, "a dropped tree's pages were not freed");
+                break;
+            }
+        }
+    }
+    None
+}
+
+async fn list_doomed(base: &Base) -> Result<Vec<TreeId>> {
+    let (mut scan, mut rows) = (Scan::new(TreeId::DOOMED, Direction::Forward), Rows::default());
+    let mut rest = Some(KeyRange::ALL);
+    while let Some(range) = rest {
+        let mut window = range.clone();
+        scan.read(base, &mut window, usize::MAX, &mut rows).await?;
+        rest = range.after(&window, Direction::Forward);
+    }
+    let ids = rows.iter().map(|row| row.key.try_into().map_err(|_| Malformed("doomed tree")));
+    ids.map(|id| Ok(TreeId(u64::from_be_bytes(id?)))).collect()
+}
+
+async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result<()> {
+    writer.progress.applied(writer.last_commit()).await?;
+    let base = writer.views.current().base.clone();
+    let Some(&tree) = tree.get() else { return Ok(()) };
+    if lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value.is_none() {
+        return Ok(());
+    }
+    let mut extents = list_pages(&base, tree).await?;
+    extents.sort_unstable();
+
+    let mut root = Some(tree);
+    for extents in extents.chunks(MAX_EXTENTS_PER_COMMIT) {
+        let mut writes = Writes::default();
+        for list in [TreeId::DOOMED, TreeId::WITH_EXTERNALS] {
+            writes.push(RowKey::new(list, &tree.key()), None, Hint::default());
+        }
+        let mut commit = Commit::new(writes);
+        commit.task = Some(Task::Free { root: root.take(), extents: extents.to_vec() });
+        writer.room().await?;
+        writer.progress.applied(writer.order(commit, || Ok(()))?).await?;
+    }
+    Ok(())
+}

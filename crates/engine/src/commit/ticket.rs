@@ -1,0 +1,75 @@
+//! Holding a reply back until it is safe to send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Handle, Seen};
+use crate::{Error, Result};
+
+/// A writer that cannot renew its lease is probably cut off, and its readers should go elsewhere.
+const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
+
+/// Leave to send a reply: what it depends on is durable (R2), and a read was made within the
+/// writer's lease (R11). The default is ready, as is every ticket from a replica.
+#[derive(Clone, Default)]
+pub struct Ticket {
+    pub(crate) writer: Option<Arc<Handle>>,
+    pub(crate) seen: Seen,
+    /// A commit needs no lease: that it became durable shows that no successor had opened.
+    pub(crate) reads: bool,
+    pub(crate) commits: bool,
+}
+
+impl Ticket {
+    /// `None` while the reply must be held. Fails with `OutcomeUnknown` (a commit) or `Deposed`.
+    #[inline]
+    pub fn check(&self) -> Option<Result<()>> {
+        let Some(writer) = &self.writer else { return Some(Ok(())) };
+        // Read first: a term that is over makes no more progress.
+        let deposed = writer.progress.is_deposed();
+        let leased = || writer.host.now() < writer.progress.lease_end();
+        if writer.progress.is_durable(self.seen) && (!self.reads || leased()) {
+            return Some(Ok(()));
+        }
+        deposed.then(|| Err(self.failure(Error::Deposed)))
+    }
+
+    /// May be dropped and called again. A read also fails with `Stale` if the lease stays away.
+    pub async fn wait(&self) -> Result<()> {
+        let Some(writer) = &self.writer else { return Ok(()) };
+        if !writer.progress.is_durable(self.seen) {
+            writer.progress.settled(self.seen, writer.stripe).await;
+        }
+        if let Some(outcome) = self.check() {
+            return outcome;
+        }
+        let renewed = crate::wait_until(&writer.progress.changed, || self.check());
+        let outcome = Box::pin(writer.host.timeout(MAX_LEASE_WAIT, renewed)).await;
+        outcome.unwrap_or_else(|| Err(self.failure(Error::Stale { lag: writer.lag() })))
+    }
+
+    /// Makes this ticket cover `other` too.
+    pub fn merge(&mut self, mut other: Ticket) {
+        let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);
+        if term(self) == term(&other) {
+            self.seen.add_commit(other.seen.commit);
+            self.seen.add_lsn(other.seen.lsn);
+            self.reads |= other.reads;
+            self.commits |= other.commits;
+            return;
+        }
+        // The earlier term is over, so its ticket is settled one way or the other.
+        if term(self) > term(&other) {
+            std::mem::swap(self, &mut other);
+        }
+        let commits = self.commits || other.commits;
+        if self.check() == Some(Ok(())) {
+            *self = other;
+        }
+        self.commits = commits;
+    }
+
+    fn failure(&self, of_read: Error) -> Error {
+        if self.commits { Error::OutcomeUnknown } else { of_read }
+    }
+}

@@ -1,0 +1,274 @@
+//! One term as the writer: the order of its commits (R12), and the bound on those in flight (R3).
+
+use std::ops::Deref;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ledgerline_host::{Host, Priority};
+use ledgerline_log::Lsn;
+use ledgerline_log::port::Log;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use super::applier::Applier;
+use super::progress::Progress;
+use super::{Chunk, Commit, Seen, reclaim};
+use crate::cache::Base;
+use crate::engine::Counters;
+use crate::transaction::Sequences;
+use crate::view::{State, View, Views};
+use crate::{Error, Padded, Result, TreeId};
+
+/// Bounds the commits that are ordered and not durable. A unit of weight is a row, which may hold a
+/// page in the cache, or [`BYTES_PER_WEIGHT`] of them.
+const MAX_WEIGHT_IN_FLIGHT: u64 = 96 << 10;
+const BYTES_PER_WEIGHT: usize = 512;
+/// One large commit must not shut all others out.
+const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
+/// How long a commit waits at the bound before it is refused.
+const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Writer {
+    /// Counts this process's terms.
+    pub term: u64,
+    pub host: Host,
+    pub progress: Progress,
+    pub sequences: Sequences,
+    pub(super) counters: Arc<Counters>,
+    pub(super) views: Arc<Views>,
+    order: Padded<Mutex<Order>>,
+    /// The weight ordered as of the last chunk's start. Changes seldom, so it is cheap to read.
+    weight_ordered: AtomicU64,
+    /// Wakes the applier.
+    pub(super) work: Notify,
+    /// Trees that may be doomed. `None` stops the task that frees them.
+    suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
+}
+
+struct Order {
+    base: Arc<Base>,
+    /// The commits that are not in `base`. Never empty; only the last chunk grows.
+    chunks: Vec<Arc<Chunk>>,
+    /// In the last chunk.
+    writes: usize,
+    last_commit: u64,
+    weight: u64,
+    catalog_version: u64,
+    catalog_commit: u64,
+    /// Whether the applier has taken every commit so far.
+    idle: bool,
+    refusing: bool,
+}
+
+/// The commits that the applier takes in one round.
+pub(super) struct Closed {
+    pub chunks: Vec<Arc<Chunk>>,
+    pub last_commit: u64,
+    pub weight: u64,
+}
+
+/// One client's reference to the writer, so that tickets share no reference count across clients.
+pub(crate) struct Handle {
+    pub writer: Arc<Writer>,
+    pub stripe: usize,
+}
+
+impl Deref for Handle {
+    type Target = Writer;
+
+    #[inline]
+    fn deref(&self) -> &Writer {
+        &self.writer
+    }
+}
+
+impl Writer {
+    /// Takes over from the current view, which is the cut.
+    pub fn start(
+        (host, views, counters): (Host, Arc<Views>, Arc<Counters>),
+        term: u64,
+        log: Arc<dyn Log>,
+        first: Lsn,
+    ) -> Arc<Self> {
+        let cut = views.current();
+        let mut chunk = Chunk::for_small(0);
+        chunk.first = 1;
+        let order = Order {
+            base: cut.base.clone(),
+            chunks: vec![Arc::new(chunk)],
+            writes: 0,
+            last_commit: 0,
+            weight: 0,
+            catalog_version: cut.catalog_version,
+            catalog_commit: 0,
+            idle: true,
+            refusing: false,
+        };
+        let (suspects, suspected) = mpsc::unbounded_channel();
+        let writer = Arc::new(Self {
+            term,
+            host: host.clone(),
+            progress: Progress::new(cut.base.lsn()),
+            sequences: Sequences::default(),
+            counters,
+            views,
+            order: Padded(Mutex::new(order)),
+            weight_ordered: AtomicU64::new(0),
+            work: Notify::new(),
+            suspects,
+        });
+        writer.publish(&writer.order.lock());
+        let applier = Applier::new(writer.clone(), &cut.base, log, first);
+        host.runtime.spawn_dedicated("applier", Priority::Foreground, Box::pin(applier.run()));
+        host.spawn(reclaim::run(writer.clone(), cut.base.clone(), suspected));
+        writer
+    }
+
+    /// How long ago the lease ran out. `None` before the first one.
+    pub fn lag(&self) -> Option<Duration> {
+        let end = self.progress.lease_end();
+        (end.as_nanos() > 0).then(|| self.host.now().since(end))
+    }
+
+    pub fn last_commit(&self) -> u64 {
+        self.order.lock().last_commit
+    }
+
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.weight_ordered.load(Relaxed) < self.progress.durable_weight() + MAX_WEIGHT_IN_FLIGHT
+    }
+
+    /// For background work, which is never refused.
+    pub async fn room(&self) -> Result<()> {
+        self.progress.until(|| self.has_room()).await
+    }
+
+    /// For a client's commit, once `has_room` has said no.
+    pub async fn admit(&self) -> Result<()> {
+        self.host.timeout(MAX_ADMISSION_WAIT, self.room()).await.unwrap_or_else(|| {
+            self.counters.refused_commits.inc();
+            Err(Error::Overloaded)
+        })
+    }
+
+    /// Gives a commit its number and makes it visible, unless `validate`, which sees every earlier
+    /// commit, objects.
+    pub fn order(
+        self: &Arc<Self>,
+        commit: Box<Commit>,
+        validate: impl FnOnce() -> Result<()>,
+    ) -> Result<u64> {
+        let writes = commit.writes.all().len();
+        let weight = (1 + writes + commit.writes.memory() / BYTES_PER_WEIGHT) as u64;
+        let (large, changes_catalog) = (commit.sorted.is_some(), commit.changes_catalog);
+
+        let mut order = self.order.lock();
+        if order.refusing {
+            return Err(Error::Deposed);
+        }
+        validate()?;
+        let number = order.last_commit + 1;
+        order.weight += weight.min(MAX_COMMIT_WEIGHT);
+        let open = order.chunks.last().expect("there is always a chunk");
+        if !large && !changes_catalog && open.has_room(order.writes) {
+            open.push(commit);
+        } else {
+            // The commit appears together with the view, and so with the catalog's version.
+            let chunk = if large { Chunk::for_large() } else { Chunk::for_small(open.capacity() * 2) };
+            chunk.push(commit);
+            if changes_catalog {
+                order.catalog_version += 1;
+                order.catalog_commit = number;
+            }
+            self.start_chunk(&mut order, chunk);
+        }
+        order.writes += writes;
+        order.last_commit = number;
+        let idle = std::mem::take(&mut order.idle);
+        drop(order);
+        if idle {
+            self.work.notify_one();
+        }
+        Ok(number)
+    }
+
+    /// Frees the tree in the background if, with all commits so far applied, it is doomed.
+    pub fn suspect(&self, tree: Arc<OnceLock<TreeId>>) {
+        _ = self.suspects.send(Some(tree));
+    }
+
+    /// Refuses new commits, and waits for the others.
+    pub fn drain(self: Arc<Self>) -> impl Future<Output = ()> {
+        let seen = Seen { commit: self.refuse(), lsn: Lsn::ZERO };
+        async move { self.progress.settled(seen, 0).await }
+    }
+
+    /// No view is published from now on.
+    pub fn depose(&self) {
+        let mut order = self.order.lock();
+        order.refusing = true;
+        self.progress.set_deposed();
+        drop(order);
+        self.work.notify_one();
+        _ = self.suspects.send(None);
+    }
+
+    pub fn wake_applier(&self) {
+        self.work.notify_one();
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.order.lock().idle
+    }
+
+    /// Hands the applier every commit so far. Later ones go to `next`.
+    pub(super) fn close_batch(self: &Arc<Self>, next: Chunk) -> Closed {
+        let mut order = self.order.lock();
+        let chunks = order.chunks.clone();
+        self.start_chunk(&mut order, next);
+        order.idle = true;
+        Closed { chunks, last_commit: order.last_commit, weight: order.weight }
+    }
+
+    /// `base` has the commits of `closed`.
+    pub(super) fn finish_batch(self: &Arc<Self>, closed: &Closed, base: Arc<Base>) {
+        let mut order = self.order.lock();
+        let _old = std::mem::replace(&mut order.base, base);
+        order.chunks.drain(..closed.chunks.len());
+        self.publish(&order);
+        drop(order);
+        self.views.release_old();
+        self.progress.set_applied(closed.last_commit);
+    }
+
+    fn refuse(&self) -> u64 {
+        let mut order = self.order.lock();
+        order.refusing = true;
+        order.last_commit
+    }
+
+    fn start_chunk(self: &Arc<Self>, order: &mut Order, mut chunk: Chunk) {
+        chunk.first = order.last_commit + 1;
+        let chunk = Arc::new(chunk);
+        _ = order.chunks.last().expect("there is always a chunk").next.set(Arc::downgrade(&chunk));
+        order.chunks.push(chunk);
+        order.writes = 0;
+        self.weight_ordered.store(order.weight, Relaxed);
+        self.publish(order);
+    }
+
+    fn publish(self: &Arc<Self>, order: &Order) {
+        if !self.progress.is_deposed() {
+            self.views.publish(View {
+                state: State::Writer(self.clone()),
+                base: order.base.clone(),
+                chunks: order.chunks.clone(),
+                catalog_version: order.catalog_version,
+                catalog_commit: order.catalog_commit,
+            });
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! One transaction's writes, in the order it made them. Nothing is overwritten, so a statement or a
+//! savepoint is just a stamp.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU32;
+
+use hashbrown::HashTable;
+use ledgerline_log::page::compare_keys;
+use rustc_hash::FxHashMap;
+
+use crate::tree::{Direction, Hint, KeyRange, Row};
+use crate::{Key, TreeId};
+
+/// Up to this many writes are searched one by one.
+const UNINDEXED_WRITES: usize = 16;
+const NONE: u32 = u32::MAX;
+
+/// A key with its hash, which also names the row's lock.
+#[derive(Clone, Copy)]
+pub(crate) struct RowKey<'a> {
+    pub tree: TreeId,
+    pub key: &'a [u8],
+    pub hash: u64,
+}
+
+impl<'a> RowKey<'a> {
+    #[inline]
+    pub fn new(tree: TreeId, key: &'a [u8]) -> Self {
+        // The tree is mixed first: as a bare seed, near ids could cancel against near keys.
+        let seed = xxhash_rust::xxh3::xxh3_64(&tree.0.to_le_bytes());
+        Self { tree, key, hash: xxhash_rust::xxh3::xxh3_64_with_seed(key, seed) }
+    }
+}
+
+pub(crate) struct Write {
+    pub hash: u64,
+    pub tree: TreeId,
+    pub hint: Hint,
+    pub stamp: u32,
+    /// The next write in the same bucket of the overlay.
+    pub(super) next: AtomicU32,
+    /// The write of this key before this one. Kept only once there is an index.
+    older: u32,
+    offset: u32,
+    key_bytes: u32,
+    /// `NONE` for a delete.
+    value_bytes: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    bytes: Vec<u8>,
+    writes: Vec<Write>,
+    /// Each key's newest write. Empty while there are few.
+    index: HashTable<u32>,
+    next_stamp: u32,
+    /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
+    /// many writes that covers.
+    ordered: FxHashMap<TreeId, (BTreeSet<Key>, usize)>,
+}
+
+impl Writes {
+    #[inline]
+    pub fn all(&self) -> &[Write] {
+        &self.writes
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    #[inline]
+    pub fn memory(&self) -> usize {
+        self.bytes.len() + self.writes.len() * size_of::<Write>()
+    }
+
+    /// Above the stamps of all writes so far, and not above any later one.
+    #[inline]
+    pub fn stamp(&self) -> u32 {
+        self.next_stamp
+    }
+
+    #[inline]
+    pub fn row(&self, write: &Write) -> Row<'_> {
+        let (key, rest) = self.bytes[write.offset as usize..].split_at(write.key_bytes as usize);
+        let value = (write.value_bytes != NONE).then(|| &rest[..write.value_bytes as usize]);
+        Row { tree: write.tree, key, value, hint: write.hint }
+    }
+
+    #[inline]
+    pub fn key(&self, write: &Write) -> &[u8] {
+        &self.bytes[write.offset as usize..][..write.key_bytes as usize]
+    }
+
+    #[inline]
+    pub fn is_of(&self, write: &Write, row: RowKey<'_>) -> bool {
+        write.hash == row.hash && write.tree == row.tree && self.key(write) == row.key
+    }
+
+    /// The key's newest write with a stamp below `before`.
+    #[inline]
+    pub fn find(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
+        if self.index.is_empty() {
+            let mut writes = self.writes.iter().rev();
+            return writes.find(|write| self.is_of(write, row) && write.stamp < before);
+        }
+        let newest = self.index.find(row.hash, |&at| self.is_of(&self.writes[at as usize], row))?;
+        let mut write = &self.writes[*newest as usize];
+        while write.stamp >= before {
+            write = self.writes.get(write.older as usize)?;
+        }
+        Some(write)
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) {
+        if self.writes.capacity() == 0 {
+            self.writes.reserve(8);
+            self.bytes.reserve(256);
+        }
+        self.writes.push(Write {
+            hash: row.hash,
+            tree: row.tree,
+            hint,
+            stamp: self.next_stamp,
+            next: AtomicU32::new(0),
+            older: NONE,
+            offset: self.bytes.len() as u32,
+            key_bytes: row.key.len() as u32,
+            value_bytes: value.map_or(NONE, |value| value.len() as u32),
+        });
+        self.next_stamp += 1;
+        self.bytes.extend_from_slice(row.key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+        if !self.index.is_empty() {
+            self.add_to_index(self.writes.len() - 1);
+        } else if self.writes.len() > UNINDEXED_WRITES {
+            (0..self.writes.len()).for_each(|at| self.add_to_index(at));
+        }
+    }
+
+    /// Forgets the writes from `stamp` on.
+    pub fn truncate(&mut self, stamp: u32) {
+        while let Some(write) = self.writes.pop_if(|write| write.stamp >= stamp) {
+            let at = self.writes.len() as u32;
+            if let Ok(mut entry) = self.index.find_entry(write.hash, |&newest| newest == at) {
+                match write.older {
+                    NONE => _ = entry.remove(),
+                    older => *entry.get_mut() = older,
+                }
+            }
+            self.bytes.truncate(write.offset as usize);
+        }
+        for (_, covered) in self.ordered.values_mut() {
+            *covered = self.writes.len().min(*covered);
+        }
+    }
+
+    /// Takes one tree's writes out. The others keep their stamps.
+    pub fn extract(&mut self, tree: TreeId) -> Self {
+        let (mut taken, all) = (Self::default(), std::mem::take(self));
+        for write in &all.writes {
+            let target = if write.tree == tree { &mut taken } else { &mut *self };
+            let Row { tree, key, value, hint } = all.row(write);
+            target.next_stamp = write.stamp;
+            target.push(RowKey { tree, key, hash: write.hash }, value, hint);
+        }
+        self.next_stamp = all.next_stamp;
+        taken
+    }
+
+    /// At least the keys of `tree` that have been written, in order.
+    pub fn ordered_keys(&mut self, tree: TreeId) -> &BTreeSet<Key> {
+        let (keys, covered) = self.ordered.entry(tree).or_default();
+        for write in self.writes[*covered..].iter().filter(|write| write.tree == tree) {
+            let key = &self.bytes[write.offset as usize..][..write.key_bytes as usize];
+            keys.insert(Key::from_slice(key));
+        }
+        *covered = self.writes.len();
+        keys
+    }
+
+    /// The positions of the writes that count, in order of tree and key.
+    pub fn sort(&mut self) -> Vec<u32> {
+        self.ordered = FxHashMap::default();
+        let mut superseded = vec![false; self.writes.len()];
+        for write in self.writes.iter().filter(|write| write.older != NONE) {
+            superseded[write.older as usize] = true;
+        }
+        let positions = 0..self.writes.len() as u32;
+        let mut sorted: Vec<u32> = positions.filter(|&at| !superseded[at as usize]).collect();
+        sorted.sort_by(|&left, &right| {
+            let (left, right) = (&self.writes[left as usize], &self.writes[right as usize]);
+            left.tree.cmp(&right.tree).then_with(|| compare_keys(self.key(left), self.key(right)))
+        });
+        sorted
+    }
+
+    fn add_to_index(&mut self, at: usize) {
+        let mut index = std::mem::take(&mut self.index);
+        let write = &self.writes[at];
+        let row = RowKey { tree: write.tree, key: self.key(write), hash: write.hash };
+        let same = |&other: &u32| self.is_of(&self.writes[other as usize], row);
+        let entry = index.entry(row.hash, same, |&other| self.writes[other as usize].hash);
+        self.writes[at].older = std::mem::replace(entry.or_insert(NONE).into_mut(), at as u32);
+        self.index = index;
+    }
+}
+
+/// Appends the first `limit` keys of `window`, out of `count` keys in order.
+pub(crate) fn keys_in<'k>(
+    (count, key): (usize, impl Fn(usize) -> &'k [u8]),
+    window: &KeyRange,
+    direction: Direction,
+    limit: usize,
+    keys: &mut Vec<Key>,
+) {
+    let partition = |is_before: &dyn Fn(&[u8]) -> bool| {
+        let (mut low, mut high) = (0, count);
+        while low < high {
+            let middle = (low + high) / 2;
+            if is_before(key(middle)) { low = middle + 1 } else { high = middle }
+        }
+        low
+    };
+    let range = partition(&|key| window.is_above(key))..partition(&|key| !window.is_below(key));
+    let copy = |at| Key::from_slice(key(at));
+    match direction {
+        Direction::Forward => keys.extend(range.take(limit).map(copy)),
+        Direction::Backward => keys.extend(range.rev().take(limit).map(copy)),
+    }
+}

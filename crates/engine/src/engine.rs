@@ -1,0 +1,226 @@
+//! One process's engine, which lives on through every change of role.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use ledgerline_host::{Counter, Host, Instant, Metrics};
+use ledgerline_log::port::Pages;
+use ledgerline_log::{Lsn, ReadPoint};
+use tokio::sync::Notify;
+
+use crate::cache::{Base, Cache};
+use crate::lock::Locks;
+use crate::view::{State, View, Views};
+use crate::{Client, Error, LockInfo, Result, wait_until};
+
+/// P4: beyond this a replica refuses reads.
+const MAX_LAG: Duration = Duration::from_secs(1);
+/// `fresh_as_of` when nothing is known.
+pub(crate) const NEVER: u64 = u64::MAX;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cache_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { cache_bytes: 1 << 30 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Has no read point yet, or was deposed.
+    Starting,
+    Replica,
+    Writer,
+}
+
+/// Counters run from the start of the process.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    pub commits: u64,
+    pub batches: u64,
+    pub log_bytes: u64,
+    pub cache_misses: u64,
+    pub cached_bytes: u64,
+    pub lock_waits: u64,
+    pub deadlocks: u64,
+    pub refused_commits: u64,
+    /// Ordered, and not yet durable.
+    pub commits_in_flight: u64,
+}
+
+pub(crate) struct Counters {
+    pub commits: Counter,
+    pub batches: Counter,
+    pub log_bytes: Counter,
+    pub cache_misses: Counter,
+    pub lock_waits: Counter,
+    pub deadlocks: Counter,
+    pub refused_commits: Counter,
+}
+
+impl Counters {
+    fn new(metrics: &Metrics) -> Self {
+        Self {
+            commits: metrics.counter("engine_commits", "Commits that were put in a batch"),
+            batches: metrics.counter("engine_batches", "Batches handed to the log"),
+            log_bytes: metrics.counter("engine_log_bytes", "Bytes of page changes in batches"),
+            cache_misses: metrics.counter("engine_cache_misses", "Pages read from storage"),
+            lock_waits: metrics.counter("engine_lock_waits", "Lock requests that had to queue"),
+            deadlocks: metrics.counter("engine_deadlocks", "Lock requests failed by a deadlock"),
+            refused_commits: metrics
+                .counter("engine_refused_commits", "Commits refused at the bound on log in flight"),
+        }
+    }
+}
+
+pub struct Engine {
+    pub(crate) host: Host,
+    config: Config,
+    pages: Arc<dyn Pages>,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) views: Arc<Views>,
+    pub(crate) locks: Locks,
+    /// R10, in nanoseconds.
+    pub(crate) fresh_as_of: AtomicU64,
+    /// The highest position that this process has had. No read is served below it (P4).
+    pub(crate) high_water: AtomicU64,
+    pub(crate) terms: AtomicU64,
+    /// Notified when the position moves.
+    pub(crate) moved: Notify,
+}
+
+impl Engine {
+    pub fn new(host: Host, config: Config, pages: Arc<dyn Pages>) -> Arc<Self> {
+        let counters = Arc::new(Counters::new(&host.metrics));
+        let nowhere = ReadPoint(Arc::default());
+        let cache = Cache::new(host.clone(), pages.clone(), counters.clone(), 0, nowhere.clone());
+        cache.close();
+        let view = View {
+            state: State::Starting,
+            base: Base::new(cache, nowhere),
+            chunks: Vec::new(),
+            catalog_version: 0,
+            catalog_commit: 0,
+        };
+        Arc::new(Self {
+            locks: Locks::new(host.clone(), counters.clone()),
+            views: Arc::new(Views::new(view)),
+            fresh_as_of: AtomicU64::new(NEVER),
+            high_water: AtomicU64::new(0),
+            terms: AtomicU64::new(0),
+            moved: Notify::new(),
+            host,
+            config,
+            pages,
+            counters,
+        })
+    }
+
+    /// One for each connection. `label` names it in [`Engine::locks`].
+    pub fn connect(self: &Arc<Self>, label: i32) -> Client {
+        Client::new(self.clone(), label)
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    pub fn role(&self) -> Role {
+        match self.views.current().state {
+            State::Starting => Role::Starting,
+            State::Replica => Role::Replica,
+            State::Writer(_) => Role::Writer,
+        }
+    }
+
+    /// How stale reads may be: zero on a writer within its lease, `None` if unknown.
+    pub fn lag(&self) -> Option<Duration> {
+        match &self.views.current().state {
+            State::Starting => None,
+            State::Replica => self.replica_lag(),
+            State::Writer(writer) => writer.lag(),
+        }
+    }
+
+    /// Whether a read would be answered now.
+    pub fn check_readable(&self) -> Result<()> {
+        let limit = if self.role() == Role::Writer { Duration::ZERO } else { MAX_LAG };
+        within(self.lag(), limit)
+    }
+
+    /// The newest durable batch that reads here include.
+    pub fn position(&self) -> Lsn {
+        let view = self.views.current();
+        match &view.state {
+            State::Starting | State::Replica => view.base.lsn(),
+            State::Writer(writer) => writer.progress.durable_lsn(),
+        }
+    }
+
+    /// Waits until reads include `lsn`; `Stale` after `limit`.
+    pub async fn wait_for(&self, lsn: Lsn, limit: Duration) -> Result<()> {
+        let reached = wait_until(&self.moved, || (self.position() >= lsn).then_some(()));
+        self.host.timeout(limit, reached).await.ok_or_else(|| Error::Stale { lag: self.lag() })
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (view, counters) = (self.views.current(), &self.counters);
+        let commits_in_flight = match &view.state {
+            State::Writer(writer) => {
+                let durable = writer.progress.durable_commit();
+                writer.last_commit() - durable
+            }
+            _ => 0,
+        };
+        Stats {
+            commits: counters.commits.get(),
+            batches: counters.batches.get(),
+            log_bytes: counters.log_bytes.get(),
+            cache_misses: counters.cache_misses.get(),
+            cached_bytes: view.base.cache.cached_bytes() as u64,
+            lock_waits: counters.lock_waits.get(),
+            deadlocks: counters.deadlocks.get(),
+            refused_commits: counters.refused_commits.get(),
+            commits_in_flight,
+        }
+    }
+
+    /// Named locks, and row locks that somebody waits for.
+    pub fn locks(&self) -> Vec<LockInfo> {
+        self.locks.list()
+    }
+
+    /// R10. The view must be taken after this, so that it is at least as new as the claim.
+    #[inline]
+    pub(crate) fn check_fresh(&self) -> Result<()> {
+        within(self.replica_lag(), MAX_LAG)
+    }
+
+    pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {
+        let (host, pages, counters) = (self.host.clone(), self.pages.clone(), self.counters.clone());
+        Cache::new(host, pages, counters, self.config.cache_bytes, durable)
+    }
+
+    #[inline]
+    fn replica_lag(&self) -> Option<Duration> {
+        let as_of = self.fresh_as_of.load(Acquire);
+        (as_of != NEVER).then(|| self.host.now().since(Instant::from_nanos(as_of)))
+    }
+}
+
+fn within(lag: Option<Duration>, limit: Duration) -> Result<()> {
+    if lag.is_some_and(|lag| lag <= limit) { Ok(()) } else { Err(Error::Stale { lag }) }
+}
+
+impl Drop for Engine {
+    /// Stops the writer's tasks, and breaks the cycle between it and its view.
+    fn drop(&mut self) {
+        ledgerline_log::port::Compute::depose(self);
+    }
+}

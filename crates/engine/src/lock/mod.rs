@@ -1,0 +1,273 @@
+//! Locks on rows and on names.
+//!
+//! Every statement locks its tables weakly, so those locks stay out of the shared table: an owner
+//! just notes them, unless a strong request is about. A strong request announces itself, and then
+//! moves everyone's notes for that name into the table. PostgreSQL does the same.
+
+mod mode;
+mod table;
+mod wait;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use ledgerline_host::Host;
+pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
+use parking_lot::Mutex;
+use table::{Outcome, Request, Stance, Table};
+use tokio::sync::Notify;
+use wait::Waiting;
+
+use crate::engine::Counters;
+use crate::{Error, Result};
+
+const STRONG_SLOTS: usize = 1024;
+/// Bounds the search through an owner's notes.
+const MAX_NOTED_LOCKS: usize = 32;
+
+pub(crate) struct Locks {
+    host: Host,
+    counters: Arc<Counters>,
+    table: Table,
+    /// By the hash of a name: the strong locks on objects that are held or wanted.
+    strong: Box<[AtomicU32]>,
+    /// Locked before any owner's state, which is locked before the table.
+    owners: Mutex<BTreeMap<u32, Arc<Owner>>>,
+    next_owner: AtomicU32,
+    /// Whether a holder can run while someone spins.
+    parallel: bool,
+}
+
+/// One client, as the holder of locks.
+pub(crate) struct Owner {
+    pub id: u32,
+    label: i32,
+    wake: Notify,
+    cancelled: AtomicBool,
+    state: Mutex<OwnerState>,
+}
+
+#[derive(Default)]
+struct OwnerState {
+    /// The transaction's named locks, oldest first.
+    named: Vec<Named>,
+    /// With the number of times each was taken.
+    session: BTreeMap<(LockName, LockMode), (Named, usize)>,
+    waiting: Option<Waiting>,
+    waits: u64,
+    timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Named {
+    name: LockName,
+    request: Request,
+    /// Not in the table.
+    noted: bool,
+}
+
+/// A row lock that a transaction must release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct HeldRow {
+    pub key: u64,
+    pub lock: RowLock,
+}
+
+impl HeldRow {
+    #[inline]
+    fn request(self) -> Request {
+        Request { key: self.key, mode: self.lock.mode(), session: false }
+    }
+}
+
+/// Withdraws the announcement of a strong request, unless it led to a new lock.
+struct Announcement<'a>(Option<&'a AtomicU32>);
+
+impl Drop for Announcement<'_> {
+    fn drop(&mut self) {
+        if let Some(count) = self.0 {
+            count.fetch_sub(1, SeqCst);
+        }
+    }
+}
+
+impl Locks {
+    pub fn new(host: Host, counters: Arc<Counters>) -> Self {
+        Self {
+            parallel: host.runtime.cores() > 1,
+            host,
+            counters,
+            table: Table::new(),
+            strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
+            owners: Mutex::default(),
+            next_owner: AtomicU32::new(0),
+        }
+    }
+
+    pub fn add_owner(&self, label: i32) -> Arc<Owner> {
+        let mut owners = self.owners.lock();
+        let mut ids = std::iter::repeat_with(|| self.next_owner.fetch_add(1, Relaxed));
+        let id = ids.find(|id| !owners.contains_key(id)).expect("the iterator is endless");
+        let (wake, cancelled, state) = Default::default();
+        owners.entry(id).or_insert(Arc::new(Owner { id, label, wake, cancelled, state })).clone()
+    }
+
+    pub fn remove_owner(&self, owner: &Owner) {
+        self.unlock_session(owner);
+        self.owners.lock().remove(&owner.id);
+    }
+
+    /// Says whether the lock is new to its owner.
+    #[inline]
+    pub async fn lock_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
+        self.acquire(owner, row.request(), None, wait).await
+    }
+
+    #[inline]
+    pub fn unlock_row(&self, owner: &Owner, row: HeldRow) {
+        self.table.release(owner.id, row.request());
+    }
+
+    /// Takes a lock for the transaction, if that needs neither the table nor a wait.
+    #[inline]
+    pub fn note(&self, owner: &Owner, term: u64, name: LockName, mode: LockMode) -> bool {
+        let mut state = owner.state.lock();
+        let mut notes = state.named.iter().take(MAX_NOTED_LOCKS);
+        if notes.any(|held| held.name == name && held.request.mode == mode) {
+            return true;
+        }
+        let key = name.key(term);
+        let noted = matches!(name, LockName::Object(_))
+            && mode.is_weak()
+            && state.named.len() < MAX_NOTED_LOCKS
+            && self.strong[key as usize % STRONG_SLOTS].load(SeqCst) == 0;
+        if noted {
+            state.named.push(Named { name, request: Request { key, mode, session: false }, noted });
+        }
+        noted
+    }
+
+    pub async fn lock_name(
+        &self,
+        owner: &Arc<Owner>,
+        (term, name, mode): (u64, LockName, LockMode),
+        session: bool,
+        wait: Wait,
+    ) -> Result<()> {
+        if session && let Some((_, times)) = owner.state.lock().session.get_mut(&(name, mode)) {
+            *times += 1;
+            return Ok(());
+        }
+        let request = Request { key: name.key(term), mode, session };
+        let named = Named { name, request, noted: false };
+        let mut announcement = Announcement(self.strong_count(named));
+        if let Some(count) = announcement.0 {
+            count.fetch_add(1, SeqCst);
+            self.adopt_notes(request.key);
+        }
+        if self.acquire(owner, request, Some(name), wait).await? {
+            announcement.0 = None;
+            let mut state = owner.state.lock();
+            match session {
+                true => _ = state.session.insert((name, mode), (named, 1)),
+                false => state.named.push(named),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn count_names(&self, owner: &Owner) -> usize {
+        owner.state.lock().named.len()
+    }
+
+    /// Releases the transaction's named locks, but for the first `keep`.
+    #[inline]
+    pub fn unlock_names(&self, owner: &Owner, keep: usize) {
+        let mut state = owner.state.lock();
+        let keep = keep.min(state.named.len());
+        state.named.drain(keep..).for_each(|named| self.release(owner, named));
+    }
+
+    /// False if it was not held.
+    pub fn unlock_session_name(&self, owner: &Owner, name: LockName, mode: LockMode) -> bool {
+        let mut state = owner.state.lock();
+        let Some((named, times)) = state.session.get_mut(&(name, mode)) else { return false };
+        *times -= 1;
+        if *times == 0 {
+            self.release(owner, *named);
+            state.session.remove(&(name, mode));
+        }
+        true
+    }
+
+    pub fn unlock_session(&self, owner: &Owner) {
+        let held = std::mem::take(&mut owner.state.lock().session);
+        held.into_values().for_each(|(named, _)| self.release(owner, named));
+    }
+
+    pub fn list(&self) -> Vec<LockInfo> {
+        let mut locks = Vec::new();
+        for owner in self.owners.lock().values() {
+            let state = owner.state.lock();
+            let info = |name, request: Request, granted| LockInfo {
+                name,
+                client: owner.label,
+                mode: request.mode,
+                granted,
+            };
+            let held = state.named.iter().chain(state.session.values().map(|(named, _)| named));
+            locks.extend(held.map(|named| info(Some(named.name), named.request, true)));
+            locks.extend(state.waiting.map(|waiting| info(waiting.name, waiting.request, false)));
+        }
+        locks
+    }
+
+    #[inline]
+    async fn acquire(
+        &self,
+        owner: &Arc<Owner>,
+        request: Request,
+        name: Option<LockName>,
+        wait: Wait,
+    ) -> Result<bool> {
+        let mut outcome = match wait {
+            Wait::Block => self.spin(owner, request, false),
+            Wait::No => self.table.attempt(owner, request, Stance::Leave, false),
+        };
+        if matches!(outcome, Outcome::Busy | Outcome::Behind) {
+            if wait == Wait::No {
+                return Err(Error::LockNotAvailable);
+            }
+            outcome = Box::pin(self.wait(owner, request, name)).await?;
+        }
+        Ok(outcome == Outcome::Granted)
+    }
+
+    #[inline]
+    fn release(&self, owner: &Owner, named: Named) {
+        if !named.noted {
+            self.table.release(owner.id, named.request);
+            drop(Announcement(self.strong_count(named)));
+        }
+    }
+
+    fn strong_count(&self, named: Named) -> Option<&AtomicU32> {
+        let strong = matches!(named.name, LockName::Object(_)) && named.request.mode.is_strong();
+        strong.then(|| &self.strong[named.request.key as usize % STRONG_SLOTS])
+    }
+
+    fn adopt_notes(&self, key: u64) {
+        for owner in self.owners.lock().values() {
+            let mut state = owner.state.lock();
+            for named in state.named.iter_mut().take(MAX_NOTED_LOCKS) {
+                if named.noted && named.request.key == key {
+                    self.table.adopt(owner.id, key, named.request.mode);
+                    named.noted = false;
+                }
+            }
+        }
+    }
+}

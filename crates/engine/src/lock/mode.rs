@@ -1,0 +1,110 @@
+//! Lock modes and names, as PostgreSQL has them.
+
+/// On tables the first three are nearly free. Advisory locks use `Share` and `Exclusive`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LockMode {
+    AccessShare,
+    RowShare,
+    RowExclusive,
+    ShareUpdateExclusive,
+    Share,
+    ShareRowExclusive,
+    Exclusive,
+    AccessExclusive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RowLock {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LockName {
+    /// A table, or anything else that the catalog numbers.
+    Object(u64),
+    /// `space` tells the one-argument form from the two-argument form.
+    Advisory { space: u8, key: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    Block,
+    /// Fails with `LockNotAvailable`, which harms nothing: SKIP LOCKED just goes on.
+    No,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockInfo {
+    /// `None` for a row.
+    pub name: Option<LockName>,
+    pub client: i32,
+    pub mode: LockMode,
+    pub granted: bool,
+}
+
+/// A set of modes: the low byte for the transaction, the high byte for the session.
+pub(super) type Modes = u16;
+
+impl LockMode {
+    #[inline]
+    pub(super) fn bit(self, session: bool) -> Modes {
+        1 << (self as u16 + if session { 8 } else { 0 })
+    }
+
+    #[inline]
+    pub(super) fn conflicts_with(self, held: Modes) -> bool {
+        // One bit for each mode, `AccessShare` on the right.
+        const CONFLICTS: [u8; 8] = [
+            0b1000_0000,
+            0b1100_0000,
+            0b1111_0000,
+            0b1111_1000,
+            0b1110_1100,
+            0b1111_1100,
+            0b1111_1110,
+            0b1111_1111,
+        ];
+        CONFLICTS[self as usize] & (held | held >> 8) as u8 != 0
+    }
+
+    /// Weak modes do not conflict with one another.
+    #[inline]
+    pub(super) fn is_weak(self) -> bool {
+        self <= Self::RowExclusive
+    }
+
+    /// Strong modes conflict with some weak one.
+    #[inline]
+    pub(super) fn is_strong(self) -> bool {
+        self >= Self::Share
+    }
+}
+
+impl RowLock {
+    /// The table mode with the same conflicts.
+    #[inline]
+    pub(super) fn mode(self) -> LockMode {
+        match self {
+            Self::KeyShare => LockMode::AccessShare,
+            Self::Share => LockMode::Share,
+            Self::NoKeyUpdate => LockMode::Exclusive,
+            Self::Update => LockMode::AccessExclusive,
+        }
+    }
+}
+
+impl LockName {
+    /// Locks on objects, like those on rows, belong to one term: a transaction left over from an
+    /// earlier one is in nobody's way.
+    #[inline]
+    pub(super) fn key(self, term: u64) -> u64 {
+        let (space, key, term) = match self {
+            Self::Object(key) => (0, key, term),
+            Self::Advisory { space, key } => (u64::from(space) + 1, key, 0),
+        };
+        xxhash_rust::xxh3::xxh3_64([space << 48 | term, key].map(u64::to_le_bytes).as_flattened())
+    }
+}

@@ -1,0 +1,272 @@
+//! Who holds each lock and who waits for it.
+//!
+//! A lock is known by a 64-bit hash alone, so a million locks take little room; a collision would
+//! only make someone wait. A released lock is not handed to a waiter. The waiter is woken to try
+//! again, and meanwhile a running task may take the lock, as a busy row would otherwise stand idle
+//! for one wake-up per update. A waiter that *insists* cannot be overtaken.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::mode::Modes;
+use super::{LockMode, Owner};
+use crate::Padded;
+
+const SHARDS: usize = 1024;
+/// A shard that a large transaction blew up beyond this is shrunk when it empties.
+const MAX_IDLE_CAPACITY: usize = 64;
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub key: u64,
+    pub mode: LockMode,
+    pub session: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Granted,
+    AlreadyHeld,
+    /// Only holders are in the way, and they may be gone in a moment.
+    Busy,
+    /// A waiter is in the way.
+    Behind,
+}
+
+/// What a request does if it cannot be granted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stance {
+    Leave,
+    Queue,
+    Insist,
+    /// Insists, and passes other waiters, as they are waiting for this owner.
+    Jump,
+}
+
+enum Lock {
+    Sole(u32, Modes),
+    Shared(Box<Queue>),
+}
+
+#[derive(Default)]
+struct Queue {
+    holders: SmallVec<[(u32, Modes); 2]>,
+    waiters: VecDeque<Waiter>,
+    /// How many of the waiters insist.
+    insisting: usize,
+}
+
+struct Waiter {
+    owner: Arc<Owner>,
+    mode: LockMode,
+    insists: bool,
+    woken: bool,
+}
+
+pub(super) struct Table {
+    shards: Box<[Padded<Mutex<HashTable<(u64, Lock)>>>]>,
+}
+
+impl Table {
+    pub fn new() -> Self {
+        Self { shards: (0..SHARDS).map(|_| Padded::default()).collect() }
+    }
+
+    /// `queued` says that an earlier attempt joined the queue. A grant leaves it.
+    #[inline]
+    pub fn attempt(&self, owner: &Arc<Owner>, request: Request, stance: Stance, queued: bool) -> Outcome {
+        let Request { key, mode, session } = request;
+        let bit = mode.bit(session);
+        let mut shard = self.shard(key).lock();
+        let lock = match shard.entry(key, |entry| entry.0 == key, |entry| entry.0) {
+            Entry::Occupied(entry) => &mut entry.into_mut().1,
+            Entry::Vacant(entry) => {
+                entry.insert((key, Lock::Sole(owner.id, bit)));
+                return Outcome::Granted;
+            }
+        };
+        match lock {
+            Lock::Sole(holder, modes) if *holder == owner.id => add_mode(modes, bit),
+            Lock::Sole(_, modes) if stance == Stance::Leave && mode.conflicts_with(*modes) => {
+                Outcome::Busy
+            }
+            _ => lock.queue().attempt(owner, request, stance, queued),
+        }
+    }
+
+    /// Records a weak lock that its owner already has by the fast path.
+    pub fn adopt(&self, owner: u32, key: u64, mode: LockMode) {
+        let mut shard = self.shard(key).lock();
+        let entry = shard.entry(key, |entry| entry.0 == key, |entry| entry.0);
+        let entry = entry.or_insert_with(|| (key, Lock::Shared(Box::default())));
+        entry.into_mut().1.queue().grant(owner, mode.bit(false));
+    }
+
+    #[inline]
+    pub fn release(&self, owner: u32, request: Request) {
+        let bit = request.mode.bit(request.session);
+        self.change(request.key, |lock| match lock {
+            Lock::Sole(_, modes) => *modes &= !bit,
+            Lock::Shared(queue) => queue.holders.retain(|(holder, modes)| {
+                if *holder == owner {
+                    *modes &= !bit;
+                }
+                *modes != 0
+            }),
+        });
+    }
+
+    pub fn leave_queue(&self, owner: u32, key: u64) {
+        self.change(key, |lock| {
+            let queue = lock.queue();
+            if let Some(place) = queue.place(owner) {
+                queue.remove_waiter(place);
+            }
+        });
+    }
+
+    /// The owners that a waiter waits for: holders and, if asked, waiters that it may not pass.
+    pub fn blockers(&self, owner: u32, request: Request, with_waiters: bool) -> Vec<u32> {
+        let shard = self.shard(request.key).lock();
+        let Some((_, Lock::Shared(queue))) = shard.find(request.key, |entry| entry.0 == request.key)
+        else {
+            return Vec::new();
+        };
+        let Some(place) = queue.place(owner) else { return Vec::new() };
+        let waiters = queue.waiters_in_the_way(request.mode, if with_waiters { place } else { 0 });
+        queue.holders_in_the_way(owner, request.mode).chain(waiters).collect()
+    }
+
+    #[inline]
+    fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
+        let mut shard = self.shard(key).lock();
+        let Ok(mut entry) = shard.find_entry(key, |entry| entry.0 == key) else { return };
+        let lock = &mut entry.get_mut().1;
+        change(lock);
+        let (unused, woken) = match lock {
+            Lock::Sole(_, modes) => (*modes == 0, SmallVec::new()),
+            Lock::Shared(queue) => (queue.holders.is_empty() && queue.waiters.is_empty(), queue.wake()),
+        };
+        if unused {
+            entry.remove();
+            if shard.len() < MAX_IDLE_CAPACITY / 8 && shard.capacity() > MAX_IDLE_CAPACITY {
+                shard.shrink_to_fit(|entry| entry.0);
+            }
+        }
+        drop(shard);
+        woken.iter().for_each(|owner| owner.wake.notify_one());
+    }
+
+    #[inline]
+    fn shard(&self, key: u64) -> &Mutex<HashTable<(u64, Lock)>> {
+        // The table itself uses the lowest and the highest bits.
+        &self.shards[(key >> 32) as usize % SHARDS]
+    }
+}
+
+#[inline]
+fn add_mode(modes: &mut Modes, bit: Modes) -> Outcome {
+    let held = *modes & bit != 0;
+    *modes |= bit;
+    if held { Outcome::AlreadyHeld } else { Outcome::Granted }
+}
+
+impl Lock {
+    fn queue(&mut self) -> &mut Queue {
+        if let Self::Sole(holder, modes) = *self {
+            let holders = smallvec::smallvec![(holder, modes)];
+            *self = Self::Shared(Box::new(Queue { holders, ..Queue::default() }));
+        }
+        match self {
+            Self::Shared(queue) => queue,
+            Self::Sole(..) => unreachable!("just made shared"),
+        }
+    }
+}
+
+impl Queue {
+    fn attempt(&mut self, owner: &Arc<Owner>, request: Request, stance: Stance, queued: bool) -> Outcome {
+        let mode = request.mode;
+        let place = if queued { self.place(owner.id) } else { None };
+        // A holder does not queue behind those who may be waiting for it.
+        let holds = self.holders.iter().any(|&(holder, _)| holder == owner.id);
+        let passes = holds || stance == Stance::Jump;
+        let ahead = if passes { 0 } else { place.unwrap_or(self.waiters.len()) };
+        let outcome = if self.waiters_in_the_way(mode, ahead).next().is_some() {
+            Outcome::Behind
+        } else if self.holders_in_the_way(owner.id, mode).next().is_some() {
+            Outcome::Busy
+        } else {
+            if let Some(place) = place {
+                self.remove_waiter(place);
+            }
+            return self.grant(owner.id, mode.bit(request.session));
+        };
+        if stance != Stance::Leave {
+            let insists = stance != Stance::Queue;
+            let waiter = Waiter { owner: owner.clone(), mode, insists, woken: false };
+            if let Some(place) = place {
+                self.remove_waiter(place);
+            }
+            self.waiters.insert(ahead, waiter);
+            self.insisting += usize::from(insists);
+        }
+        outcome
+    }
+
+    fn grant(&mut self, owner: u32, bit: Modes) -> Outcome {
+        match self.holders.iter_mut().find(|(holder, _)| *holder == owner) {
+            Some((_, modes)) => add_mode(modes, bit),
+            None => {
+                self.holders.push((owner, bit));
+                Outcome::Granted
+            }
+        }
+    }
+
+    /// The waiters that could have the lock now, and have not been told.
+    fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
+        let (mut woken, mut claimed) = (SmallVec::new(), 0);
+        for place in 0..self.waiters.len() {
+            let Waiter { owner, mode, .. } = &self.waiters[place];
+            let blocked = mode.conflicts_with(claimed)
+                || self.holders_in_the_way(owner.id, *mode).next().is_some();
+            let waiter = &mut self.waiters[place];
+            if !blocked && !std::mem::replace(&mut waiter.woken, true) {
+                woken.push(waiter.owner.clone());
+            }
+            if !blocked || waiter.insists {
+                claimed |= waiter.mode.bit(false);
+            }
+            // The usual case on a busy row. Whoever is behind is woken by that waiter's release.
+            if !blocked && waiter.mode >= LockMode::Exclusive {
+                break;
+            }
+        }
+        woken
+    }
+
+    fn place(&self, owner: u32) -> Option<usize> {
+        self.waiters.iter().position(|waiter| waiter.owner.id == owner)
+    }
+
+    fn remove_waiter(&mut self, place: usize) {
+        self.insisting -= usize::from(self.waiters.remove(place).is_some_and(|gone| gone.insists));
+    }
+
+    fn holders_in_the_way(&self, owner: u32, mode: LockMode) -> impl Iterator<Item = u32> {
+        let others = self.holders.iter().filter(move |(holder, _)| *holder != owner);
+        others.filter(move |(_, modes)| mode.conflicts_with(*modes)).map(|(holder, _)| *holder)
+    }
+
+    fn waiters_in_the_way(&self, mode: LockMode, ahead: usize) -> impl Iterator<Item = u32> {
+        let insisting = self.waiters.iter().take(ahead).filter(|waiter| waiter.insists);
+        let in_the_way = move |waiter: &&Waiter| mode.conflicts_with(waiter.mode.bit(false));
+        insisting.take(self.insisting).filter(in_the_way).map(|waiter| waiter.owner.id)
+    }
+}

@@ -1,0 +1,170 @@
+//! Waiting for a lock: a short spin, then the queue, with checks for deadlock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::table::{Outcome, Request, Stance};
+use super::{LockName, Locks, Owner};
+use crate::{Error, Result};
+
+/// A holder that is running is done in a few microseconds, which is less than a sleep costs.
+const SPINS: usize = 48;
+const PAUSES_PER_SPIN: usize = 12;
+/// How long a row's waiter lets others overtake it.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
+/// it, as the others have backed off.
+const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
+
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    pub request: Request,
+    pub name: Option<LockName>,
+    /// Tells this wait from the owner's others.
+    serial: u64,
+}
+
+/// Leaves the queue when a wait ends without the lock, however it ends.
+struct Queued<'a> {
+    locks: &'a Locks,
+    owner: &'a Owner,
+    key: Option<u64>,
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.owner.state.lock().waiting = None;
+        if let Some(key) = self.key {
+            self.locks.table.leave_queue(self.owner.id, key);
+        }
+    }
+}
+
+impl Locks {
+    /// Tries for as long as only holders are in the way, up to a bound.
+    #[inline]
+    pub(super) fn spin(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
+        let mut outcome = self.table.attempt(owner, request, Stance::Leave, queued);
+        for _ in 0..if self.parallel { SPINS } else { 0 } {
+            if outcome != Outcome::Busy {
+                break;
+            }
+            (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
+            outcome = self.table.attempt(owner, request, Stance::Leave, queued);
+        }
+        outcome
+    }
+
+    /// Named locks are granted in order of arrival; those of rows roughly so.
+    pub(super) async fn wait(
+        &self,
+        owner: &Arc<Owner>,
+        request: Request,
+        name: Option<LockName>,
+    ) -> Result<Outcome> {
+        self.counters.lock_waits.inc();
+        let started = self.host.now();
+        let deadline = {
+            let mut state = owner.state.lock();
+            state.waits += 1;
+            state.waiting = Some(Waiting { request, name, serial: state.waits });
+            state.timeout.map(|timeout| started + timeout)
+        };
+        let mut queued = Queued { locks: self, owner, key: Some(request.key) };
+        let mut stance = if name.is_some() { Stance::Insist } else { Stance::Queue };
+        let (mut interval, mut next_check) = (DEADLOCK_CHECKS[0], started + DEADLOCK_CHECKS[0]);
+        let mut outcome = self.table.attempt(owner, request, stance, false);
+        while matches!(outcome, Outcome::Busy | Outcome::Behind) {
+            owner.check_cancelled()?;
+            let alarm = deadline.map_or(next_check, |deadline| deadline.min(next_check));
+            let nap = alarm.since(self.host.now());
+            if self.host.timeout(nap, owner.wake.notified()).await.is_some() {
+                outcome = self.spin(owner, request, true);
+                if matches!(outcome, Outcome::Granted | Outcome::AlreadyHeld) {
+                    break;
+                }
+                if stance == Stance::Queue && self.host.now().since(started) > PATIENCE {
+                    stance = Stance::Insist;
+                }
+            }
+            let now = self.host.now();
+            if deadline.is_some_and(|deadline| now >= deadline) {
+                return Err(Error::LockTimeout);
+            }
+            if now >= next_check {
+                if self.check_for_deadlock(owner)? {
+                    stance = Stance::Jump;
+                }
+                interval = (interval * 2).min(DEADLOCK_CHECKS[1]);
+                next_check = now + interval;
+            }
+            outcome = self.table.attempt(owner, request, stance, true);
+        }
+        queued.key = None;
+        Ok(outcome)
+    }
+
+    /// Fails if the owner waits for itself through holders. True if it does so only through the
+    /// order of a queue, which can be changed.
+    fn check_for_deadlock(&self, owner: &Owner) -> Result<bool> {
+        // Held throughout, so that two members of a cycle do not both give up.
+        let owners = self.owners.lock();
+        // The search is not atomic. But owners that were in the same waits during two searches
+        // released nothing in between, so a cycle that is found twice is real.
+        let cycle = self.find_cycle(&owners, owner.id, false);
+        if cycle.is_some() && cycle == self.find_cycle(&owners, owner.id, false) {
+            owner.state.lock().waiting = None;
+            self.counters.deadlocks.inc();
+            return Err(Error::Deadlock);
+        }
+        Ok(cycle.is_none() && self.find_cycle(&owners, owner.id, true).is_some())
+    }
+
+    /// The owners on a cycle through `start`, each with the serial of its wait.
+    fn find_cycle(
+        &self,
+        owners: &BTreeMap<u32, Arc<Owner>>,
+        start: u32,
+        through_queues: bool,
+    ) -> Option<Vec<(u32, u64)>> {
+        // For each owner reached: who led to it, and that one's wait.
+        let mut reached = BTreeMap::new();
+        let mut unexplored = vec![start];
+        while let Some(id) = unexplored.pop() {
+            let Some(waiting) = owners.get(&id).and_then(|owner| owner.state.lock().waiting) else {
+                continue;
+            };
+            for blocker in self.table.blockers(id, waiting.request, through_queues) {
+                if blocker == start {
+                    let back = |(id, _): &(u32, u64)| reached.get(id).copied();
+                    return Some(std::iter::successors(Some((id, waiting.serial)), back).collect());
+                }
+                reached.entry(blocker).or_insert_with(|| {
+                    unexplored.push(blocker);
+                    (id, waiting.serial)
+                });
+            }
+        }
+        None
+    }
+}
+
+impl Owner {
+    #[inline]
+    pub fn check_cancelled(&self) -> Result<()> {
+        if self.cancelled.load(Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
+    }
+
+    pub fn set_cancelled(&self, cancelled: bool) {
+        self.cancelled.store(cancelled, Relaxed);
+        if cancelled {
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn set_timeout(&self, timeout: Option<Duration>) {
+        self.state.lock().timeout = timeout;
+    }
+}

@@ -1,0 +1,113 @@
+//! What the volume tells the engine: following the log, taking over, and being deposed.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+
+use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_log::port::{Compute, Log};
+use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
+
+use crate::Engine;
+use crate::cache::{Base, Cache};
+use crate::commit::Writer;
+use crate::engine::NEVER;
+use crate::tree::CATALOG_STAMP;
+use crate::view::{State, View};
+
+/// A cache this many pages over its bound is worth waking an idle applier for.
+const NOTABLE_EXCESS: usize = 1024;
+
+impl Compute for Engine {
+    fn skip(&self, to: ReadPoint, changed: Option<&[PageId]>) {
+        let old = self.views.current();
+        let cache = &old.base.cache;
+        match changed.filter(|_| !cache.is_closed() && to.lsn() >= old.base.lsn()) {
+            Some(changed) => {
+                cache.set_durable(to.clone());
+                changed.iter().for_each(|&page| cache.forget(page));
+                self.publish_replica(&old, cache.clone(), to, changed.contains(&CATALOG_STAMP));
+            }
+            None => {
+                cache.close();
+                self.publish_replica(&old, self.new_cache(to.clone()), to, true);
+            }
+        }
+    }
+
+    fn follow(&self, to: ReadPoint, records: &[Record<'_>]) {
+        let old = self.views.current();
+        let cache = &old.base.cache;
+        cache.set_durable(to.clone());
+        records.iter().for_each(|&record| cache.follow(to.lsn(), record));
+        let changes_catalog = records.iter().any(|record| record.page == CATALOG_STAMP);
+        self.publish_replica(&old, cache.clone(), to, changes_catalog);
+    }
+
+    fn fresh(&self, as_of: Instant) {
+        let known = self.fresh_as_of.load(Relaxed);
+        if known == NEVER || known < as_of.as_nanos() {
+            self.fresh_as_of.store(as_of.as_nanos(), Release);
+        }
+    }
+
+    fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
+        let parts = (self.host.clone(), self.views.clone(), self.counters.clone());
+        Writer::start(parts, self.terms.fetch_add(1, Relaxed) + 1, log, first);
+        self.views.release_old();
+    }
+
+    fn durable(&self, point: ReadPoint) {
+        let view = self.views.current();
+        let State::Writer(writer) = &view.state else { return };
+        let (lsn, cache) = (point.lsn(), &view.base.cache);
+        if lsn > cache.durable() {
+            cache.set_durable(point);
+            self.high_water.fetch_max(lsn.0, Relaxed);
+            writer.progress.set_durable(lsn);
+            self.moved.notify_waiters();
+            if cache.excess() > NOTABLE_EXCESS {
+                writer.wake_applier();
+            }
+        }
+    }
+
+    fn leased(&self, until: Instant) {
+        if let State::Writer(writer) = &self.views.current().state {
+            writer.progress.set_lease(until);
+        }
+    }
+
+    fn drain(&self) -> BoxFuture<'static, ()> {
+        match &self.views.current().state {
+            State::Writer(writer) => Box::pin(writer.clone().drain()),
+            _ => Box::pin(async {}),
+        }
+    }
+
+    fn depose(&self) {
+        if let State::Writer(writer) = &self.views.current().state {
+            writer.depose();
+        }
+        self.fresh_as_of.store(NEVER, Release);
+        let old = self.views.current();
+        // Holding the old read point would keep storage's floor down.
+        let base = Base::new(old.base.cache.clone(), ReadPoint(Arc::default()));
+        self.publish(State::Starting, base, old.catalog_version + 1);
+        old.base.cache.close();
+    }
+}
+
+impl Engine {
+    fn publish_replica(&self, old: &View, cache: Arc<Cache>, to: ReadPoint, changes_catalog: bool) {
+        let behind = self.high_water.fetch_max(to.lsn().0, Relaxed) > to.lsn().0;
+        let state = if behind { State::Starting } else { State::Replica };
+        self.publish(state, Base::new(cache, to), old.catalog_version + u64::from(changes_catalog));
+    }
+
+    fn publish(&self, state: State, base: Arc<Base>, catalog_version: u64) {
+        let view = View { state, base, chunks: Vec::new(), catalog_version, catalog_commit: 0 };
+        self.views.publish(view);
+        self.views.release_old();
+        self.moved.notify_waiters();
+    }
+}

@@ -1,0 +1,166 @@
+//! A volume in memory, for tests of the engine and of the layers above it. Needs a tokio runtime.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use ledgerline_host::{BoxFuture, Host, Instant};
+use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Tails};
+use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
+use parking_lot::Mutex;
+
+use crate::{Config, Engine};
+
+const FOREVER: Instant = Instant::from_nanos(u64::MAX - 1);
+const DEFAULT_CACHE_BYTES: usize = 256 << 20;
+
+/// A ready writer on a new volume.
+pub fn writer() -> Arc<Engine> {
+    MemoryVolume::new().writer()
+}
+
+pub struct MemoryVolume {
+    host: Host,
+    /// Held while calling an engine, as such calls must not overlap.
+    nodes: Mutex<Nodes>,
+    store: Arc<Store>,
+}
+
+#[derive(Default)]
+struct Nodes {
+    epoch: Epoch,
+    writer: Weak<Engine>,
+    replicas: Vec<Weak<Engine>>,
+    durable: Lsn,
+    stalled: bool,
+    /// Appended, and not yet durable.
+    in_flight: VecDeque<(Lsn, Vec<(PageId, Vec<u8>)>)>,
+}
+
+/// Every durable record, by page.
+#[derive(Default)]
+struct Store(Mutex<BTreeMap<PageId, Vec<(Lsn, Vec<u8>)>>>);
+
+struct EpochLog(Arc<MemoryVolume>);
+
+fn point(lsn: Lsn) -> ReadPoint {
+    ReadPoint(Arc::new(Tails { lsn, groups: Vec::new() }))
+}
+
+impl MemoryVolume {
+    pub fn new() -> Arc<Self> {
+        let host = ledgerline_host::real::host(None);
+        Arc::new(Self { host, nodes: Mutex::default(), store: Arc::default() })
+    }
+
+    /// A ready writer, which deposes the one before it.
+    pub fn writer(self: &Arc<Self>) -> Arc<Engine> {
+        let engine = self.replica();
+        self.promote(&engine);
+        engine
+    }
+
+    /// A replica that has applied each commit by the time it is acknowledged.
+    pub fn replica(self: &Arc<Self>) -> Arc<Engine> {
+        self.replica_with(Config { cache_bytes: DEFAULT_CACHE_BYTES })
+    }
+
+    pub fn replica_with(self: &Arc<Self>, config: Config) -> Arc<Engine> {
+        let host = Host { metrics: Default::default(), ..self.host.clone() };
+        let engine = Engine::new(host, config, self.store.clone());
+        self.nodes.lock().add_replica(&engine);
+        engine
+    }
+
+    /// Makes a replica the writer. Batches in flight are lost, and the old writer becomes a replica.
+    pub fn promote(self: &Arc<Self>, engine: &Arc<Engine>) {
+        let mut nodes = self.nodes.lock();
+        nodes.in_flight.clear();
+        nodes.epoch = nodes.epoch.next();
+        if let Some(old) = nodes.writer.upgrade() {
+            old.depose();
+            nodes.add_replica(&old);
+        }
+        nodes.writer = Arc::downgrade(engine);
+        nodes.replicas.retain(|replica| !replica.ptr_eq(&Arc::downgrade(engine)));
+        engine.lead(Arc::new(EpochLog(self.clone())), Lsn::first(nodes.epoch));
+        engine.leased(FOREVER);
+    }
+
+    /// While stalled, no batch becomes durable.
+    pub fn set_stalled(&self, stalled: bool) {
+        self.nodes.lock().stalled = stalled;
+        self.settle();
+    }
+
+    /// How many pages have ever been written.
+    pub fn pages(&self) -> usize {
+        self.store.0.lock().len()
+    }
+
+    fn settle(&self) {
+        let mut nodes = self.nodes.lock();
+        while !nodes.stalled
+            && let Some((lsn, records)) = nodes.in_flight.pop_front()
+        {
+            for (page, change) in &records {
+                self.store.0.lock().entry(*page).or_default().push((lsn, change.clone()));
+            }
+            nodes.durable = lsn;
+            let records: Vec<_> =
+                records.iter().map(|(page, change)| Record { page: *page, change }).collect();
+            for replica in nodes.replicas.iter().filter_map(Weak::upgrade) {
+                replica.follow(point(lsn), &records);
+            }
+            if let Some(writer) = nodes.writer.upgrade() {
+                writer.durable(point(lsn));
+            }
+        }
+    }
+}
+
+impl Nodes {
+    fn add_replica(&mut self, engine: &Arc<Engine>) {
+        engine.skip(point(self.durable), None);
+        engine.fresh(FOREVER);
+        self.replicas.push(Arc::downgrade(engine));
+    }
+}
+
+impl Log for EpochLog {
+    fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
+        let by_page: BTreeMap<_, _> =
+            records.iter().map(|record| (record.page, record.change.to_vec())).collect();
+        assert!(!records.is_empty() && by_page.len() == records.len(), "one record for a page");
+        assert!(by_page.values().map(Vec::len).sum::<usize>() <= MAX_BATCH_BYTES);
+        let mut nodes = self.0.nodes.lock();
+        if lsn.epoch() == nodes.epoch {
+            nodes.in_flight.push_back((lsn, by_page.into_iter().collect()));
+            let volume = self.0.clone();
+            self.0.host.spawn(async move { volume.settle() });
+        }
+        point(lsn)
+    }
+
+    fn pace(&self) -> Duration {
+        Duration::from_micros(200)
+    }
+}
+
+impl Pages for Store {
+    fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let mut page = Page::zeroed();
+        if let Some(records) = self.0.lock().get(&id) {
+            let records = &records[..records.partition_point(|(lsn, _)| *lsn <= at.lsn())];
+            let afresh = |(_, change): &(Lsn, Vec<u8>)| ledgerline_log::page::starts_afresh(change);
+            for (lsn, change) in &records[records.iter().rposition(afresh).unwrap_or(0)..] {
+                page.apply(*lsn, change).expect("the writer's records are sound");
+            }
+        }
+        Box::pin(async {
+            // Lets batches overtake the read.
+            tokio::task::yield_now().await;
+            Ok(page)
+        })
+    }
+}

@@ -1,0 +1,181 @@
+//! REPEATABLE READ and SERIALIZABLE.
+//!
+//! Both read one snapshot, and fail on locking a row that was written since. SERIALIZABLE also
+//! notes what it reads, and at commit fails if any later commit wrote there. So a transaction that
+//! writes could have run whole at its place in the order, and one that only reads, at its snapshot.
+
+use std::sync::{Arc, Weak};
+
+use rustc_hash::FxHashSet;
+
+use super::rows::{Newest, Source};
+use super::{Isolation, Transaction};
+use crate::commit::{Chunk, Commit, RowKey};
+use crate::tree::KeyRange;
+use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId};
+
+/// Beyond these, a read counts as a read of its whole tree.
+const MAX_READ_KEYS: usize = 1 << 18;
+const MAX_READ_RANGES: usize = 128;
+
+pub(super) struct Fixed {
+    pub snapshot: Snapshot,
+    /// Only for SERIALIZABLE.
+    reads: Option<Reads>,
+    /// Trees that are known to be whole in the snapshot.
+    sound_trees: FxHashSet<TreeId>,
+}
+
+#[derive(Default)]
+struct Reads {
+    hashes: FxHashSet<u64>,
+    ranges: Vec<(TreeId, KeyRange)>,
+    trees: FxHashSet<TreeId>,
+    /// The first commit that has not been checked against them.
+    unchecked: Option<(Arc<Chunk>, usize)>,
+}
+
+impl Fixed {
+    pub fn new(snapshot: Snapshot, isolation: Isolation) -> Box<Self> {
+        let unchecked = snapshot.view.chunks.last().map(|chunk| (chunk.clone(), snapshot.visible));
+        let reads =
+            (isolation == Isolation::Serializable).then(|| Reads { unchecked, ..Reads::default() });
+        let snapshot = Snapshot { fixed: true, ..snapshot };
+        Box::new(Self { snapshot, reads, sound_trees: FxHashSet::default() })
+    }
+
+    /// Checks the commits since the last call. If some are forgotten, it must assume the worst.
+    pub fn validate(&mut self) -> Result<()> {
+        let Some(reads) = self.reads.as_mut().filter(|reads| !reads.is_empty()) else {
+            return Ok(());
+        };
+        while let Some((chunk, first)) = reads.unchecked.take() {
+            // In this order: a chunk that has a successor grows no more.
+            let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
+            if (first..len).any(|index| reads.overlap(chunk.commit(index))) {
+                return Err(Error::Serialization);
+            }
+            let Some(next) = next else {
+                reads.unchecked = Some((chunk, len));
+                break;
+            };
+            reads.unchecked = Some((next.ok_or(Error::Serialization)?, 0));
+        }
+        Ok(())
+    }
+
+    /// Whether the key was written since the snapshot. `None` if that is forgotten.
+    fn was_written(&self, row: RowKey<'_>, source: Source) -> Option<bool> {
+        let last_commit = self.snapshot.overlay().last_commit();
+        match source {
+            Source::Own => return Some(false),
+            Source::Commit(commit) => return Some(commit > last_commit),
+            Source::Pages(lsn) if lsn <= self.snapshot.view.base.lsn() => return Some(false),
+            Source::Pages(_) => {}
+        }
+        let mut chunk = self.snapshot.view.chunks.last()?.clone();
+        loop {
+            if chunk.find(row, chunk.len()).is_some_and(|written| written.commit > last_commit) {
+                return Some(true);
+            }
+            let Some(next) = chunk.next.get() else { return Some(false) };
+            chunk = next.upgrade()?;
+        }
+    }
+}
+
+impl Reads {
+    fn is_empty(&self) -> bool {
+        self.hashes.is_empty() && self.ranges.is_empty() && self.trees.is_empty()
+    }
+
+    fn contains(&self, row: RowKey<'_>) -> bool {
+        self.hashes.contains(&row.hash)
+            || self.trees.contains(&row.tree)
+            || self.ranges.iter().any(|(tree, range)| *tree == row.tree && range.contains(row.key))
+    }
+
+    fn overlap(&self, Commit { writes, .. }: &Commit) -> bool {
+        writes.all().iter().any(|write| {
+            self.contains(RowKey { tree: write.tree, key: writes.key(write), hash: write.hash })
+        })
+    }
+}
+
+impl Transaction {
+    #[inline]
+    fn reads(&mut self, tree: TreeId) -> Option<&mut Reads> {
+        self.fixed.as_mut()?.reads.as_mut().filter(|_| !tree.is_built_in())
+    }
+
+    pub(super) fn note_read(&mut self, row: RowKey<'_>) {
+        match self.reads(row.tree) {
+            Some(reads) if reads.hashes.len() < MAX_READ_KEYS => _ = reads.hashes.insert(row.hash),
+            Some(reads) => _ = reads.trees.insert(row.tree),
+            None => {}
+        }
+    }
+
+    /// `range` is all that a cursor has read so far; `entry` is where it was noted before.
+    pub(super) fn note_range(&mut self, tree: TreeId, range: KeyRange, entry: &mut Option<usize>) {
+        let Some(reads) = self.reads(tree) else { return };
+        if let Some(noted) = entry.and_then(|entry| reads.ranges.get_mut(entry)) {
+            *noted = (tree, range);
+        } else if reads.ranges.len() < MAX_READ_RANGES {
+            *entry = Some(reads.ranges.len());
+            reads.ranges.push((tree, range));
+        } else {
+            reads.trees.insert(tree);
+        }
+    }
+
+    /// An insert found its key taken. If the transaction had seen it free, no serial order explains
+    /// that.
+    pub(super) fn note_duplicate(&mut self, row: RowKey<'_>, source: Source) -> Result<()> {
+        if self.reads(row.tree).is_some_and(|reads| reads.contains(row))
+            && self.fixed.as_ref().is_some_and(|fixed| fixed.was_written(row, source) == Some(true))
+        {
+            return Err(Error::Serialization);
+        }
+        self.note_read(row);
+        Ok(())
+    }
+
+    /// The value that a locked row has for this transaction.
+    pub(super) async fn check_unchanged(
+        &mut self,
+        row: RowKey<'_>,
+        mode: RowLock,
+        newest: Newest,
+    ) -> Result<Option<Blob>> {
+        let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
+        let (written, snapshot) = (fixed.was_written(row, newest.source), fixed.snapshot.clone());
+        // A key-share lock only asks that the row is still there.
+        let only_the_key = mode == RowLock::KeyShare && newest.value.is_some();
+        if !only_the_key {
+            self.note_read(row);
+        }
+        if written == Some(false) {
+            return Ok(newest.value);
+        }
+        let old = self.read_committed(&snapshot, row).await?;
+        // Once the commits are forgotten, only the values are left to compare.
+        if old == newest.value && (written.is_none() || old.is_none()) || only_the_key {
+            return Ok(old.or(newest.value));
+        }
+        Err(Error::ConcurrentUpdate)
+    }
+
+    /// The catalog may be newer than the snapshot, and name a tree that was then half built.
+    pub(super) async fn check_tree_is_in(&mut self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
+        let known = self.fixed.as_ref().is_some_and(|fixed| fixed.sound_trees.contains(&tree));
+        if known || tree.is_built_in() || self.catalog_version() == snapshot.catalog_version() {
+            return Ok(());
+        }
+        if self.read_committed(snapshot, RowKey::new(TreeId::DOOMED, &tree.key())).await?.is_some() {
+            return Err(Error::ConcurrentUpdate);
+        }
+        self.fixed.iter_mut().for_each(|fixed| _ = fixed.sound_trees.insert(tree));
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Durable counters that no rollback turns back.
+//!
+//! The writer logs a value some steps ahead, and hands out the steps up to it from memory. Whoever
+//! gets one depends on that commit (R2), so no value that a client saw is given out again.
+
+use ledgerline_log::Malformed;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::Transaction;
+use crate::commit::{Commit, Handle, RowKey, Writes};
+use crate::tree::Hint;
+use crate::{Padded, Result, TreeId};
+
+/// A failover skips at most the steps logged ahead. They double with use, between these.
+const STEPS_AHEAD: [u32; 2] = [32, 1024];
+const SHARDS: usize = 16;
+
+/// The state of a sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counter {
+    pub last: i64,
+    pub called: bool,
+}
+
+/// The counters that a term has used.
+#[derive(Default)]
+pub(crate) struct Sequences([Padded<Mutex<FxHashMap<u64, Sequence>>>; SHARDS]);
+
+#[derive(Default)]
+struct Sequence {
+    current: Option<Counter>,
+    /// Steps that the last logged value still covers.
+    covered: u32,
+    stride: u32,
+    /// The commit that logged it.
+    commit: u64,
+}
+
+impl Sequences {
+    fn shard(&self, id: u64) -> &Mutex<FxHashMap<u64, Sequence>> {
+        &self.0[id as usize % SHARDS]
+    }
+}
+
+impl Transaction {
+    /// Steps a durable counter outside the transaction. `step` gets `None` for a counter never set,
+    /// returns `None` when exhausted, and must be pure: it is also run ahead.
+    pub async fn next_counter(
+        &mut self,
+        id: u64,
+        step: impl Fn(Option<Counter>) -> Option<i64> + Send,
+    ) -> Result<Option<i64>> {
+        let handle = self.writer()?.clone();
+        let step = move |from| step(from).map(|last| Counter { last, called: true });
+        let mut stored = None;
+        if !handle.sequences.shard(id).lock().contains_key(&id) {
+            stored = Box::pin(self.read_stored(id)).await?;
+        }
+        if !handle.has_room() {
+            Box::pin(handle.admit()).await?;
+        }
+        let mut shard = handle.sequences.shard(id).lock();
+        let sequence = shard.entry(id).or_insert(Sequence { current: stored, ..Sequence::default() });
+        let next = step(sequence.current);
+        if let Some(next) = next {
+            if sequence.covered == 0 {
+                let stride = (sequence.stride * 2).clamp(STEPS_AHEAD[0], STEPS_AHEAD[1]);
+                let ahead = (1..stride).fold(next, |at, _| step(Some(at)).unwrap_or(at));
+                sequence.commit = log(&handle, id, ahead)?;
+                (sequence.covered, sequence.stride) = (stride, stride);
+            }
+            sequence.covered -= 1;
+            sequence.current = Some(next);
+        }
+        self.seen.add_commit(sequence.commit);
+        Ok(next.map(|next| next.last))
+    }
+
+    /// Also call this when the counter's `step` changes.
+    pub async fn set_counter(&mut self, id: u64, to: Counter) -> Result<()> {
+        let handle = self.writer()?.clone();
+        handle.admit().await?;
+        let mut shard = handle.sequences.shard(id).lock();
+        let commit = log(&handle, id, to)?;
+        shard.insert(id, Sequence { current: Some(to), commit, ..Sequence::default() });
+        self.seen.add_commit(commit);
+        Ok(())
+    }
+
+    /// A replica sees the value that was logged ahead.
+    pub async fn read_counter(&mut self, id: u64) -> Result<Option<Counter>> {
+        if let Some(writer) = &self.writer
+            && let Some(sequence) = writer.sequences.shard(id).lock().get(&id)
+        {
+            self.seen.add_commit(sequence.commit);
+            return Ok(sequence.current);
+        }
+        self.read_stored(id).await
+    }
+
+    /// Takes effect at commit. The id must not be used again.
+    pub async fn drop_counter(&mut self, id: u64) -> Result<()> {
+        self.write_unlocked(TreeId::COUNTERS, &id.to_be_bytes(), None).await
+    }
+
+    async fn read_stored(&mut self, id: u64) -> Result<Option<Counter>> {
+        let (latest, key) = (self.latest()?, id.to_be_bytes());
+        let stored = self.read_committed(&latest, RowKey::new(TreeId::COUNTERS, &key)).await?;
+        match stored.as_deref().map(<[u8]>::split_first_chunk) {
+            None => Ok(None),
+            Some(Some((last, &[called]))) => {
+                Ok(Some(Counter { last: i64::from_le_bytes(*last), called: called != 0 }))
+            }
+            Some(_) => Err(Malformed("counter").into()),
+        }
+    }
+}
+
+fn log(handle: &Handle, id: u64, counter: Counter) -> Result<u64> {
+    let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
+    let mut writes = Writes::default();
+    writes.push(RowKey::new(TreeId::COUNTERS, &id.to_be_bytes()), Some(&value), Hint::default());
+    handle.writer.order(Commit::new(writes), || Ok(()))
+}

@@ -1,0 +1,191 @@
+//! Range scans: a leaf's rows, with the overlay and the transaction's own writes laid over them.
+
+use std::ops::Bound::{self, Included};
+
+use ledgerline_log::page::Cell;
+
+use super::Transaction;
+use crate::commit::{RowKey, keys_in};
+use crate::tree::{Direction, External, KeyRange, Rows, Scan};
+use crate::{Blob, Key, Result, Snapshot, TreeId};
+
+/// Rows copied at a time. Few at first, as many scans stop early.
+const FIRST_WINDOW_ROWS: usize = 16;
+const MAX_WINDOW_ROWS: usize = 1024;
+/// Ends a window that takes large values from buffered writes.
+const MAX_WINDOW_BYTES: usize = 1 << 20;
+
+pub struct Cursor {
+    snapshot: Snapshot,
+    tree: TreeId,
+    direction: Direction,
+    whole: KeyRange,
+    /// What has not been copied yet.
+    rest: Option<KeyRange>,
+    scan: Scan,
+    /// The keys that the overlay's small commits wrote. `None` until the first read.
+    overlay_keys: Option<Vec<Key>>,
+    limit: usize,
+    rows: Rows,
+    position: usize,
+    /// The current row's value, if that is external.
+    external: Blob,
+    noted: Option<usize>,
+}
+
+impl Transaction {
+    pub fn scan(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        low: Bound<&[u8]>,
+        high: Bound<&[u8]>,
+        direction: Direction,
+    ) -> Cursor {
+        let whole = KeyRange { low: low.map(Key::from_slice), high: high.map(Key::from_slice) };
+        // Rows that were spilled are in commits that the snapshot may not have.
+        let own = self.owns(tree) && self.refresh().is_ok();
+        Cursor {
+            snapshot: if own { self.newest(snapshot.stamp) } else { snapshot.clone() },
+            tree,
+            direction,
+            rest: (!whole.is_empty()).then(|| whole.clone()),
+            whole,
+            scan: Scan::new(tree, direction),
+            overlay_keys: None,
+            limit: FIRST_WINDOW_ROWS,
+            rows: Rows::default(),
+            position: 0,
+            external: Blob::new(),
+            noted: None,
+        }
+    }
+}
+
+impl Cursor {
+    /// The next key and value. Neither suspends nor allocates, except between pages.
+    #[inline]
+    pub async fn next(&mut self, transaction: &mut Transaction) -> Result<Option<(&[u8], &[u8])>> {
+        if !self.is_ready() && !Box::pin(self.prepare(transaction)).await? {
+            return Ok(None);
+        }
+        let row = self.rows.get(self.position).expect("just prepared");
+        self.position += 1;
+        Ok(Some((row.key, if row.external { &self.external } else { row.value })))
+    }
+
+    /// The next row if it is at hand. `None` means that `next` must be asked.
+    #[inline]
+    pub fn try_next(&mut self) -> Option<(&[u8], &[u8])> {
+        let row = self.rows.get(self.position).filter(|row| !row.external)?;
+        self.position += 1;
+        Some((row.key, row.value))
+    }
+
+    /// Whether `try_next` would give a row.
+    #[inline]
+    pub fn is_ready(&self) -> bool {
+        self.rows.get(self.position).is_some_and(|row| !row.external)
+    }
+
+    /// False at the end.
+    async fn prepare(&mut self, transaction: &mut Transaction) -> Result<bool> {
+        loop {
+            if let Some(row) = self.rows.get(self.position) {
+                if row.external {
+                    let base = &self.snapshot.view.base;
+                    self.external = Box::pin(External::decode(row.value)?.read(base)).await?;
+                }
+                return Ok(true);
+            }
+            let Some(rest) = self.rest.clone() else { return Ok(false) };
+            if transaction.has_run_long(1 + self.rows.len() as u32 / 8) {
+                transaction.pause().await?;
+            }
+            self.read_window(transaction, rest).await?;
+        }
+    }
+
+    async fn read_window(&mut self, transaction: &mut Transaction, rest: KeyRange) -> Result<()> {
+        if self.overlay_keys.is_none() {
+            if self.snapshot.fixed {
+                Box::pin(transaction.check_tree_is_in(&self.snapshot, self.tree)).await?;
+            }
+            self.overlay_keys = Some(self.snapshot.overlay().small_keys(self.tree, &rest));
+        }
+        self.rows.clear();
+        self.position = 0;
+        let mut window = rest.clone();
+        self.scan.read(&self.snapshot.view.base, &mut window, self.limit, &mut self.rows).await?;
+        transaction.seen.add_lsn(self.scan.lsn);
+
+        let written = self.written_keys(transaction, &mut window);
+        if !written.is_empty() {
+            self.lay_over(transaction, &written, &mut window);
+        }
+        self.rest = rest.after(&window, self.direction);
+        self.limit = (self.limit * 4).min(MAX_WINDOW_ROWS);
+        if self.snapshot.fixed {
+            let mut read = self.whole.clone();
+            *read.far_end(self.direction) = window.far_end(self.direction).clone();
+            transaction.note_range(self.tree, read, &mut self.noted);
+        }
+        Ok(())
+    }
+
+    /// The keys in the window that may differ from the pages, in the order of the scan. If there are
+    /// many, the window ends early.
+    fn written_keys(&self, transaction: &mut Transaction, window: &mut KeyRange) -> Vec<Key> {
+        let (direction, limit, mut keys) = (self.direction, self.limit, Vec::new());
+        let small = self.overlay_keys.as_deref().unwrap_or_default();
+        keys_in((small.len(), |at| &small[at][..]), window, direction, limit, &mut keys);
+        self.snapshot.overlay().large_keys(self.tree, window, direction, limit, &mut keys);
+        if self.snapshot.stamp > 0 && !window.is_empty() {
+            let own = transaction.writes.ordered_keys(self.tree).range::<[u8], _>(window.bounds());
+            match direction {
+                Direction::Forward => keys.extend(own.take(limit).cloned()),
+                Direction::Backward => keys.extend(own.rev().take(limit).cloned()),
+            }
+        }
+        keys.sort();
+        keys.dedup();
+        if direction == Direction::Backward {
+            keys.reverse();
+        }
+        if let Some(last) = keys.get(limit - 1) {
+            *window.far_end(direction) = Included(last.clone());
+            keys.truncate(limit);
+        }
+        keys
+    }
+
+    fn lay_over(&mut self, transaction: &mut Transaction, keys: &[Key], window: &mut KeyRange) {
+        let from_pages = std::mem::take(&mut self.rows);
+        let mut from_pages = from_pages.iter().peekable();
+        for key in keys {
+            let comes_first = |row: &Cell<'_>| match self.direction {
+                Direction::Forward => row.key < &key[..],
+                Direction::Backward => row.key > &key[..],
+            };
+            while let Some(row) = from_pages.next_if(comes_first) {
+                self.rows.push(row);
+            }
+            let row = RowKey::new(self.tree, key);
+            let value = if let Some(write) = transaction.writes.find(row, self.snapshot.stamp) {
+                transaction.writes.row(write).value
+            } else if let Some(written) = self.snapshot.overlay().find(row) {
+                transaction.seen.add_commit(written.commit);
+                written.value
+            } else {
+                continue;
+            };
+            from_pages.next_if(|row| row.key == &key[..]);
+            value.into_iter().for_each(|value| self.rows.push(Cell::new(key, value)));
+            if self.rows.bytes() > MAX_WINDOW_BYTES {
+                *window.far_end(self.direction) = Included(key.clone());
+                break;
+            }
+        }
+        from_pages.take_while(|row| window.contains(row.key)).for_each(|row| self.rows.push(row));
+    }
+}

@@ -1,0 +1,297 @@
+//! A transaction: its snapshots, its locks, and its end.
+
+mod conflicts;
+mod counters;
+mod cursor;
+mod rows;
+mod trees;
+
+use std::sync::Arc;
+
+use conflicts::Fixed;
+pub use counters::Counter;
+pub(crate) use counters::Sequences;
+pub use cursor::Cursor;
+use ledgerline_log::PAGE_SIZE;
+use smallvec::SmallVec;
+use trees::Trees;
+
+use crate::commit::{Commit, Handle, Seen, Writes};
+use crate::lock::HeldRow;
+use crate::view::{Local, State};
+use crate::{Client, Error, LockMode, LockName, Result, Snapshot, Ticket, Wait};
+
+/// Bounds the leaves that one commit pins in the cache.
+const MAX_CHANGED_LEAVES: usize = 256 << 10;
+/// A long transaction lets other tasks run after this many rows.
+const ROWS_BETWEEN_YIELDS: u32 = 256;
+/// Evicted leaves that a commit asks for at once.
+const COMMIT_READS: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Savepoint {
+    stamp: u32,
+    row_locks: usize,
+    named_locks: usize,
+}
+
+/// Dropping it rolls it back. Every future but `commit`'s may be dropped at any point.
+pub struct Transaction {
+    client: Client,
+    isolation: Isolation,
+    /// The newest view that it has needed.
+    view: Arc<Local>,
+    /// Once it has read from a writer it is bound to that term.
+    writer: Option<Arc<Handle>>,
+    /// Whether it began on that writer.
+    writable: bool,
+    seen: Seen,
+    /// Above READ COMMITTED, from the first statement on.
+    fixed: Option<Box<Fixed>>,
+    writes: Writes,
+    row_locks: SmallVec<[HeldRow; 8]>,
+    last_read: rows::LastRead,
+    /// The cache's turnover at the first write.
+    turnover: u64,
+    rows_since_yield: u32,
+    trees: Option<Box<Trees>>,
+}
+
+impl Transaction {
+    pub(crate) fn new(client: Client, isolation: Isolation) -> Self {
+        let view = client.view();
+        let writer = client.handle(&view);
+        Self {
+            client,
+            isolation,
+            view,
+            writable: writer.is_some(),
+            writer,
+            seen: Seen::default(),
+            fixed: None,
+            writes: Writes::default(),
+            row_locks: SmallVec::new(),
+            last_read: Default::default(),
+            turnover: 0,
+            rows_since_yield: 0,
+            trees: None,
+        }
+    }
+
+    #[inline]
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
+    /// Only before the first statement.
+    pub fn set_isolation(&mut self, isolation: Isolation) {
+        (self.isolation, self.fixed) = (isolation, None);
+    }
+
+    /// `ReadOnly` unless the transaction began on the writer.
+    #[inline]
+    pub fn check_writable(&self) -> Result<()> {
+        self.writer().map(|_| ())
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// The snapshot for a new statement, nested or not. It sees this transaction's writes so far,
+    /// and no later ones. Cheap. Take table locks first.
+    #[inline]
+    pub fn statement(&mut self) -> Result<Snapshot> {
+        let latest = self.latest()?;
+        if self.isolation == Isolation::ReadCommitted {
+            return Ok(latest);
+        }
+        let stamp = latest.stamp;
+        let fixed = self.fixed.get_or_insert_with(|| Fixed::new(latest, self.isolation));
+        Ok(Snapshot { stamp, ..fixed.snapshot.clone() })
+    }
+
+    /// The newest commits at any isolation level: for foreign keys, the catalog and index builds.
+    #[inline]
+    pub fn latest(&mut self) -> Result<Snapshot> {
+        let fresh = if self.writer.is_none() { self.client.engine().check_fresh() } else { Ok(()) };
+        self.refresh()?;
+        if self.writer.is_none() {
+            fresh?;
+        }
+        self.seen.add_commit(self.view.catalog_commit);
+        Ok(self.newest(self.writes.stamp()))
+    }
+
+    /// What [`Snapshot::catalog_version`] would be for `latest`.
+    #[inline]
+    pub fn catalog_version(&mut self) -> u64 {
+        // If this fails, so does the statement's snapshot.
+        _ = self.refresh();
+        self.seen.add_commit(self.view.catalog_commit);
+        self.view.catalog_version
+    }
+
+    /// Held to the end of the transaction. Works on replicas too.
+    #[inline]
+    pub async fn lock(&mut self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
+        let (locks, owner, term) = (&self.client.engine().locks, self.client.owner(), self.term());
+        if locks.note(owner, term, name, mode) {
+            return Ok(());
+        }
+        Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
+    }
+
+    /// Needs no release.
+    pub fn savepoint(&mut self) -> Savepoint {
+        if let Some(trees) = &mut self.trees {
+            trees.stop_spilling();
+        }
+        let named_locks = self.client.engine().locks.count_names(self.client.owner());
+        Savepoint { stamp: self.writes.stamp(), row_locks: self.row_locks.len(), named_locks }
+    }
+
+    /// Undoes later writes and frees later locks. May be repeated.
+    pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.writes.truncate(savepoint.stamp);
+        self.unlock_rows(savepoint.row_locks);
+        self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
+    }
+
+    /// Covers all that this transaction has seen so far. Rows and errors wait for it (R2).
+    #[inline]
+    pub fn ticket(&self) -> Ticket {
+        Ticket { writer: self.writer.clone(), seen: self.seen, reads: true, commits: false }
+    }
+
+    /// Returns once ordered, with the locks released. An error means rolled back; its reply waits
+    /// for a `ticket` taken before. Do not drop this future: use `Client::cancel`.
+    pub async fn commit(mut self) -> Result<Ticket> {
+        if self.writes.is_empty() {
+            return Ok(self.ticket());
+        }
+        let commit = Commit::new(std::mem::take(&mut self.writes));
+        if commit.sorted.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
+            Box::pin(self.fetch_leaves(&commit)).await?;
+        }
+        self.writer()?;
+        let handle = self.writer.as_ref().expect("just checked");
+        if !handle.has_room() {
+            Box::pin(handle.admit()).await?;
+            self.client.check_cancelled()?;
+        }
+        // Most of the checking is done before the order is locked.
+        let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
+        validate()?;
+        self.seen.add_commit(handle.writer.order(commit, validate)?);
+
+        while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
+            self.unlock_rows(keep);
+            tokio::task::yield_now().await;
+        }
+        self.unlock_rows(0);
+        Ok(Ticket { writer: self.writer.clone(), seen: self.seen, reads: false, commits: true })
+    }
+
+    pub fn rollback(self) -> Ticket {
+        self.ticket()
+    }
+
+    /// Brings back the leaves that were evicted since they were written, so that the wait is this
+    /// transaction's and not the applier's.
+    async fn fetch_leaves(&self, commit: &Commit) -> Result<()> {
+        let mut leaves: Vec<_> = commit.effective().filter_map(|write| write.hint.leaf()).collect();
+        leaves.dedup();
+        leaves.sort_unstable();
+        leaves.dedup();
+        if leaves.len() > MAX_CHANGED_LEAVES {
+            let limit = MAX_CHANGED_LEAVES * PAGE_SIZE;
+            return Err(Error::TooLarge { what: "the size of the pages that this transaction changes", limit });
+        }
+        let cache = &self.view.base.cache;
+        leaves.retain(|&leaf| cache.peek(leaf, |_| ()).is_none());
+        for leaves in leaves.chunks(COMMIT_READS) {
+            self.client.check_cancelled()?;
+            futures::future::try_join_all(leaves.iter().map(|&leaf| cache.load(leaf, false))).await?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn writer(&self) -> Result<&Arc<Handle>> {
+        let writer = self.writer.as_ref().filter(|_| self.writable).ok_or(Error::ReadOnly)?;
+        if writer.progress.is_deposed() { Err(Error::Deposed) } else { Ok(writer) }
+    }
+
+    #[inline]
+    fn term(&self) -> u64 {
+        self.writer.as_ref().map_or(0, |writer| writer.term)
+    }
+
+    /// Moves `view` to the newest one. A lock's last holder was ordered before it let go, so a view
+    /// taken under the lock has its commit (R12).
+    #[inline]
+    fn refresh(&mut self) -> Result<()> {
+        if !self.client.engine().views.is_current(&self.view) {
+            self.view = self.client.view();
+            if self.writer.is_none() {
+                self.writer = self.client.handle(&self.view);
+            }
+        }
+        match (&self.view.state, &self.writer) {
+            (State::Writer(current), Some(own)) if current.term == own.term => Ok(()),
+            (_, Some(_)) => Err(Error::Deposed),
+            (State::Replica, None) => Ok(()),
+            (_, None) => Err(Error::Stale { lag: None }),
+        }
+    }
+
+    #[inline]
+    fn newest(&self, stamp: u32) -> Snapshot {
+        let visible = self.view.overlay().visible;
+        Snapshot { view: self.view.clone(), visible, stamp, fixed: false }
+    }
+
+    /// Counts work done, and says when it is time to call `pause`.
+    #[inline]
+    fn has_run_long(&mut self, rows: u32) -> bool {
+        self.rows_since_yield += rows;
+        self.rows_since_yield >= ROWS_BETWEEN_YIELDS
+    }
+
+    async fn pause(&mut self) -> Result<()> {
+        self.rows_since_yield = 0;
+        tokio::task::yield_now().await;
+        self.client.check_cancelled()
+    }
+
+    /// Newest first: the row that was locked last is likely the one that others wait for.
+    #[inline]
+    fn unlock_rows(&mut self, keep: usize) {
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let keep = keep.min(self.row_locks.len());
+        self.row_locks.drain(keep..).rev().for_each(|row| locks.unlock_row(owner, row));
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.unlock_rows(0);
+        self.client.engine().locks.unlock_names(self.client.owner(), 0);
+        if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
+            trees.into_suspects().for_each(|tree| writer.suspect(tree));
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Reading and writing single rows.
+
+use super::{Isolation, Transaction};
+use crate::commit::RowKey;
+use crate::lock::HeldRow;
+use crate::tree::{Hint, lookup, lookup_locked};
+use crate::{Blob, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait};
+
+/// Bounds the memory of one transaction's buffered writes.
+const MAX_WRITE_BYTES: usize = 1 << 30;
+
+/// The last key that was looked up for writing, and where it was.
+#[derive(Default)]
+pub(super) struct LastRead {
+    tree: Option<TreeId>,
+    key: crate::Key,
+    hint: Hint,
+}
+
+impl LastRead {
+    #[inline]
+    fn set(&mut self, row: RowKey<'_>, hint: Hint) {
+        (self.tree, self.hint) = (Some(row.tree), hint);
+        self.key.clear();
+        self.key.extend_from_slice(row.key);
+    }
+}
+
+/// A key's newest value, and where that came from.
+pub(super) struct Newest {
+    pub value: Option<Blob>,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    Own,
+    Commit(u64),
+    Pages(ledgerline_log::Lsn),
+}
+
+impl Transaction {
+    pub async fn get(&mut self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
+        if self.has_run_long(1) {
+            self.pause().await?;
+        }
+        let row = RowKey::new(tree, key);
+        if let Some(write) = self.writes.find(row, snapshot.stamp) {
+            return Ok(self.writes.row(write).value.map(Blob::from_slice));
+        }
+        if self.owns(tree) {
+            self.refresh()?;
+            return self.read_committed(&self.newest(0), row).await;
+        }
+        if snapshot.fixed {
+            Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
+            self.note_read(row);
+        }
+        self.read_committed(snapshot, row).await
+    }
+
+    /// Locks a row and returns its newest value, own writes included; `None`, and no lock, if there
+    /// is no such row. Above READ COMMITTED, fails if it was written since the snapshot, even if
+    /// that created it. An UPDATE by primary key needs no `get` first.
+    pub async fn lock_row(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        mode: RowLock,
+        wait: Wait,
+    ) -> Result<Option<Blob>> {
+        if self.isolation != Isolation::ReadCommitted && self.fixed.is_none() {
+            self.statement()?;
+        }
+        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        self.take_lock(row, mode, wait).await?;
+        let mut newest = self.read_newest(row, true).await?;
+        if self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
+            newest.value = Box::pin(self.check_unchanged(row, mode, newest)).await?;
+        }
+        if newest.value.is_none() {
+            self.unlock_rows(held);
+        }
+        Ok(newest.value)
+    }
+
+    /// Whether this transaction wrote the key after `snapshot` was taken.
+    #[inline]
+    pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> bool {
+        self.writes.stamp() > snapshot.stamp && {
+            let newest = self.writes.find(RowKey::new(tree, key), u32::MAX);
+            newest.is_some_and(|write| write.stamp >= snapshot.stamp)
+        }
+    }
+
+    /// Inserts and returns `None`, or returns the value that is already there, unlocked. Waits for
+    /// other writers of the key.
+    pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
+        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block).await?;
+        let newest = self.read_newest(row, true).await?;
+        if newest.value.is_some() {
+            self.unlock_rows(held);
+            self.note_duplicate(row, newest.source)?;
+            return Ok(newest.value);
+        }
+        self.buffer(row, Some(value), self.last_read.hint)?;
+        Ok(None)
+    }
+
+    /// Takes `NoKeyUpdate`, which is free just after `lock_row`.
+    pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
+        let row = RowKey::new(tree, key);
+        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block).await?;
+        self.write(row, Some(value)).await
+    }
+
+    /// Takes `Update`.
+    pub async fn delete(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        let row = RowKey::new(tree, key);
+        self.take_lock(row, RowLock::Update, Wait::Block).await?;
+        self.write(row, None).await
+    }
+
+    /// Puts or deletes a key that some other lock guards, such as an entry of a non-unique index.
+    pub async fn write_unlocked(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.writer()?;
+        if self.has_run_long(1) {
+            self.pause().await?;
+        }
+        self.write(RowKey::new(tree, key), value).await
+    }
+
+    /// The committed value in a snapshot.
+    #[inline]
+    pub(super) async fn read_committed(
+        &mut self,
+        snapshot: &Snapshot,
+        row: RowKey<'_>,
+    ) -> Result<Option<Blob>> {
+        if let Some(written) = snapshot.overlay().find(row) {
+            self.seen.add_commit(written.commit);
+            return Ok(written.value.map(Blob::from_slice));
+        }
+        let found = lookup(&snapshot.view.base, row.tree, row.key, true).await?;
+        self.seen.add_lsn(found.lsn);
+        Ok(found.value)
+    }
+
+    #[inline]
+    async fn take_lock(&mut self, row: RowKey<'_>, lock: RowLock, wait: Wait) -> Result<()> {
+        // Locks belong to one term, so that a deposed writer's idle transactions block nobody.
+        let wanted = HeldRow { key: row.hash ^ self.writer()?.term, lock };
+        if self.row_locks.last().is_some_and(|last| last.key == wanted.key && last.lock >= lock) {
+            return Ok(());
+        }
+        if self.has_run_long(1) {
+            self.pause().await?;
+        }
+        if !self.owns(row.tree)
+            && self.client.engine().locks.lock_row(self.client.owner(), wanted, wait).await?
+        {
+            self.row_locks.push(wanted);
+        }
+        Ok(())
+    }
+
+    /// Also brings the key's leaf into the cache, and leaves its place in `last_read`.
+    #[inline]
+    async fn read_newest(&mut self, row: RowKey<'_>, whole: bool) -> Result<Newest> {
+        if let Some(write) = self.writes.find(row, u32::MAX) {
+            self.last_read.set(row, write.hint);
+            let value = self.writes.row(write).value.filter(|_| whole).map(Blob::from_slice);
+            return Ok(Newest { value, source: Source::Own });
+        }
+        self.refresh()?;
+        if let Some(written) = self.view.overlay().find(row) {
+            self.last_read.set(row, Hint::default());
+            self.seen.add_commit(written.commit);
+            let value = written.value.filter(|_| whole).map(Blob::from_slice);
+            return Ok(Newest { value, source: Source::Commit(written.commit) });
+        }
+        let base = &self.view.base;
+        let found = match lookup_locked(base, row.tree, row.key) {
+            Some(found) => found,
+            None => Box::pin(lookup(base, row.tree, row.key, whole)).await?,
+        };
+        self.last_read.set(row, found.hint);
+        self.seen.add_lsn(found.lsn);
+        Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
+    }
+
+    #[inline]
+    async fn write(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<()> {
+        if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {
+            // The answer goes no further, so no reply need wait for it.
+            let seen = self.seen;
+            self.read_newest(row, false).await?;
+            self.seen = seen;
+        }
+        self.buffer(row, value, self.last_read.hint)
+    }
+
+    #[inline]
+    pub(super) fn buffer(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) -> Result<()> {
+        let value_bytes = value.map_or(0, <[u8]>::len);
+        let limits = [
+            ("the size of a key", row.key.len(), MAX_KEY_BYTES),
+            ("the size of a row", value_bytes, MAX_VALUE_BYTES),
+            ("the size of this transaction", self.writes.memory() + value_bytes, MAX_WRITE_BYTES),
+            ("the size of this transaction", self.writes.stamp() as usize, u32::MAX as usize - 2),
+        ];
+        if let Some((what, _, limit)) = limits.into_iter().find(|(_, size, limit)| size > limit) {
+            return Err(Error::TooLarge { what, limit });
+        }
+        if self.writes.is_empty() {
+            self.turnover = self.view.base.cache.turnover();
+        }
+        if let Some(trees) = &mut self.trees {
+            trees.count_write(row.tree, row.key.len() + value_bytes);
+        }
+        self.writes.push(row, value, hint);
+        Ok(())
+    }
+}

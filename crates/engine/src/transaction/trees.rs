@@ -1,0 +1,106 @@
+//! Creating, filling and dropping trees.
+
+use std::sync::{Arc, OnceLock};
+
+use rustc_hash::FxHashMap;
+
+use super::Transaction;
+use crate::commit::{Commit, RowKey, Task, Writes};
+use crate::tree::{Hint, estimate_size};
+use crate::{Result, TreeId, TreeSize};
+
+/// Small, so that one spill keeps the applier from other commits for only a millisecond or two.
+const SPILL_BYTES: usize = 512 << 10;
+/// What a buffered write costs beyond its key and value, roughly.
+const WRITE_OVERHEAD: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Trees {
+    /// Those that this transaction created, which nobody else can see; with the bytes buffered for
+    /// each, while it may spill.
+    own: FxHashMap<TreeId, Option<usize>>,
+    /// Those that may be doomed when it ends.
+    suspects: Vec<Arc<OnceLock<TreeId>>>,
+    /// The commits of the last two spills.
+    spills: [u64; 2],
+}
+
+impl Trees {
+    /// Spilled rows could not be rolled back to a savepoint, short of dropping the tree.
+    pub fn stop_spilling(&mut self) {
+        self.own.values_mut().for_each(|buffered| *buffered = None);
+    }
+
+    pub fn count_write(&mut self, tree: TreeId, bytes: usize) {
+        if let Some(Some(buffered)) = self.own.get_mut(&tree) {
+            *buffered += bytes + WRITE_OVERHEAD;
+        }
+    }
+
+    pub fn into_suspects(self) -> impl Iterator<Item = Arc<OnceLock<TreeId>>> {
+        self.suspects.into_iter()
+    }
+}
+
+impl Transaction {
+    /// TRUNCATE is `create_tree` and `drop_tree`.
+    pub async fn create_tree(&mut self) -> Result<TreeId> {
+        let handle = self.writer()?.clone();
+        handle.admit().await?;
+        let slot = Arc::new(OnceLock::new());
+        let mut commit = Commit::new(Writes::default());
+        commit.task = Some(Task::CreateTree(slot.clone()));
+        let number = handle.writer.order(commit, || Ok(()))?;
+        self.trees.get_or_insert_default().suspects.push(slot.clone());
+        handle.progress.applied(number).await?;
+
+        let tree = *slot.get().expect("the applier names the tree");
+        self.buffer(RowKey::new(TreeId::DOOMED, &tree.key()), None, Hint::default())?;
+        self.trees.get_or_insert_default().own.insert(tree, Some(0));
+        Ok(tree)
+    }
+
+    /// The pages come back after the commit. The caller's locks must keep other writers out.
+    pub async fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
+        assert!(!tree.is_built_in(), "a built-in tree cannot be dropped");
+        self.write_unlocked(TreeId::DOOMED, &tree.key(), Some(&[])).await?;
+        self.trees.get_or_insert_default().suspects.push(Arc::new(tree.into()));
+        Ok(())
+    }
+
+    /// Call after each row of a bulk load. If `tree` was created since the last savepoint and much
+    /// is buffered, moves its rows to unpublished pages, where no size limit applies; otherwise
+    /// free. Snapshots that are already open must not read `tree` afterwards.
+    #[inline]
+    pub async fn spill(&mut self, tree: TreeId) -> Result<()> {
+        let buffered = self.trees.as_ref().and_then(|trees| *trees.own.get(&tree)?);
+        // A spill copies the other trees' writes, so it must be worth that.
+        if buffered.is_some_and(|bytes| bytes >= SPILL_BYTES.max(self.writes.memory() / 8)) {
+            Box::pin(self.spill_now(tree)).await?;
+        }
+        Ok(())
+    }
+
+    /// A guess from one path through the tree.
+    pub async fn tree_size(&mut self, tree: TreeId) -> Result<TreeSize> {
+        self.refresh()?;
+        estimate_size(&self.view.base, tree).await
+    }
+
+    #[inline]
+    pub(super) fn owns(&self, tree: TreeId) -> bool {
+        self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
+    }
+
+    async fn spill_now(&mut self, tree: TreeId) -> Result<()> {
+        let handle = self.writer()?.clone();
+        // Two spills at a time, so that a load cannot use up the room of other commits.
+        let trees = self.trees.as_mut().expect("the tree is its own");
+        handle.progress.until(|| handle.progress.durable_commit() >= trees.spills[0]).await?;
+        handle.room().await?;
+        let number = handle.writer.order(Commit::new(self.writes.extract(tree)), || Ok(()))?;
+        trees.spills = [trees.spills[1], number];
+        trees.own.insert(tree, Some(0));
+        Ok(())
+    }
+}

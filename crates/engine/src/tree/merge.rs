@@ -1,0 +1,324 @@
+//! Merging a batch's sorted rows into the trees: first all the leaves, then their parents, and so on
+//! up. Only old pages are read and each is planned once, so a page gets one record.
+
+use std::sync::Arc;
+
+use ledgerline_log::page::{CAPACITY, Cell, compare_keys};
+use ledgerline_log::port::MAX_BATCH_BYTES;
+use ledgerline_log::{Page, PageId};
+
+use super::plan::{Action, Edit, Edited, used_after, write_edits};
+use super::split::Child;
+use super::{Extent, External, Hint, NO_TREE, Records, Space, TreeId, child, route};
+use crate::cache::Cache;
+use crate::{Error, Key, Result};
+
+/// Past this many bytes of changes in place, pages are moved instead. New pages can go in earlier
+/// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
+const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 2;
+
+/// The final value of one key in a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub tree: TreeId,
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+    pub hint: Hint,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Place {
+    pub tree: TreeId,
+    pub id: PageId,
+}
+
+/// What a page's change asks of its parent.
+struct Lift {
+    tree: TreeId,
+    /// Leads to the page.
+    key: Key,
+    fate: Fate,
+    new_siblings: Vec<Child>,
+}
+
+enum Fate {
+    Stays,
+    Moved([u8; 4]),
+    Gone,
+}
+
+/// Where a row belongs.
+#[derive(Clone, Copy)]
+struct Spot {
+    slot: u16,
+    present: bool,
+    /// What the cell that is there refers to.
+    external: Option<External>,
+}
+
+pub(crate) struct Merger<'a> {
+    cache: &'a Arc<Cache>,
+    pub space: &'a mut Space,
+    /// For pages that nothing refers to until `changes` are applied.
+    pub fresh: Records,
+    pub changes: Records,
+    lifts: Vec<Lift>,
+    /// The leaf that the last descent found, and the lowest key beyond it.
+    last_leaf: Option<(Place, Option<Key>)>,
+}
+
+/// Reads a page for the applier, which cannot go on without it.
+#[inline]
+pub(super) async fn read_pinned<R>(
+    cache: &Arc<Cache>,
+    id: PageId,
+    mut read: impl FnMut(&Page) -> R,
+) -> Result<R> {
+    loop {
+        match cache.peek_and_pin(id, &mut read) {
+            Some(answer) => return Ok(answer),
+            None => Box::pin(cache.load_for_applier(id)).await?,
+        }
+    }
+}
+
+impl<'a> Merger<'a> {
+    pub fn new(cache: &'a Arc<Cache>, space: &'a mut Space) -> Self {
+        let (fresh, changes) = Default::default();
+        Self { cache, space, fresh, changes, lifts: Vec::new(), last_leaf: None }
+    }
+
+    pub async fn create_tree(&mut self) -> Result<TreeId> {
+        let tree = self.space.allocate_tree().await?;
+        self.fresh.format(tree.root(), tree.0, 0, &[]);
+        Ok(tree)
+    }
+
+    /// Marks a page as in no tree, so that no hint or stale id leads into it.
+    pub fn disown(&mut self, id: PageId) {
+        self.changes.format(id, NO_TREE, 0, &[]);
+    }
+
+    /// `rows` are in order of tree and key, and no key comes twice.
+    pub async fn merge<T>(&mut self, rows: &[T], as_row: fn(&T) -> Row<'_>) -> Result<()> {
+        let mut references = Vec::new();
+        for row in rows {
+            let row = as_row(row);
+            if let Some(value) = row.value.filter(|value| External::is_needed(row.key, value)) {
+                let first = self.space.allocate(External::pages_for(value.len())).await?;
+                references.push(External::write(first, value, &mut self.fresh).encode());
+            }
+        }
+        self.merge_leaves(rows, as_row, &references).await?;
+        let mut level = 0;
+        while !self.lifts.is_empty() {
+            level += 1;
+            self.merge_parents(level).await?;
+        }
+        Ok(())
+    }
+
+    async fn merge_leaves<T>(
+        &mut self,
+        rows: &[T],
+        as_row: fn(&T) -> Row<'_>,
+        references: &[[u8; 8]],
+    ) -> Result<()> {
+        let mut references = references.iter();
+        let (mut edits, mut open) = (Vec::new(), None);
+        for row in rows {
+            let row = as_row(row);
+            let cell = row.value.map(|value| match External::is_needed(row.key, value) {
+                false => Cell::new(row.key, value),
+                true => {
+                    let reference = references.next().expect("one for each large value");
+                    Cell { key: row.key, value: reference, external: true }
+                }
+            });
+            let Some((place, spot)) = self.locate(row).await? else { continue };
+            if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
+                self.plan_page(previous, key, &edits).await?;
+                edits.clear();
+            }
+            open.get_or_insert((place, row.key));
+
+            if let Some(external) = spot.external {
+                self.space.free(external.extent());
+            }
+            let mut push = |slot, action| edits.push(Edit { slot, action });
+            match (cell, spot.present) {
+                (None, false) => {}
+                (None, true) => push(spot.slot, Action::Remove),
+                (Some(cell), false) => push(spot.slot, Action::Insert(cell)),
+                (Some(cell), true) if cell.external == spot.external.is_some() => {
+                    push(spot.slot, Action::Update(cell.value));
+                }
+                (Some(cell), true) => {
+                    push(spot.slot, Action::Insert(cell));
+                    push(spot.slot, Action::Remove);
+                }
+            }
+        }
+        match open {
+            Some((place, key)) => self.plan_page(place, key, &edits).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn merge_parents(&mut self, level: u8) -> Result<()> {
+        let lifts = std::mem::take(&mut self.lifts);
+        let (mut edits, mut open) = (Vec::new(), None);
+        for lift in &lifts {
+            let (place, _) = self.descend(lift.tree, &lift.key, level).await?;
+            let slot = read_pinned(self.cache, place.id, |page| route(page, &lift.key)).await? as u16;
+            if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
+                self.plan_page(previous, key, &edits).await?;
+                edits.clear();
+            }
+            open.get_or_insert((place, &lift.key[..]));
+            match &lift.fate {
+                Fate::Stays => {}
+                Fate::Moved(to) => edits.push(Edit { slot, action: Action::Update(to) }),
+                Fate::Gone => edits.push(Edit { slot, action: Action::Remove }),
+            }
+            for (key, id) in &lift.new_siblings {
+                edits.push(Edit { slot: slot + 1, action: Action::Insert(Cell::new(key, id)) });
+            }
+        }
+        match open {
+            Some((place, key)) => self.plan_page(place, key, &edits).await,
+            None => Ok(()),
+        }
+    }
+
+    /// `None` if the tree has been freed.
+    #[inline]
+    async fn locate(&mut self, row: Row<'_>) -> Result<Option<(Place, Spot)>> {
+        let Row { tree, key, hint, .. } = row;
+        let below = |end: &Key| compare_keys(key, end).is_lt();
+        let known = self.last_leaf.as_ref();
+        let known = known.filter(|(place, end)| place.tree == tree && end.as_ref().is_none_or(below));
+        let place = match known {
+            Some(&(place, _)) => place,
+            None => {
+                if let Some(id) = hint.leaf()
+                    && let Some(spot) = read_pinned(self.cache, id, |page| follow_hint(page, row)).await?
+                {
+                    return Ok(Some((Place { tree, id }, spot?)));
+                }
+                match self.descend(tree, key, 0).await {
+                    Ok(leaf) => self.last_leaf.insert(leaf).0,
+                    Err(Error::ConcurrentUpdate) => return Ok(None),
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        let search = |page: &Page| match hint.leaf() == Some(place.id) && hint.lsn == page.lsn() {
+            true => spot(page, hint.slot.into(), hint.present),
+            false => search_leaf(page, key),
+        };
+        Ok(Some((place, read_pinned(self.cache, place.id, search).await??)))
+    }
+
+    /// The page at `level` that leads to `key`, and the lowest key beyond it.
+    async fn descend(&self, tree: TreeId, key: &[u8], level: u8) -> Result<(Place, Option<Key>)> {
+        let (mut id, mut above, mut end) = (tree.root(), None, None);
+        loop {
+            let step = |page: &Page| -> Result<_> {
+                tree.check(page, above)?;
+                if page.level() <= level {
+                    return Ok(None);
+                }
+                let slot = route(page, key);
+                if slot + 1 < page.len() {
+                    end = Some(Key::from_slice(page.cell(slot + 1).key));
+                }
+                Ok(Some((child(page, slot)?, Some(page.level()))))
+            };
+            match read_pinned(self.cache, id, step).await?? {
+                Some(next) => (id, above) = next,
+                None => return Ok((Place { tree, id }, end)),
+            }
+        }
+    }
+
+    /// `key` leads to the page.
+    #[inline]
+    async fn plan_page(&mut self, place: Place, key: &[u8], edits: &[Edit<'_>]) -> Result<()> {
+        let in_place = place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES;
+        let plan = |page: &Page| {
+            if !edits.is_empty() {
+                if !in_place || !(1..=CAPACITY).contains(&used_after(page, edits)) {
+                    return Some(page.clone());
+                }
+                self.changes.change(place.id, |mut change| {
+                    if page.tree() == NO_TREE {
+                        change.format(place.tree.0, 0);
+                    }
+                    write_edits(page, edits, &mut change);
+                });
+            }
+            None
+        };
+        match read_pinned(self.cache, place.id, plan).await? {
+            None => Ok(()),
+            Some(page) => Box::pin(self.restructure(place, key, &page, edits, in_place)).await,
+        }
+    }
+
+    async fn restructure(
+        &mut self,
+        place: Place,
+        key: &[u8],
+        page: &Page,
+        edits: &[Edit<'_>],
+        in_place: bool,
+    ) -> Result<()> {
+        let Place { tree, id } = place;
+        let emptied = used_after(page, edits) == 0;
+        let (fate, new_siblings) = if id == tree.root() {
+            match emptied {
+                true => self.changes.format(id, tree.0, 0, &[]),
+                false => self.grow(tree, page, edits).await?,
+            }
+            return Ok(());
+        } else if in_place && !emptied {
+            (Fate::Stays, self.split(place, page, edits).await?)
+        } else {
+            self.disown(id);
+            self.space.free(Extent::single(id));
+            let mut pages = self.pack(tree, page.level(), None, Edited::new(page, edits)).await?;
+            (if emptied { Fate::Gone } else { Fate::Moved(pages.remove(0).1) }, pages)
+        };
+        self.lifts.push(Lift { tree, key: Key::from_slice(key), fate, new_siblings });
+        Ok(())
+    }
+}
+
+/// The row's spot, if the page alone shows that the row belongs in it.
+#[inline]
+fn follow_hint(page: &Page, row: Row<'_>) -> Option<Result<Spot>> {
+    if page.tree() != row.tree.0 || page.level() != 0 {
+        return None;
+    }
+    if page.lsn() == row.hint.lsn {
+        return Some(spot(page, row.hint.slot.into(), row.hint.present));
+    }
+    match page.search(0, row.key) {
+        Ok(slot) => Some(spot(page, slot, true)),
+        Err(slot) => (slot > 0 && slot < page.len()).then(|| spot(page, slot, false)),
+    }
+}
+
+#[inline]
+fn search_leaf(page: &Page, key: &[u8]) -> Result<Spot> {
+    let found = page.search(0, key);
+    spot(page, found.unwrap_or_else(|slot| slot), found.is_ok())
+}
+
+#[inline]
+fn spot(page: &Page, slot: usize, present: bool) -> Result<Spot> {
+    let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
+    let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
+    Ok(Spot { slot: slot as u16, present, external })
+}

@@ -1,0 +1,124 @@
+//! B+trees: how they lie in pages, how they are read, and how a batch of rows changes them.
+//!
+//! An inner cell holds a child and the lowest key that may be in it; the first cell's key means
+//! nothing. A root never moves. Leaves have no links to their siblings, so a split or an emptied
+//! leaf touches only the page and its parent.
+
+mod external;
+mod lookup;
+mod merge;
+mod plan;
+mod scan;
+mod space;
+mod split;
+mod survey;
+
+pub(crate) use external::External;
+use ledgerline_log::page::CAPACITY;
+use ledgerline_log::{Lsn, Malformed, Page, PageId};
+pub(crate) use lookup::{Found, lookup, lookup_locked};
+pub(crate) use merge::{Merger, Row};
+pub(crate) use plan::Records;
+pub use scan::Direction;
+pub(crate) use scan::{KeyRange, Rows, Scan};
+pub(crate) use space::{Extent, Space};
+pub use survey::TreeSize;
+pub(crate) use survey::{estimate_size, list_pages};
+
+/// Leaves room in a cell for the reference to an external value.
+pub const MAX_KEY_BYTES: usize = 2700;
+/// An external value is one extent, which must fit in one region of the volume.
+pub const MAX_VALUE_BYTES: usize = 200 << 20;
+/// Three cells always fit a page, so a split always makes progress.
+const MAX_CELL_BYTES: usize = CAPACITY / 3;
+
+/// Touched by each batch that changes the catalog, so that a replica need not cache the catalog to
+/// notice.
+pub(crate) const CATALOG_STAMP: PageId = PageId(5);
+/// Holds what [`Space`] must remember across a failover.
+const SPACE_HEADER: PageId = PageId(6);
+/// The first bitmap, the roots of the built-in trees, the two pages above, and spares.
+const RESERVED_PAGES: usize = 16;
+/// The `tree` of a page that belongs to none.
+const NO_TREE: u64 = 0;
+
+const BAD_TREE: Malformed = Malformed("tree");
+
+/// Names a tree: its root page, under a serial number that keeps the id from being used twice.
+/// Reading a tree that a snapshot does not have fails with `ConcurrentUpdate`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TreeId(pub u64);
+
+impl TreeId {
+    /// Exists, empty, in a new volume, as the other built-in trees do.
+    pub const CATALOG: Self = Self(1);
+    /// Trees that are dropped or not yet published. A new writer frees them all.
+    pub(crate) const DOOMED: Self = Self(2);
+    pub(crate) const COUNTERS: Self = Self(3);
+    /// Trees that ever had an external value. Others can be freed without reading their leaves.
+    pub(crate) const WITH_EXTERNALS: Self = Self(4);
+
+    #[inline]
+    pub(crate) fn root(self) -> PageId {
+        PageId(self.0 & u64::from(u32::MAX))
+    }
+
+    #[inline]
+    pub(crate) fn is_built_in(self) -> bool {
+        self.0 < RESERVED_PAGES as u64
+    }
+
+    /// This tree as a key of a built-in one.
+    pub(crate) fn key(self) -> [u8; 8] {
+        self.0.to_be_bytes()
+    }
+
+    /// Checks a page that was reached from one of level `above`, or is the root.
+    #[inline]
+    fn check(self, page: &Page, above: Option<u8>) -> crate::Result<()> {
+        match above {
+            None if page.tree() == self.0 => Ok(()),
+            None if self.is_built_in() && page.lsn() == Lsn::ZERO => Ok(()),
+            None => Err(crate::Error::ConcurrentUpdate),
+            Some(level) if page.tree() == self.0 && page.level() == level - 1 => Ok(()),
+            Some(_) => Err(BAD_TREE.into()),
+        }
+    }
+}
+
+/// Where a key was or would have been, when a transaction looked. It saves the applier a search if
+/// the leaf is unchanged, and often a descent if not.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Hint {
+    lsn: Lsn,
+    /// Zero if there is no hint.
+    leaf: u32,
+    slot: u16,
+    present: bool,
+}
+
+impl Hint {
+    #[inline]
+    pub fn leaf(self) -> Option<PageId> {
+        (self.leaf != 0).then_some(PageId(self.leaf.into()))
+    }
+}
+
+/// The slot of an inner page that leads to `key`.
+#[inline]
+fn route(page: &Page, key: &[u8]) -> usize {
+    page.search(1, key).unwrap_or_else(|after| after - 1)
+}
+
+#[inline]
+fn child(page: &Page, slot: usize) -> Result<PageId, Malformed> {
+    if slot >= page.len() {
+        return Err(BAD_TREE);
+    }
+    let bytes = page.cell(slot).value.try_into().map_err(|_| BAD_TREE)?;
+    Ok(PageId(u32::from_le_bytes(bytes).into()))
+}
+
+fn child_bytes(id: PageId) -> [u8; 4] {
+    (id.0 as u32).to_le_bytes()
+}

@@ -1,0 +1,165 @@
+//! Turning edits of one page into a record. Planning changes no page: the writer's pages change by
+//! `Page::apply`, as everyone else's do.
+
+use std::ops::Range;
+
+use ledgerline_log::page::{Cell, Change};
+use ledgerline_log::{Page, PageId, Record};
+
+/// Records in the making.
+#[derive(Default)]
+pub(crate) struct Records {
+    bytes: Vec<u8>,
+    records: Vec<(PageId, Range<usize>)>,
+}
+
+impl Records {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
+        let records = self.records.iter();
+        records.map(|(page, range)| Record { page: *page, change: &self.bytes[range.clone()] })
+    }
+
+    /// Adds a record, unless `write` writes nothing.
+    #[inline]
+    pub fn change(&mut self, page: PageId, write: impl FnOnce(Change<'_>)) {
+        let start = self.bytes.len();
+        write(Change(&mut self.bytes));
+        if self.bytes.len() > start {
+            self.records.push((page, start..self.bytes.len()));
+        }
+    }
+
+    pub fn format(&mut self, page: PageId, tree: u64, level: u8, cells: &[Cell<'_>]) {
+        self.change(page, |mut change| {
+            change.format(tree, level);
+            change.insert(0, cells.iter().copied());
+        });
+    }
+}
+
+/// A list of edits is in key order, and its slots are those of the page before any of them.
+#[derive(Clone, Copy)]
+pub(super) struct Edit<'a> {
+    pub slot: u16,
+    pub action: Action<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Action<'a> {
+    /// Before the slot.
+    Insert(Cell<'a>),
+    /// Keeps the key, and whether the value is external.
+    Update(&'a [u8]),
+    Remove,
+}
+
+impl Edit<'_> {
+    #[inline]
+    fn slot(&self) -> usize {
+        self.slot.into()
+    }
+}
+
+/// What [`Page::used`] would be after the edits.
+#[inline]
+pub(super) fn used_after(page: &Page, edits: &[Edit<'_>]) -> usize {
+    edits.iter().fold(page.used(), |used, edit| match edit.action {
+        Action::Insert(cell) => used + cell.size(),
+        Action::Remove => used - page.cell(edit.slot()).size(),
+        Action::Update(value) => {
+            let old = page.cell(edit.slot());
+            used - old.size() + Cell { value, ..old }.size()
+        }
+    })
+}
+
+/// Writes edits whose result fits the page. Those that free room go first, so each step fits too.
+#[inline]
+pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'_>) {
+    let grows = |edit: &Edit<'_>, value: &[u8]| value.len() > page.cell(edit.slot()).value.len();
+
+    // From the right, so that slots keep their numbers.
+    let adjacent_removals = |left: &Edit<'_>, right: &Edit<'_>| {
+        matches!((left.action, right.action), (Action::Remove, Action::Remove))
+            && left.slot + 1 == right.slot
+    };
+    for run in edits.chunk_by(adjacent_removals).rev() {
+        let slot = run[0].slot();
+        match run[0].action {
+            Action::Remove => change.remove(slot..slot + run.len()),
+            Action::Update(value) if !grows(&run[0], value) => {
+                change.update(slot, page.cell(slot).value, value);
+            }
+            _ => {}
+        }
+    }
+
+    let adjacent_inserts = |left: &Edit<'_>, right: &Edit<'_>| {
+        matches!((left.action, right.action), (Action::Insert(_), Action::Insert(_)))
+            && left.slot == right.slot
+    };
+    let (mut added, mut removed) = (0, 0);
+    for run in edits.chunk_by(adjacent_inserts) {
+        let slot = run[0].slot() + added - removed;
+        match run[0].action {
+            Action::Remove => removed += 1,
+            Action::Update(value) if grows(&run[0], value) => {
+                change.update(slot, page.cell(run[0].slot()).value, value);
+            }
+            Action::Update(_) => {}
+            Action::Insert(_) => {
+                let cells = run.iter().map(|edit| match edit.action {
+                    Action::Insert(cell) => cell,
+                    _ => unreachable!("a run of inserts"),
+                });
+                change.insert(slot, cells);
+                added += run.len();
+            }
+        }
+    }
+}
+
+/// The cells that a page would have after some edits.
+#[derive(Clone)]
+pub(super) struct Edited<'a> {
+    page: &'a Page,
+    edits: &'a [Edit<'a>],
+    /// How many of the old slots, and of the edits, lie behind the cells given so far.
+    pub slots_done: usize,
+    pub edits_done: usize,
+}
+
+impl<'a> Edited<'a> {
+    pub fn new(page: &'a Page, edits: &'a [Edit<'a>]) -> Self {
+        Self { page, edits, slots_done: 0, edits_done: 0 }
+    }
+}
+
+impl<'a> Iterator for Edited<'a> {
+    type Item = Cell<'a>;
+
+    fn next(&mut self) -> Option<Cell<'a>> {
+        loop {
+            let slot = self.slots_done;
+            let edit = self.edits.get(self.edits_done).filter(|edit| edit.slot() == slot);
+            self.edits_done += usize::from(edit.is_some());
+            let action = edit.map(|edit| edit.action);
+            if let Some(Action::Insert(cell)) = action {
+                return Some(cell);
+            }
+            if slot == self.page.len() {
+                return None;
+            }
+            self.slots_done += 1;
+            match action {
+                Some(Action::Remove) => {}
+                Some(Action::Update(value)) => return Some(Cell { value, ..self.page.cell(slot) }),
+                _ => return Some(self.page.cell(slot)),
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Sharing cells out when they no longer fit one page.
+
+use ledgerline_log::page::{CAPACITY, Cell};
+use ledgerline_log::{Page, PageId};
+
+use super::merge::{Merger, Place};
+use super::plan::{Action, Edit, Edited, used_after, write_edits};
+use super::{TreeId, child_bytes};
+use crate::{Key, Result};
+
+/// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
+const FILL_BYTES: usize = CAPACITY * 9 / 10;
+/// Shorter separators are left whole, as whole words compare fastest.
+const SHORT_KEY_BYTES: usize = 16;
+
+/// A new page, as its parent's cell will hold it.
+pub(super) type Child = (Key, [u8; 4]);
+
+impl Merger<'_> {
+    /// Keeps the first cells in place, and moves the others to new pages.
+    pub(super) async fn split(
+        &mut self,
+        place: Place,
+        page: &Page,
+        edits: &[Edit<'_>],
+    ) -> Result<Vec<Child>> {
+        let total = used_after(page, edits);
+        let run_end = ascending_run_end(page, edits);
+        let share = if run_end.is_none() { FILL_BYTES.min(total / 2) } else { FILL_BYTES };
+
+        let (mut kept, mut bytes, mut last_key) = (Edited::new(page, edits), 0, None);
+        while run_end.is_none_or(|end| kept.edits_done < end) {
+            let mut longer = kept.clone();
+            let Some(cell) = longer.next() else { break };
+            bytes += cell.size();
+            if bytes > share && last_key.is_some() {
+                break;
+            }
+            (kept, last_key) = (longer, Some(cell.key));
+        }
+        self.changes.change(place.id, |mut change| {
+            change.remove(kept.slots_done..page.len());
+            write_edits(page, &edits[..kept.edits_done], &mut change);
+        });
+        self.pack(place.tree, page.level(), last_key, kept).await
+    }
+
+    /// Moves all of a root's cells down, as many levels as it takes.
+    pub(super) async fn grow(&mut self, tree: TreeId, page: &Page, edits: &[Edit<'_>]) -> Result<()> {
+        let mut level = page.level();
+        let mut children = self.pack(tree, level, None, Edited::new(page, edits)).await?;
+        loop {
+            level += 1;
+            let cells: Vec<_> = children.iter().map(|(key, id)| Cell::new(key, id)).collect();
+            if cells.iter().map(Cell::size).sum::<usize>() <= CAPACITY {
+                self.changes.format(tree.root(), tree.0, level, &cells);
+                return Ok(());
+            }
+            children = self.pack(tree, level, None, cells.into_iter()).await?;
+        }
+    }
+
+    /// Fills new pages with `cells`, which follow `last_key`.
+    pub(super) async fn pack<'c>(
+        &mut self,
+        tree: TreeId,
+        level: u8,
+        mut last_key: Option<&'c [u8]>,
+        cells: impl Iterator<Item = Cell<'c>>,
+    ) -> Result<Vec<Child>> {
+        let (mut children, mut filling, mut cells) = (Vec::new(), Vec::new(), cells.peekable());
+        while let Some(first) = cells.next() {
+            let mut bytes = first.size();
+            filling.clear();
+            filling.push(first);
+            while let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES) {
+                bytes += cell.size();
+                filling.push(cell);
+            }
+            let id: PageId = self.space.allocate(1).await?;
+            self.fresh.format(id, tree.0, level, &filling);
+            let key = match last_key {
+                Some(last_key) if level == 0 => separator(last_key, first.key),
+                _ => first.key,
+            };
+            children.push((Key::from_slice(key), child_bytes(id)));
+            last_key = filling.last().map(|cell| cell.key);
+        }
+        Ok(children)
+    }
+}
+
+/// If keys arrive here in rising order, or nearly so, how many edits lead up to the last insert. The
+/// page is then cut there rather than in half: little moves, and what stays behind is full. The run
+/// may be in the middle of the tree, as one account's entries are.
+fn ascending_run_end(page: &Page, edits: &[Edit<'_>]) -> Option<usize> {
+    const NEIGHBOURS: usize = 4;
+    let last = edits.iter().rposition(|edit| matches!(edit.action, Action::Insert(_)))?;
+    let slot = usize::from(edits[last].slot);
+    let recent = |slot| page.age(slot) < CAPACITY / 3;
+    let ascending = slot == page.len() || slot >= NEIGHBOURS && (slot - NEIGHBOURS..slot).all(recent);
+    ascending.then_some(last + 1)
+}
+
+/// A short key above `left` and not above `right`.
+fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
+    let common = left.iter().zip(right).take_while(|(a, b)| a == b).count();
+    &right[..right.len().min(SHORT_KEY_BYTES.max(common + 1))]
+}

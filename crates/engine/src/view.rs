@@ -1,0 +1,131 @@
+//! The newest state of the database, and snapshots of it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use parking_lot::Mutex;
+
+use crate::Padded;
+use crate::cache::Base;
+use crate::commit::{Chunk, Overlay, Writer};
+
+/// Clients are spread over this many reference counts.
+pub(crate) const STRIPES: usize = 32;
+
+#[derive(Clone)]
+pub(crate) enum State {
+    /// No read point, or one behind what this process has already shown.
+    Starting,
+    Replica,
+    Writer(Arc<Writer>),
+}
+
+/// Pages as of a batch and, on the writer, the commits since. Replaced about twice a batch.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub state: State,
+    pub base: Arc<Base>,
+    pub chunks: Vec<Arc<Chunk>>,
+    pub catalog_version: u64,
+    /// The commit that made that version, if it is of this term.
+    pub catalog_commit: u64,
+}
+
+impl View {
+    /// Every commit that was ordered while this was the newest view.
+    #[inline]
+    pub fn overlay(&self) -> Overlay<'_> {
+        Overlay { chunks: &self.chunks, visible: self.chunks.last().map_or(0, |chunk| chunk.len()) }
+    }
+}
+
+/// One stripe's reference to a view.
+pub(crate) struct Local {
+    serial: u64,
+    view: Arc<View>,
+}
+
+impl std::ops::Deref for Local {
+    type Target = View;
+
+    #[inline]
+    fn deref(&self) -> &View {
+        &self.view
+    }
+}
+
+pub(crate) struct Views {
+    current: Mutex<Arc<View>>,
+    /// Counts views. Changes only under the lock on `current`.
+    serial: Padded<AtomicU64>,
+    stripes: [Padded<Mutex<Option<Arc<Local>>>>; STRIPES],
+}
+
+impl Views {
+    pub fn new(view: View) -> Self {
+        let current = Mutex::new(Arc::new(view));
+        Self { current, serial: Padded::default(), stripes: Default::default() }
+    }
+
+    pub fn current(&self) -> Arc<View> {
+        self.current.lock().clone()
+    }
+
+    pub fn publish(&self, view: View) {
+        let view = Arc::new(view);
+        let mut current = self.current.lock();
+        let _old = std::mem::replace(&mut *current, view);
+        self.serial.fetch_add(1, Release);
+        drop(current);
+    }
+
+    /// Keeps idle stripes from holding storage's floor down.
+    pub fn release_old(&self) {
+        for stripe in &self.stripes {
+            let _old = stripe.lock().take_if(|local| !self.is_current(local));
+        }
+    }
+
+    #[inline]
+    pub fn is_current(&self, local: &Local) -> bool {
+        local.serial == self.serial.load(Acquire)
+    }
+
+    pub fn local(&self, stripe: usize) -> Arc<Local> {
+        let mut stripe = self.stripes[stripe].lock();
+        if let Some(local) = stripe.as_ref().filter(|local| self.is_current(local)) {
+            return local.clone();
+        }
+        let local = {
+            let current = self.current.lock();
+            Local { serial: self.serial.load(Acquire), view: current.clone() }
+        };
+        stripe.insert(Arc::new(local)).clone()
+    }
+}
+
+/// What one statement sees: others' commits up to a point, and its own transaction's earlier writes.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) view: Arc<Local>,
+    /// How many commits of the view's last chunk.
+    pub(crate) visible: usize,
+    /// Own writes with lower stamps are in.
+    pub(crate) stamp: u32,
+    /// Whether this is the one snapshot of a transaction above READ COMMITTED.
+    pub(crate) fixed: bool,
+}
+
+impl Snapshot {
+    /// Two snapshots of one process with equal versions see the same committed catalog tree. A
+    /// later state has a higher version.
+    pub fn catalog_version(&self) -> u64 {
+        self.view.catalog_version
+    }
+
+    #[inline]
+    pub(crate) fn overlay(&self) -> Overlay<'_> {
+        Overlay { chunks: &self.view.chunks, visible: self.visible }
+    }
+}
