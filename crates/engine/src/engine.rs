@@ -1,8 +1,8 @@
 //! One process's engine, which lives on through every change of role.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Acquire;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Acquire;
 use std::time::Duration;
 
 use ledgerline_host::{Counter, Host, Instant, Metrics};
@@ -203,7 +203,8 @@ impl Engine {
     }
 
     pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {
-        let (host, pages, counters) = (self.host.clone(), self.pages.clone(), self.counters.clone());
+        let (host, pages, counters) =
+            (self.host.clone(), self.pages.clone(), self.counters.clone());
         Cache::new(host, pages, counters, self.config.cache_bytes, durable)
     }
 

@@ -19,6 +19,8 @@ pub fn writer() -> Arc<Engine> {
     MemoryVolume::new().writer()
 }
 
+type Change = Vec<u8>;
+
 pub struct MemoryVolume {
     host: Host,
     /// Held while calling an engine, as such calls must not overlap.
@@ -34,12 +36,12 @@ struct Nodes {
     durable: Lsn,
     stalled: bool,
     /// Appended, and not yet durable.
-    in_flight: VecDeque<(Lsn, Vec<(PageId, Vec<u8>)>)>,
+    in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
 }
 
 /// Every durable record, by page.
 #[derive(Default)]
-struct Store(Mutex<BTreeMap<PageId, Vec<(Lsn, Vec<u8>)>>>);
+struct Store(Mutex<BTreeMap<PageId, Vec<(Lsn, Change)>>>);
 
 struct EpochLog(Arc<MemoryVolume>);
 

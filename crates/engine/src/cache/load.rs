@@ -99,9 +99,7 @@ impl Cache {
 
     fn finish_load(&self, id: PageId, identity: &Arc<()>, page: Result<Page>) {
         let mut bucket = self.bucket(id).write();
-        let ours = |entry: &Entry| {
-            matches!(&entry.state, State::Loading(load) if Arc::ptr_eq(&load.identity, identity))
-        };
+        let ours = |entry: &Entry| matches!(&entry.state, State::Loading(load) if Arc::ptr_eq(&load.identity, identity));
         let Some(index) = bucket.iter().position(ours) else { return };
         let State::Loading(load) = bucket.swap_remove(index).state else { return };
         let frame = page.and_then(|page| {

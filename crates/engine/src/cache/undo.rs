@@ -47,7 +47,8 @@ impl Undo {
     ) -> Result<bool, Malformed> {
         let ring = &mut *self.ring(id).lock();
         ring.entry.clear();
-        ring.entry.extend_from_slice([0, page.lsn().0, link.0].map(u64::to_le_bytes).as_flattened());
+        ring.entry
+            .extend_from_slice([0, page.lsn().0, link.0].map(u64::to_le_bytes).as_flattened());
         let shrank = page.apply_reversibly(lsn, change, &mut ring.entry)?;
         let length = ring.entry.len();
         ring.entry[..8].copy_from_slice(&((length - HEADER_BYTES) as u64).to_le_bytes());
@@ -75,7 +76,8 @@ impl Undo {
                 return None;
             }
             let (header, rest) = ring.bytes[self.offset(link.0)..].split_at(HEADER_BYTES);
-            let [length, lsn, older] = [0, 1, 2].map(|i| u64::from_le_bytes(header.as_chunks().0[i]));
+            let [length, lsn, older] =
+                [0, 1, 2].map(|i| u64::from_le_bytes(header.as_chunks().0[i]));
             page.apply(Lsn(lsn), &rest[..length as usize]).expect("a change can be undone");
             link = Link(older);
         }

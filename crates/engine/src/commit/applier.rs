@@ -54,9 +54,10 @@ impl<'a> Sortable<'a> {
     #[inline]
     fn new(writes: &'a Writes, write: &'a Write) -> Self {
         let key = writes.key(write);
-        let start = key.first_chunk().copied().unwrap_or_else(|| {
-            std::array::from_fn(|index| key.get(index).copied().unwrap_or(0))
-        });
+        let start = key
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
         let prefix = u128::from(write.tree.0) << 64 | u128::from(u64::from_be_bytes(start));
         Self { prefix, writes, write }
     }
@@ -97,7 +98,11 @@ impl Applier {
                 Err(Error::Deposed) => return,
                 // Later commits may have read these, so there is no going on without them.
                 Err(error) => {
-                    return self.writer.host.runtime.halt(&format!("cannot apply commits: {error}"));
+                    return self
+                        .writer
+                        .host
+                        .runtime
+                        .halt(&format!("cannot apply commits: {error}"));
                 }
             }
         }

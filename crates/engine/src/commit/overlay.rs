@@ -23,7 +23,10 @@ const BUCKETS_PER_COMMIT: usize = 8;
 pub(crate) enum Task {
     /// Makes an empty tree, doomed until its creator commits.
     CreateTree(Arc<OnceLock<TreeId>>),
-    Free { root: Option<TreeId>, extents: Vec<Extent> },
+    Free {
+        root: Option<TreeId>,
+        extents: Vec<Extent>,
+    },
 }
 
 pub(crate) struct Commit {
@@ -36,7 +39,8 @@ pub(crate) struct Commit {
 
 impl Commit {
     pub fn new(mut writes: Writes) -> Box<Self> {
-        let large = writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
+        let large =
+            writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
         let sorted = large.then(|| writes.sort());
         let changes_catalog = writes.all().iter().any(|write| write.tree == TreeId::CATALOG);
         Box::new(Self { writes, sorted, task: None, changes_catalog })
@@ -223,7 +227,13 @@ impl<'a> Overlay<'a> {
                 let sorted = sorted.as_deref().unwrap_or_default();
                 let sorted = &sorted[sorted.partition_point(|&at| write(at).tree < tree)..];
                 let count = sorted.partition_point(|&at| write(at).tree == tree);
-                keys_in((count, |at| writes.key(write(sorted[at]))), window, direction, limit, keys);
+                keys_in(
+                    (count, |at| writes.key(write(sorted[at]))),
+                    window,
+                    direction,
+                    limit,
+                    keys,
+                );
             }
         }
     }
@@ -231,6 +241,7 @@ impl<'a> Overlay<'a> {
     #[inline]
     fn newest_first(self) -> impl Iterator<Item = (&'a Chunk, usize)> {
         let chunks = self.chunks.iter().rev().enumerate();
-        chunks.map(move |(age, chunk)| (&**chunk, if age == 0 { self.visible } else { chunk.len() }))
+        chunks
+            .map(move |(age, chunk)| (&**chunk, if age == 0 { self.visible } else { chunk.len() }))
     }
 }

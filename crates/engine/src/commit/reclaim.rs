@@ -41,7 +41,9 @@ where
     while !writer.progress.is_deposed() {
         match attempt().await {
             Ok(done) => return Some(done),
-            Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => writer.host.sleep(RETRY).await,
+            Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => {
+                writer.host.sleep(RETRY).await
+            }
             Err(Error::Deposed) => break,
             Err(error) => {
                 tracing::warn!(%error, "a dropped tree's pages were not freed");

@@ -177,7 +177,8 @@ impl Writer {
             open.push(commit);
         } else {
             // The commit appears together with the view, and so with the catalog's version.
-            let chunk = if large { Chunk::for_large() } else { Chunk::for_small(open.capacity() * 2) };
+            let chunk =
+                if large { Chunk::for_large() } else { Chunk::for_small(open.capacity() * 2) };
             chunk.push(commit);
             if changes_catalog {
                 order.catalog_version += 1;

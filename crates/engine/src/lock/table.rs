@@ -68,8 +68,10 @@ struct Waiter {
     woken: bool,
 }
 
+type Shard = Mutex<HashTable<(u64, Lock)>>;
+
 pub(super) struct Table {
-    shards: Box<[Padded<Mutex<HashTable<(u64, Lock)>>>]>,
+    shards: Box<[Padded<Shard>]>,
 }
 
 impl Table {
@@ -79,7 +81,13 @@ impl Table {
 
     /// `queued` says that an earlier attempt joined the queue. A grant leaves it.
     #[inline]
-    pub fn attempt(&self, owner: &Arc<Owner>, request: Request, stance: Stance, queued: bool) -> Outcome {
+    pub fn attempt(
+        &self,
+        owner: &Arc<Owner>,
+        request: Request,
+        stance: Stance,
+        queued: bool,
+    ) -> Outcome {
         let Request { key, mode, session } = request;
         let bit = mode.bit(session);
         let mut shard = self.shard(key).lock();
@@ -133,7 +141,8 @@ impl Table {
     /// The owners that a waiter waits for: holders and, if asked, waiters that it may not pass.
     pub fn blockers(&self, owner: u32, request: Request, with_waiters: bool) -> Vec<u32> {
         let shard = self.shard(request.key).lock();
-        let Some((_, Lock::Shared(queue))) = shard.find(request.key, |entry| entry.0 == request.key)
+        let Some((_, Lock::Shared(queue))) =
+            shard.find(request.key, |entry| entry.0 == request.key)
         else {
             return Vec::new();
         };
@@ -150,7 +159,9 @@ impl Table {
         change(lock);
         let (unused, woken) = match lock {
             Lock::Sole(_, modes) => (*modes == 0, SmallVec::new()),
-            Lock::Shared(queue) => (queue.holders.is_empty() && queue.waiters.is_empty(), queue.wake()),
+            Lock::Shared(queue) => {
+                (queue.holders.is_empty() && queue.waiters.is_empty(), queue.wake())
+            }
         };
         if unused {
             entry.remove();
@@ -163,7 +174,7 @@ impl Table {
     }
 
     #[inline]
-    fn shard(&self, key: u64) -> &Mutex<HashTable<(u64, Lock)>> {
+    fn shard(&self, key: u64) -> &Shard {
         // The table itself uses the lowest and the highest bits.
         &self.shards[(key >> 32) as usize % SHARDS]
     }
@@ -190,7 +201,13 @@ impl Lock {
 }
 
 impl Queue {
-    fn attempt(&mut self, owner: &Arc<Owner>, request: Request, stance: Stance, queued: bool) -> Outcome {
+    fn attempt(
+        &mut self,
+        owner: &Arc<Owner>,
+        request: Request,
+        stance: Stance,
+        queued: bool,
+    ) -> Outcome {
         let mode = request.mode;
         let place = if queued { self.place(owner.id) } else { None };
         // A holder does not queue behind those who may be waiting for it.

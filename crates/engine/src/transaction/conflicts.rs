@@ -105,7 +105,8 @@ impl Reads {
 impl Transaction {
     #[inline]
     fn reads(&mut self, tree: TreeId) -> Option<&mut Reads> {
-        self.fixed.as_mut()?.reads.as_mut().filter(|_| !tree.is_built_in())
+        let shared = !tree.is_built_in() && !self.owns(tree);
+        self.fixed.as_mut()?.reads.as_mut().filter(|_| shared)
     }
 
     pub(super) fn note_read(&mut self, row: RowKey<'_>) {
@@ -167,12 +168,17 @@ impl Transaction {
     }
 
     /// The catalog may be newer than the snapshot, and name a tree that was then half built.
-    pub(super) async fn check_tree_is_in(&mut self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
+    pub(super) async fn check_tree_is_in(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+    ) -> Result<()> {
         let known = self.fixed.as_ref().is_some_and(|fixed| fixed.sound_trees.contains(&tree));
         if known || tree.is_built_in() || self.catalog_version() == snapshot.catalog_version() {
             return Ok(());
         }
-        if self.read_committed(snapshot, RowKey::new(TreeId::DOOMED, &tree.key())).await?.is_some() {
+        if self.read_committed(snapshot, RowKey::new(TreeId::DOOMED, &tree.key())).await?.is_some()
+        {
             return Err(Error::ConcurrentUpdate);
         }
         self.fixed.iter_mut().for_each(|fixed| _ = fixed.sound_trees.insert(tree));

@@ -61,7 +61,8 @@ impl Transaction {
             Box::pin(handle.admit()).await?;
         }
         let mut shard = handle.sequences.shard(id).lock();
-        let sequence = shard.entry(id).or_insert(Sequence { current: stored, ..Sequence::default() });
+        let sequence =
+            shard.entry(id).or_insert(Sequence { current: stored, ..Sequence::default() });
         let next = step(sequence.current);
         if let Some(next) = next {
             if sequence.covered == 0 {

@@ -218,13 +218,17 @@ impl Transaction {
         leaves.dedup();
         if leaves.len() > MAX_CHANGED_LEAVES {
             let limit = MAX_CHANGED_LEAVES * PAGE_SIZE;
-            return Err(Error::TooLarge { what: "the size of the pages that this transaction changes", limit });
+            return Err(Error::TooLarge {
+                what: "the size of the pages that this transaction changes",
+                limit,
+            });
         }
         let cache = &self.view.base.cache;
         leaves.retain(|&leaf| cache.peek(leaf, |_| ()).is_none());
         for leaves in leaves.chunks(COMMIT_READS) {
             self.client.check_cancelled()?;
-            futures::future::try_join_all(leaves.iter().map(|&leaf| cache.load(leaf, false))).await?;
+            futures::future::try_join_all(leaves.iter().map(|&leaf| cache.load(leaf, false)))
+                .await?;
         }
         Ok(())
     }

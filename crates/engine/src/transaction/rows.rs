@@ -40,7 +40,12 @@ pub(super) enum Source {
 }
 
 impl Transaction {
-    pub async fn get(&mut self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
+    pub async fn get(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<Option<Blob>> {
         if self.has_run_long(1) {
             self.pause().await?;
         }
@@ -74,14 +79,15 @@ impl Transaction {
         }
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
         self.take_lock(row, mode, wait).await?;
-        let mut newest = self.read_newest(row, true).await?;
-        if self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
-            newest.value = Box::pin(self.check_unchanged(row, mode, newest)).await?;
-        }
-        if newest.value.is_none() {
+        let newest = self.read_newest(row, true).await?;
+        let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
+            true => Box::pin(self.check_unchanged(row, mode, newest)).await?,
+            false => newest.value,
+        };
+        if value.is_none() {
             self.unlock_rows(held);
         }
-        Ok(newest.value)
+        Ok(value)
     }
 
     /// Whether this transaction wrote the key after `snapshot` was taken.
@@ -123,7 +129,12 @@ impl Transaction {
     }
 
     /// Puts or deletes a key that some other lock guards, such as an entry of a non-unique index.
-    pub async fn write_unlocked(&mut self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+    pub async fn write_unlocked(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<()> {
         self.writer()?;
         if self.has_run_long(1) {
             self.pause().await?;
@@ -202,7 +213,12 @@ impl Transaction {
     }
 
     #[inline]
-    pub(super) fn buffer(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) -> Result<()> {
+    pub(super) fn buffer(
+        &mut self,
+        row: RowKey<'_>,
+        value: Option<&[u8]>,
+        hint: Hint,
+    ) -> Result<()> {
         let value_bytes = value.map_or(0, <[u8]>::len);
         let limits = [
             ("the size of a key", row.key.len(), MAX_KEY_BYTES),

@@ -170,7 +170,8 @@ impl<'a> Merger<'a> {
         let (mut edits, mut open) = (Vec::new(), None);
         for lift in &lifts {
             let (place, _) = self.descend(lift.tree, &lift.key, level).await?;
-            let slot = read_pinned(self.cache, place.id, |page| route(page, &lift.key)).await? as u16;
+            let slot =
+                read_pinned(self.cache, place.id, |page| route(page, &lift.key)).await? as u16;
             if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
                 self.plan_page(previous, key, &edits).await?;
                 edits.clear();
@@ -197,12 +198,14 @@ impl<'a> Merger<'a> {
         let Row { tree, key, hint, .. } = row;
         let below = |end: &Key| compare_keys(key, end).is_lt();
         let known = self.last_leaf.as_ref();
-        let known = known.filter(|(place, end)| place.tree == tree && end.as_ref().is_none_or(below));
+        let known =
+            known.filter(|(place, end)| place.tree == tree && end.as_ref().is_none_or(below));
         let place = match known {
             Some(&(place, _)) => place,
             None => {
                 if let Some(id) = hint.leaf()
-                    && let Some(spot) = read_pinned(self.cache, id, |page| follow_hint(page, row)).await?
+                    && let Some(spot) =
+                        read_pinned(self.cache, id, |page| follow_hint(page, row)).await?
                 {
                     return Ok(Some((Place { tree, id }, spot?)));
                 }

@@ -16,7 +16,7 @@ mod survey;
 pub(crate) use external::External;
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
-pub(crate) use lookup::{Found, lookup, lookup_locked};
+pub(crate) use lookup::{lookup, lookup_locked};
 pub(crate) use merge::{Merger, Row};
 pub(crate) use plan::Records;
 pub use scan::Direction;

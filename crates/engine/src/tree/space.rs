@@ -59,7 +59,13 @@ struct Region {
 
 impl Space {
     pub fn new(cache: Arc<Cache>) -> Self {
-        Self { cache, header: None, longest: Vec::new(), regions: BTreeMap::new(), freed: Vec::new() }
+        Self {
+            cache,
+            header: None,
+            longest: Vec::new(),
+            regions: BTreeMap::new(),
+            freed: Vec::new(),
+        }
     }
 
     pub async fn allocate(&mut self, pages: u32) -> Result<PageId> {
@@ -94,7 +100,8 @@ impl Space {
     /// Ends the batch, with the records for what it allocated and freed.
     pub async fn finish(&mut self, records: &mut Records) -> Result<()> {
         for Extent { first, pages } in std::mem::take(&mut self.freed) {
-            let (index, offset) = (first.0 as usize / REGION_PAGES, first.0 as usize % REGION_PAGES);
+            let (index, offset) =
+                (first.0 as usize / REGION_PAGES, first.0 as usize % REGION_PAGES);
             self.region(index).await?.give_back(offset, pages as usize)?;
             if let Some(longest) = self.longest.get_mut(index) {
                 *longest = u32::MAX;
@@ -189,7 +196,9 @@ impl Region {
             return records.format(page, NO_TREE, 0, &[Cell::new(&[], &self.bits)]);
         };
         records.change(page, |mut change| {
-            for (index, (old, new)) in logged.chunks(STRIDE).zip(self.bits.chunks(STRIDE)).enumerate() {
+            for (index, (old, new)) in
+                logged.chunks(STRIDE).zip(self.bits.chunks(STRIDE)).enumerate()
+            {
                 if old != new {
                     change.splice(0, index * STRIDE..(index + 1) * STRIDE, new);
                 }

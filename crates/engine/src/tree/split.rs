@@ -46,7 +46,12 @@ impl Merger<'_> {
     }
 
     /// Moves all of a root's cells down, as many levels as it takes.
-    pub(super) async fn grow(&mut self, tree: TreeId, page: &Page, edits: &[Edit<'_>]) -> Result<()> {
+    pub(super) async fn grow(
+        &mut self,
+        tree: TreeId,
+        page: &Page,
+        edits: &[Edit<'_>],
+    ) -> Result<()> {
         let mut level = page.level();
         let mut children = self.pack(tree, level, None, Edited::new(page, edits)).await?;
         loop {
@@ -98,7 +103,8 @@ fn ascending_run_end(page: &Page, edits: &[Edit<'_>]) -> Option<usize> {
     let last = edits.iter().rposition(|edit| matches!(edit.action, Action::Insert(_)))?;
     let slot = usize::from(edits[last].slot);
     let recent = |slot| page.age(slot) < CAPACITY / 3;
-    let ascending = slot == page.len() || slot >= NEIGHBOURS && (slot - NEIGHBOURS..slot).all(recent);
+    let ascending =
+        slot == page.len() || slot >= NEIGHBOURS && (slot - NEIGHBOURS..slot).all(recent);
     ascending.then_some(last + 1)
 }
 

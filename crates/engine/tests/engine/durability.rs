@@ -1,0 +1,132 @@
+//! When replies may go out, and what a change of writer does.
+
+use ledgerline_engine::{Error, RowLock, Ticket, Wait};
+use ledgerline_host::Instant;
+use ledgerline_log::port::Compute;
+
+use crate::*;
+
+async fn order_put(engine: &Arc<Engine>, tree: TreeId, key: &str) -> Result<Ticket> {
+    let mut transaction = begin(engine);
+    transaction.put(tree, key.as_bytes(), b"1").await?;
+    transaction.commit().await
+}
+
+#[tokio::test]
+async fn locks_go_at_once_but_replies_wait_for_what_they_saw() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let (tree, other) = (tree_with(&writer, &["a"]).await, tree_with(&writer, &["a"]).await);
+    volume.set_stalled(true);
+    let committed = order_put(&writer, tree, "a").await.unwrap();
+
+    let mut locker = begin(&writer);
+    let seen = locker.lock_row(tree, b"a", RowLock::Update, Wait::No).await.unwrap();
+    assert_eq!(seen.as_deref(), Some(&b"1"[..]));
+    // Once the commit is in the pages, the dependency must come from there.
+    let batches = writer.stats().batches;
+    order_put(&writer, tree, "b").await.unwrap();
+    eventually(|| writer.stats().batches > batches).await;
+    let (mut scanner, mut bystander) = (begin(&writer), begin(&writer));
+    all_rows(&mut scanner, tree).await.unwrap();
+    get(&mut bystander, other, "a").await.unwrap();
+    assert_eq!(bystander.ticket().check(), Some(Ok(())));
+
+    let held = [committed, locker.rollback(), scanner.ticket()];
+    assert!(held.iter().all(|ticket| ticket.check().is_none()));
+    volume.set_stalled(false);
+    for ticket in held {
+        ticket.wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_deposed_writer_acknowledges_nothing_more_and_forgets_what_was_cut() {
+    let volume = MemoryVolume::new();
+    let old = volume.writer();
+    let tree = tree_with(&old, &["a"]).await;
+    let durable = order_put(&old, tree, "kept").await.unwrap();
+    durable.wait().await.unwrap();
+    volume.set_stalled(true);
+    let lost = order_put(&old, tree, "a").await.unwrap();
+    let mut open = begin(&old);
+    open.put(tree, b"a", b"2").await.unwrap();
+
+    volume.writer();
+    volume.set_stalled(false);
+    assert_eq!(durable.check(), Some(Ok(())));
+    assert_eq!(lost.wait().await, Err(Error::OutcomeUnknown));
+    assert_eq!(open.ticket().check(), Some(Err(Error::Deposed)));
+    assert_eq!(get(&mut begin(&old), tree, "a").await.unwrap().unwrap(), "0");
+    assert_eq!(order_put(&old, tree, "b").await.err(), Some(Error::ReadOnly));
+
+    // Its old transaction neither commits in a later term nor stands in its way.
+    volume.promote(&old);
+    put(&old, tree, "a", "3").await;
+    assert_eq!(open.commit().await.err(), Some(Error::Deposed));
+}
+
+#[tokio::test]
+async fn reads_wait_for_the_lease_and_commits_do_not() {
+    let writer = MemoryVolume::new().writer();
+    let tree = tree_with(&writer, &["a"]).await;
+    writer.leased(Instant::from_nanos(1));
+    put(&writer, tree, "b", "1").await;
+    let mut reader = begin(&writer);
+    get(&mut reader, tree, "a").await.unwrap();
+    assert_eq!(reader.ticket().check(), None);
+    writer.leased(Instant::from_nanos(u64::MAX));
+    reader.ticket().wait().await.unwrap();
+}
+
+#[tokio::test]
+async fn commits_beyond_the_bound_are_refused_before_they_are_ordered() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    volume.set_stalled(true);
+    let mut ordered = 0u32;
+    let refusal = loop {
+        let mut transaction = begin(&writer);
+        transaction.put(tree, &ordered.to_be_bytes(), &vec![7; 1 << 20]).await.unwrap();
+        match transaction.commit().await {
+            Ok(_) => ordered += 1,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(refusal, Error::Overloaded);
+    volume.set_stalled(false);
+    writer.drain().await;
+    assert_eq!(order_put(&writer, tree, "late").await.err(), Some(Error::Deposed));
+    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+    assert_eq!(rows.len(), ordered as usize);
+}
+
+#[tokio::test]
+async fn a_counter_never_repeats_a_value_after_a_failover() {
+    let volume = MemoryVolume::new();
+    let mut last = 0;
+    for steps in [1, 31, 32, 33, 100, 1] {
+        let writer = volume.writer();
+        let mut transaction = begin(&writer);
+        for _ in 0..steps {
+            let next = transaction.next_counter(9, |at| Some(at.map_or(1, |at| at.last + 1))).await;
+            let next = next.unwrap().unwrap();
+            assert!(next > last);
+            last = next;
+        }
+        transaction.rollback().wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_catalog_version_moves_with_the_catalog_and_nothing_else() {
+    let volume = MemoryVolume::new();
+    let nodes = [volume.writer(), volume.replica()];
+    let versions = || nodes.each_ref().map(|node| begin(node).catalog_version());
+    let before = versions();
+    put(&nodes[0], tree_with(&nodes[0], &[]).await, "a", "1").await;
+    assert_eq!(versions(), before);
+    put(&nodes[0], TreeId::CATALOG, "a", "1").await;
+    assert!(versions().into_iter().zip(before).all(|(now, before)| now > before));
+}

@@ -1,0 +1,127 @@
+use std::time::Duration;
+
+use ledgerline_engine::LockMode::{AccessExclusive, AccessShare, Exclusive, RowExclusive};
+use ledgerline_engine::{Error, LockMode, LockName, RowLock, Wait, testing};
+use tokio::task::JoinHandle;
+
+use crate::*;
+
+const TABLE: LockName = LockName::Object(1);
+
+fn lock_later(
+    mut transaction: Transaction,
+    name: LockName,
+    mode: LockMode,
+) -> JoinHandle<Result<Transaction>> {
+    tokio::spawn(
+        async move { transaction.lock(name, mode, Wait::Block).await.map(|()| transaction) },
+    )
+}
+
+#[tokio::test]
+async fn row_locks_conflict_as_postgresqls_do() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &["a"]).await;
+    let modes = [RowLock::KeyShare, RowLock::Share, RowLock::NoKeyUpdate, RowLock::Update];
+    for (held, conflicts) in modes.into_iter().zip(["...x", "..xx", ".xxx", "xxxx"]) {
+        let mut holder = begin(&engine);
+        holder.lock_row(tree, b"a", held, Wait::No).await.unwrap();
+        for (wanted, conflict) in modes.into_iter().zip(conflicts.chars()) {
+            let outcome = begin(&engine).lock_row(tree, b"a", wanted, Wait::No).await;
+            assert_eq!(outcome.is_err(), conflict == 'x', "{held:?} against {wanted:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deadlock_fails_exactly_one_transaction() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let mut ring = [0, 1, 2].map(|key| (key, begin(&engine)));
+    for (key, transaction) in &mut ring {
+        transaction.put(tree, &[*key], b"").await.unwrap();
+    }
+    let tasks = ring.map(|(key, mut it)| async move { it.put(tree, &[(key + 1) % 3], b"").await });
+    let outcomes = tasks.into_iter().collect::<tokio::task::JoinSet<_>>().join_all().await;
+    let errors: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+    assert_eq!(errors, [Error::Deadlock]);
+}
+
+#[tokio::test]
+async fn a_strong_table_lock_waits_for_weak_ones_and_is_not_overtaken() {
+    let engine = testing::writer();
+    let mut early = begin(&engine);
+    early.lock(TABLE, AccessShare, Wait::No).await.unwrap();
+    let strong = lock_later(begin(&engine), TABLE, AccessExclusive);
+    waiters(&engine, 1).await;
+    let late = begin(&engine).lock(TABLE, AccessShare, Wait::No).await;
+    assert_eq!(late, Err(Error::LockNotAvailable));
+    early.lock(TABLE, RowExclusive, Wait::No).await.unwrap();
+    drop(early);
+    drop(strong.await.unwrap().unwrap());
+    begin(&engine).lock(TABLE, AccessShare, Wait::No).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cycle_through_a_queue_is_undone_without_a_victim() {
+    let (engine, other) = (testing::writer(), LockName::Object(2));
+    let (mut reader, mut jumper) = (begin(&engine), begin(&engine));
+    reader.lock(TABLE, AccessShare, Wait::No).await.unwrap();
+    jumper.lock(other, AccessExclusive, Wait::No).await.unwrap();
+    let strong = lock_later(begin(&engine), TABLE, AccessExclusive);
+    waiters(&engine, 1).await;
+    let (reader, jumper) =
+        (lock_later(reader, other, AccessShare), lock_later(jumper, TABLE, AccessShare));
+    for task in [jumper, reader, strong] {
+        task.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_wait_that_is_given_up_leaves_the_queue() {
+    let engine = testing::writer();
+    let mut holder = begin(&engine);
+    holder.lock(TABLE, AccessShare, Wait::No).await.unwrap();
+
+    let client = engine.connect(1);
+    let wait = || lock_later(client.begin(Isolation::ReadCommitted), TABLE, AccessExclusive);
+    let dropped = wait();
+    waiters(&engine, 1).await;
+    dropped.abort();
+    assert!(dropped.await.is_err());
+    let cancelled = wait();
+    waiters(&engine, 1).await;
+    client.cancel();
+    assert_eq!(cancelled.await.unwrap().err(), Some(Error::Cancelled));
+    client.clear_cancel();
+    client.set_lock_timeout(Some(Duration::from_millis(1)));
+    assert_eq!(wait().await.unwrap().err(), Some(Error::LockTimeout));
+    begin(&engine).lock(TABLE, RowExclusive, Wait::No).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_savepoint_frees_later_locks_only() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &["a"]).await;
+    let mut holder = begin(&engine);
+    holder.lock_row(tree, b"a", RowLock::Share, Wait::No).await.unwrap();
+    let savepoint = holder.savepoint();
+    holder.delete(tree, b"a").await.unwrap();
+    holder.rollback_to(savepoint);
+    assert!(begin(&engine).lock_row(tree, b"a", RowLock::Share, Wait::No).await.is_ok());
+    assert!(begin(&engine).lock_row(tree, b"a", RowLock::Update, Wait::No).await.is_err());
+}
+
+#[tokio::test]
+async fn session_locks_are_counted_and_end_with_the_client() {
+    let (engine, name) = (testing::writer(), LockName::Advisory { space: 1, key: 7 });
+    let client = engine.connect(1);
+    for _ in 0..2 {
+        client.lock_for_session(name, Exclusive, Wait::No).await.unwrap();
+    }
+    client.begin(Isolation::ReadCommitted).lock(name, Exclusive, Wait::No).await.unwrap();
+    assert!(client.unlock_for_session(name, Exclusive));
+    assert!(begin(&engine).lock(name, Exclusive, Wait::No).await.is_err());
+    drop(client);
+    assert!(begin(&engine).lock(name, Exclusive, Wait::No).await.is_ok());
+}

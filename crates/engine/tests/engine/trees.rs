@@ -1,0 +1,133 @@
+//! Bulk loads, and pages coming back.
+
+use ledgerline_engine::{Error, MAX_KEY_BYTES};
+use rand::prelude::*;
+
+use crate::*;
+
+/// About 400 pages, a few of them for external values.
+async fn fill(transaction: &mut Transaction) -> TreeId {
+    let tree = transaction.create_tree().await.unwrap();
+    for row in 0..10_000u32 {
+        let value = vec![1; if row % 1000 == 0 { 30_000 } else { 250 }];
+        assert_eq!(transaction.insert(tree, &row.to_be_bytes(), &value).await.unwrap(), None);
+        transaction.spill(tree).await.unwrap();
+    }
+    tree
+}
+
+async fn freed(engine: &Arc<Engine>, tree: TreeId) {
+    while get(&mut begin(engine), tree, "").await != Err(Error::ConcurrentUpdate) {
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn spilled_rows_are_seen_by_their_own_transaction() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let mut loader = writer.connect(0).begin(Isolation::Serializable);
+    loader.statement().unwrap();
+    let tree = fill(&mut loader).await;
+    assert!(writer.stats().commits > 2, "nothing was spilled");
+    assert!(loader.insert(tree, &5u32.to_be_bytes(), b"").await.unwrap().is_some());
+    let rows = all_rows(&mut loader, tree).await.unwrap();
+    assert_eq!(rows.len(), 10_000);
+    commit(loader).await;
+    assert_eq!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap(), rows);
+}
+
+#[tokio::test]
+async fn pages_come_back_after_a_drop_a_rollback_and_a_crash() {
+    let volume = MemoryVolume::new();
+    let mut writer = volume.writer();
+    let mut first_size = None;
+    for ending in ["drop", "rollback", "crash", "drop"] {
+        let mut loader = begin(&writer);
+        let tree = fill(&mut loader).await;
+        match ending {
+            "drop" => {
+                commit(loader).await;
+                let mut dropper = begin(&writer);
+                dropper.drop_tree(tree).await.unwrap();
+                commit(dropper).await;
+            }
+            "crash" => {
+                writer.connect(0).position().await.unwrap();
+                writer = volume.writer();
+            }
+            _ => drop(loader),
+        }
+        freed(&writer, tree).await;
+        assert!(volume.pages() <= *first_size.get_or_insert(volume.pages()) + 20, "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn a_queue_does_not_grow_the_volume() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    for round in 1..60u32 {
+        let mut transaction = begin(&writer);
+        for row in round * 100..(round + 1) * 100 {
+            transaction.put(tree, &row.to_be_bytes(), &[0; 500]).await.unwrap();
+            transaction.delete(tree, &(row - 100).to_be_bytes()).await.unwrap();
+        }
+        commit(transaction).await;
+    }
+    assert!(volume.pages() < 40);
+}
+
+#[tokio::test]
+async fn ascending_runs_fill_their_pages_even_in_the_middle_of_a_tree() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    for row in 0..1_500u32 {
+        let mut transaction = begin(&writer);
+        for run in 0..4 {
+            let key = [run, row].map(u32::to_be_bytes).concat();
+            transaction.put(tree, &key, &[0; 100]).await.unwrap();
+        }
+        commit(transaction).await;
+    }
+    let least = 4 * 1_500 * 113 / 8192;
+    assert!(volume.pages() < least * 13 / 10 + 8, "{} pages", volume.pages());
+}
+
+#[tokio::test]
+async fn a_transaction_larger_than_a_batch_commits_whole() {
+    let volume = MemoryVolume::new();
+    let (writer, replica) = (volume.writer(), volume.replica());
+    let tree = tree_with(&writer, &[]).await;
+    let (mut rng, mut noise) = (StdRng::seed_from_u64(1), vec![0; 1 << 20]);
+    rng.fill_bytes(&mut noise);
+    // First into new pages, then over every byte of them.
+    for round in 0..2 {
+        let value = |row: usize| &noise[row * 7 + round..][..2_000];
+        let mut transaction = begin(&writer);
+        for row in 0..30_000usize {
+            transaction.put(tree, &row.to_be_bytes(), value(row)).await.unwrap();
+        }
+        commit(transaction).await;
+        let rows = all_rows(&mut begin(&replica), tree).await.unwrap();
+        assert!(rows.iter().map(|(_, value)| &value[..]).eq((0..30_000).map(value)));
+    }
+}
+
+#[tokio::test]
+async fn the_longest_key_works_and_a_longer_one_is_refused() {
+    let writer = MemoryVolume::new().writer();
+    let tree = tree_with(&writer, &[]).await;
+    let mut transaction = begin(&writer);
+    let refused = transaction.put(tree, &[0; MAX_KEY_BYTES + 1], b"").await;
+    assert!(matches!(refused, Err(Error::TooLarge { .. })));
+    for last in 0..50 {
+        let mut key = [0; MAX_KEY_BYTES];
+        key[MAX_KEY_BYTES - 1] = last;
+        transaction.put(tree, &key, &vec![1; last.into()]).await.unwrap();
+    }
+    commit(transaction).await;
+    assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len(), 50);
+}
