@@ -121,6 +121,14 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Fill an empty metadata store from the storage nodes' disks, with the cluster stopped
+    RebuildMetadata {
+        /// Every storage node's data folder, or a file of its `inspect --json` [default: the
+        /// folders of the cluster's configuration]
+        sources: Vec<PathBuf>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Make a cluster's certificates, password and console token, or issue a new node certificate
     Certs {
         #[arg(long, value_name = "DIR")]
@@ -214,6 +222,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Remove { name, cluster } => admin::remove(&observe(cluster)?, &name).await,
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster)?, &names).await,
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
+        Command::RebuildMetadata { sources, cluster } => {
+            offline::rebuild_metadata(&observe(cluster)?, sources).await
+        }
         Command::Certs { out, hosts } => {
             secrets::create(&out, &hosts)?;
             println!(

@@ -1,11 +1,19 @@
 //! Commands that work on storage nodes' folders while the nodes are stopped.
 
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_host::real::Folder;
+use ledgerline_log::Epoch;
+use ledgerline_protocol::NodeId;
 use ledgerline_storage::Inspection;
+use ledgerline_volume::admin::{self, Witness};
+use serde::Deserialize;
+
+use crate::config::Role;
+use crate::local;
+use crate::status::{NodeRole, Observer};
 
 async fn read(folder: &Path, verify: bool) -> anyhow::Result<Inspection> {
     let unreadable = || format!("cannot read a storage node's data in {}", folder.display());
@@ -20,4 +28,64 @@ pub async fn inspect(folder: &Path, verify: bool, json: bool) -> anyhow::Result<
     let bad = inspection.bad_layers();
     ensure!(bad == 0, "{bad} layers are damaged; a running node replaces them from its peers");
     Ok(())
+}
+
+pub async fn rebuild_metadata(
+    observer: &Observer,
+    mut sources: Vec<PathBuf>,
+) -> anyhow::Result<()> {
+    // A running writer could still be adding to what the disks say.
+    for node in observer.observe(false).await.nodes {
+        match (node.role, node.pid, &observer.dir) {
+            (NodeRole::Meta, None, Some(dir)) => local::start(dir, &node.name).await?,
+            (NodeRole::Meta, ..) => {}
+            (_, pid, _) => ensure!(
+                pid.is_none(),
+                "{} is running; stop every database and storage node first",
+                node.name
+            ),
+        }
+    }
+    if sources.is_empty() {
+        let folders =
+            observer.cluster.with_role(Role::Storage).filter_map(|node| node.data.clone());
+        // Whether a missing disk matters is for the rebuild to say.
+        sources.extend(
+            folders.filter(|it| it.read_dir().is_ok_and(|mut files| files.next().is_some())),
+        );
+    }
+    let mut witnesses = Vec::new();
+    for source in &sources {
+        witnesses.push(witness(source).await?);
+    }
+    let state = admin::rebuild_metadata(&*observer.meta, &witnesses).await?;
+    let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
+    println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
+    Ok(())
+}
+
+async fn witness(source: &Path) -> anyhow::Result<Witness> {
+    #[derive(Deserialize)]
+    struct Disk {
+        id: NodeId,
+        epoch: Epoch,
+    }
+
+    if source.is_dir() {
+        let _stopped = Folder::lock(source)?;
+        let inspection = read(source, false).await?;
+        return Ok(Witness {
+            id: inspection.id,
+            epoch: inspection.epoch,
+            description: inspection.description(),
+        });
+    }
+    let parse = || -> anyhow::Result<_> {
+        let json = std::fs::read(source)?;
+        let Disk { id, epoch } = serde_json::from_slice(&json)?;
+        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)? })
+    };
+    parse().with_context(|| {
+        format!("cannot read {} as the output of `inspect --json`", source.display())
+    })
 }

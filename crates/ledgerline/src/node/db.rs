@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::traffic::{self, History};
 use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
-use crate::secrets::{DATABASE, SUPERUSER};
+use crate::secrets::SUPERUSER;
 use crate::status::{DbReport, Observer};
 use crate::{console, metadata};
 
@@ -164,7 +164,6 @@ fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Confi
     let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
     let mut config =
         server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
-    config.database = DATABASE.to_owned();
     config.threads = cluster.threads.map_or(config.threads, usize::from);
     config.tls = cluster.public_tls()?.map(|tls| server::Tls {
         server: tls.server,

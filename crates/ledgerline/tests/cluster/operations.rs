@@ -143,3 +143,36 @@ async fn a_cluster_can_be_started_node_by_node_from_addresses_and_paths() {
         "7"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_metadata_is_rebuilt_from_the_fleet_or_the_reason_is_given() {
+    let cluster = Cluster::up("--groups 40").await;
+    let load = cluster.pay("").await;
+    cluster.run("switchover").await;
+    load.until_more(500).await;
+    cluster.wipe("meta").await;
+    assert!(complaint(&mut cluster.command("rebuild-metadata")).await.contains("is running"));
+    cluster.kill(&cluster.names(|node| node.pid.is_some()).await).await;
+    assert!(complaint(&mut cluster.command("rebuild-metadata nowhere")).await.contains("nowhere"));
+
+    // As on separate machines: one file from each node.
+    let mut files = Vec::new();
+    for name in cluster.names(|node| node.role == "storage").await {
+        files.push(cluster.site.path(&name));
+        let json = succeed(ledgerline("inspect --json").arg(cluster.data(&name))).await;
+        std::fs::write(cluster.site.path(&name), json).unwrap();
+    }
+    let refusal = complaint(cluster.command("rebuild-metadata").args(&files[1..])).await;
+    assert!(
+        refusal.contains("cannot be rebuilt safely") && refusal.contains("is missing"),
+        "{refusal}"
+    );
+    succeed(cluster.command("rebuild-metadata").args(&files)).await;
+    // Again, from the folders: a rebuild that was interrupted can be repeated.
+    cluster.run("rebuild-metadata").await;
+
+    cluster.run("up --detach").await;
+    load.until_more(500).await;
+    cluster.until_healthy().await;
+    load.finish().await;
+}
