@@ -1,7 +1,8 @@
 //! Choosing nodes for segments: two in each zone, balanced, and mixed, so that a lost node's
 //! groups have their other copies, and find their new homes, all over the fleet.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::layout::{COPIES_PER_ZONE, Node, Seat, Seats, ZONES};
 use crate::metadata::Registration;
@@ -48,22 +49,32 @@ pub fn enrol(layout: &mut Layout, name: &str, entry: &Registration) {
 pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bool {
     let everyone = Placer::new(layout, |_| true);
     let mut placer = Placer::new(layout, preferred);
-    if everyone.zones.len() != ZONES
-        || everyone.zones.values().any(|nodes| nodes.len() < COPIES_PER_ZONE)
-    {
-        return false;
-    }
-    for (zone, nodes) in everyone.zones {
-        if placer.zones.get(&zone).is_none_or(|preferred| preferred.len() < COPIES_PER_ZONE) {
-            placer.zones.insert(zone, nodes);
+    for (zone, mut spares) in everyone.zones {
+        // Of a machine's disks, the one with the most segments is the likeliest to be seen again.
+        spares.sort_by_key(|&(node, _)| Reverse(placer.load(node)));
+        let mut chosen = placer.zones.remove(&zone).unwrap_or_default();
+        let machines = |nodes: &[(NodeId, u8)]| {
+            nodes.iter().map(|(node, _)| &layout.nodes[node].name).collect::<BTreeSet<_>>().len()
+        };
+        while machines(&chosen) < COPIES_PER_ZONE {
+            let Some(spare) = spares
+                .iter()
+                .find(|&&spare| machines(&[&chosen[..], &[spare]].concat()) > machines(&chosen))
+            else {
+                return false;
+            };
+            chosen.push(*spare);
         }
+        placer.zones.insert(zone, chosen);
+    }
+    if placer.zones.len() != ZONES {
+        return false;
     }
     let zones: Vec<String> = placer.zones.keys().cloned().collect();
     for _ in 0..layout.geometry.stripe_groups {
         let mut seats: Vec<Seat> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
-            let taken: Vec<NodeId> = seats.iter().map(|seat| seat.voter.node).collect();
-            let node = placer.best(layout, zone, &taken, &taken).expect("each zone has two nodes");
+            let node = placer.best(layout, zone, None, &seats).expect("each zone has two nodes");
             placer.shift(None, node);
             seats.push(Seat { voter: layout.new_segment(node), newcomer: None });
         }
@@ -128,26 +139,31 @@ impl Placer {
 
     /// The best node to take over a seat: in the same zone, so that the group stays at 2+2+2 (R8).
     pub fn successor(&self, layout: &Layout, seats: &Seats, seat: usize) -> Option<NodeId> {
-        let taken: Vec<NodeId> =
-            seats.iter().flat_map(Seat::segments).map(|segment| segment.node).collect();
-        let others: Vec<NodeId> =
-            (0..seats.len()).filter(|&i| i != seat).map(|i| heir(&seats[i])).collect();
-        self.best(layout, &layout.nodes[&seats[seat].voter.node].zone, &taken, &others)
+        let mut others = seats.to_vec();
+        let own = others.remove(seat);
+        self.best(layout, &layout.nodes[&own.voter.node].zone, Some(own.voter.node), &others)
     }
 
+    /// A node that is not `leaving`, on a machine that has no disk, old or new, in the other seats.
     fn best(
         &self,
         layout: &Layout,
         zone: &str,
-        taken: &[NodeId],
-        others: &[NodeId],
+        leaving: Option<NodeId>,
+        others: &[Seat],
     ) -> Option<NodeId> {
         let nodes = self.zones.get(zone)?;
-        let sibling = others.iter().map(|node| &layout.nodes[node]).find(|node| node.zone == zone);
+        let sibling =
+            others.iter().map(|seat| &layout.nodes[&heir(seat)]).find(|node| node.zone == zone);
         let crowded_lane =
             sibling.filter(|_| nodes.len() >= LANES_FROM_NODES).map(|node| node.lane);
         let draw = u64::from(layout.next_segment.0);
-        let free = nodes.iter().filter(|(node, _)| !taken.contains(node));
+        let seated = others.iter().flat_map(Seat::segments).map(|it| &layout.nodes[&it.node]);
+        let taken: Vec<&str> =
+            seated.filter(|node| node.zone == zone).map(|node| &*node.name).collect();
+        let free = nodes.iter().filter(|(node, _)| {
+            Some(*node) != leaving && !taken.contains(&&*layout.nodes[node].name)
+        });
         free.min_by_key(|&&(node, lane)| {
             (Some(lane) == crowded_lane, self.load(node), scramble(node, draw))
         })
