@@ -3,6 +3,7 @@
 mod db;
 mod traffic;
 
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
@@ -70,7 +71,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         inner: host.network,
         handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
     });
-    measure_process(&host.metrics);
+    measure_process(&host.metrics, node.data.clone());
 
     let until_told = async {
         start(&cluster, &node, &host, &controls).await?;
@@ -176,7 +177,12 @@ impl Controls {
     }
 }
 
-fn measure_process(metrics: &Metrics) {
+fn measure_process(metrics: &Metrics, data: Option<PathBuf>) {
+    if let Some(data) = data {
+        metrics.sampled("disk_free_bytes", "Room left for the data folder", move || {
+            rustix::fs::statvfs(&data).map_or(0.0, |it| it.f_bavail as f64 * it.f_frsize as f64)
+        });
+    }
     metrics.sampled("process_resident_bytes", "Memory in use", || {
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default();

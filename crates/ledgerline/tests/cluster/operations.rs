@@ -176,3 +176,20 @@ async fn lost_metadata_is_rebuilt_from_the_fleet_or_the_reason_is_given() {
     cluster.until_healthy().await;
     load.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_metric_in_the_alert_rules_exists_and_logs_are_quiet() {
+    let cluster = Cluster::up("").await;
+    cluster.pay("").await.finish().await;
+    let mut scraped = String::new();
+    for node in cluster.until_healthy().await.nodes {
+        scraped += &http(&format!("{}metrics", node.http), &[]).await.1;
+        let log = cluster.log(&node.name);
+        assert!(!log.contains("ERROR"), "{log}");
+    }
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let words = rules.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    for name in words.filter(|word| word.starts_with("ledgerline_")) {
+        assert!(scraped.contains(&format!("# TYPE {name} ")), "no node has {name}");
+    }
+}

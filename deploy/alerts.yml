@@ -1,0 +1,33 @@
+# Prometheus rules. Each has a section of the same name in docs/runbook.md.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: CommitsStalled
+        expr: ledgerline_blocked_groups > 0 and ledgerline_recovering == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "Commits are waiting for {{ $value }} groups to reach 4 of 6 copies" }
+
+      - alert: RecoveryWaiting
+        expr: (max(ledgerline_writable) or vector(0)) == 0 unless on () (ledgerline_blocked_groups > 0 and ledgerline_recovering == 0)
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "No node has been able to open as the writer" }
+
+      - alert: ZoneLost
+        expr: sum(ledgerline_groups{copies=~"[0-4]"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} groups have four copies or fewer: one more loss stops commits" }
+
+      - alert: DiskFull
+        expr: ledgerline_storage_disk_full == 1 or predict_linear(ledgerline_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full, or will be within four hours" }
+
+      - alert: ReplicaRefusing
+        expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
+        for: 30s
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is more than 1 s behind, and refuses reads" }
