@@ -90,8 +90,7 @@ impl Compute for Engine {
         }
         self.fresh_as_of.store(NEVER, Release);
         let old = self.views.current();
-        // Holding the old read point would keep storage's floor down.
-        let base = Base::new(old.base.cache.clone(), ReadPoint(Arc::default()));
+        let base = Base::nowhere(old.base.cache.clone());
         self.publish(State::Starting, base, old.catalog_version + 1);
         old.base.cache.close();
     }

@@ -60,12 +60,20 @@ pub(crate) struct Views {
     /// Counts views. Changes only under the lock on `current`.
     serial: Padded<AtomicU64>,
     stripes: [Padded<Mutex<Option<Arc<Local>>>>; STRIPES],
+    /// The view that the engine started with, which holds nothing.
+    blank: Arc<View>,
 }
 
 impl Views {
     pub fn new(view: View) -> Self {
-        let current = Mutex::new(Arc::new(view));
-        Self { current, serial: Padded::default(), stripes: Default::default() }
+        let blank = Arc::new(view);
+        let current = Mutex::new(blank.clone());
+        Self { current, serial: Padded::default(), stripes: Default::default(), blank }
+    }
+
+    /// For an idle transaction. Never current.
+    pub fn blank(&self) -> Arc<Local> {
+        Arc::new(Local { serial: u64::MAX, view: self.blank.clone() })
     }
 
     pub fn current(&self) -> Arc<View> {

@@ -35,6 +35,11 @@ impl Base {
         Arc::new(Self { cache, point, kept: Mutex::default() })
     }
 
+    /// Holds nothing back in storage, and can read nothing.
+    pub fn nowhere(cache: Arc<Cache>) -> Arc<Self> {
+        Self::new(cache, ReadPoint(Arc::default()))
+    }
+
     #[inline]
     pub fn lsn(&self) -> Lsn {
         self.point.lsn()

@@ -91,6 +91,9 @@ impl Cache {
         let cache = self.clone();
         self.host.spawn(async move {
             let point = cache.durable.lock().clone();
+            if cache.is_closed() {
+                return;
+            }
             let page = cache.fetch(id, point).await;
             cache.trim(EVICTION_EFFORT);
             cache.finish_load(id, &identity, page);

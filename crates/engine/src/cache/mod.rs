@@ -46,7 +46,7 @@ enum State {
 
 pub(crate) struct Frame {
     pub page: Page,
-    /// No cell has left the page, and so no split has narrowed it, after this batch.
+    /// The page has not been split, formatted or robbed of a cell after this batch.
     pub reshaped: Lsn,
     undo: Link,
     /// The last round of the applier that needed the page.
@@ -213,6 +213,8 @@ impl Cache {
         for bucket in self.shelves.iter().filter_map(OnceLock::get).flat_map(|shelf| shelf.iter()) {
             bucket.write().clear();
         }
+        // Idle clients may keep this cache alive, and must not hold storage's floor down.
+        *self.durable.lock() = ReadPoint(Arc::default());
         self.progress.notify_waiters();
     }
 

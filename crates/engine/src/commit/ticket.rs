@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_log::Lsn;
+
 use super::{Handle, Seen};
 use crate::{Error, Result};
 
@@ -46,6 +48,12 @@ impl Ticket {
         let renewed = crate::wait_until(&writer.progress.changed, || self.check());
         let outcome = Box::pin(writer.host.timeout(MAX_LEASE_WAIT, renewed)).await;
         outcome.unwrap_or_else(|| Err(self.failure(Error::Stale { lag: writer.lag() })))
+    }
+
+    /// The term, commit and batch that it waits for. A ticket that is lower in both of the last two
+    /// becomes durable no later.
+    pub fn rank(&self) -> (u64, u64, Lsn) {
+        (self.writer.as_ref().map_or(0, |writer| writer.term), self.seen.commit, self.seen.lsn)
     }
 
     /// Makes this ticket cover `other` too.

@@ -211,6 +211,7 @@ impl Writer {
     pub fn depose(&self) {
         let mut order = self.order.lock();
         order.refusing = true;
+        order.base = Base::nowhere(order.base.cache.clone());
         self.progress.set_deposed();
         drop(order);
         self.work.notify_one();
@@ -237,6 +238,9 @@ impl Writer {
     /// `base` has the commits of `closed`.
     pub(super) fn finish_batch(self: &Arc<Self>, closed: &Closed, base: Arc<Base>) {
         let mut order = self.order.lock();
+        if self.progress.is_deposed() {
+            return;
+        }
         let _old = std::mem::replace(&mut order.base, base);
         order.chunks.drain(..closed.chunks.len());
         self.publish(&order);

@@ -49,6 +49,8 @@ pub struct Transaction {
     isolation: Isolation,
     /// The newest view that it has needed.
     view: Arc<Local>,
+    /// Takes that one's place between transactions.
+    blank: Arc<Local>,
     /// Once it has read from a writer it is bound to that term.
     writer: Option<Arc<Handle>>,
     /// Whether it began on that writer.
@@ -67,14 +69,14 @@ pub struct Transaction {
 
 impl Transaction {
     pub(crate) fn new(client: Client, isolation: Isolation) -> Self {
-        let view = client.view();
-        let writer = client.handle(&view);
-        Self {
+        let blank = client.engine().views.blank();
+        let mut transaction = Self {
             client,
             isolation,
-            view,
-            writable: writer.is_some(),
-            writer,
+            view: blank.clone(),
+            blank,
+            writable: false,
+            writer: None,
             seen: Seen::default(),
             fixed: None,
             writes: Writes::default(),
@@ -83,7 +85,20 @@ impl Transaction {
             turnover: 0,
             rows_since_yield: 0,
             trees: None,
+        };
+        transaction.restart(isolation);
+        transaction
+    }
+
+    /// Begins anew, after `commit_in_place` or `rollback_in_place`. Cheaper than [`Client::begin`].
+    pub fn restart(&mut self, isolation: Isolation) {
+        debug_assert!(self.writes.is_empty() && self.row_locks.is_empty());
+        self.view = self.client.view();
+        if !matches!(&self.view.state, State::Writer(writer) if writer.term == self.term()) {
+            self.writer = self.client.handle(&self.view);
         }
+        (self.isolation, self.writable) = (isolation, self.writer.is_some());
+        (self.seen, self.fixed, self.rows_since_yield) = (Seen::default(), None, 0);
     }
 
     #[inline]
@@ -179,6 +194,41 @@ impl Transaction {
     /// Returns once ordered, with the locks released. An error means rolled back; its reply waits
     /// for a `ticket` taken before. Do not drop this future: use `Client::cancel`.
     pub async fn commit(mut self) -> Result<Ticket> {
+        self.commit_in_place().await
+    }
+
+    /// Like `commit`, but leaves this idle, holding nothing, until `restart`.
+    pub async fn commit_in_place(&mut self) -> Result<Ticket> {
+        let outcome = self.order().await;
+        self.end();
+        outcome
+    }
+
+    pub fn rollback(self) -> Ticket {
+        self.ticket()
+    }
+
+    /// Like `rollback`, but leaves this idle, holding nothing, until `restart`.
+    pub fn rollback_in_place(&mut self) -> Ticket {
+        self.end();
+        self.ticket()
+    }
+
+    fn end(&mut self) {
+        self.unlock_rows(0);
+        if self.row_locks.spilled() {
+            self.row_locks.shrink_to_fit();
+        }
+        self.client.engine().locks.unlock_names(self.client.owner(), 0);
+        if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
+            trees.into_suspects().for_each(|tree| writer.suspect(tree));
+        }
+        (self.writes, self.last_read, self.fixed) = Default::default();
+        self.view = self.blank.clone();
+    }
+
+    #[inline]
+    async fn order(&mut self) -> Result<Ticket> {
         if self.writes.is_empty() {
             return Ok(self.ticket());
         }
@@ -203,10 +253,6 @@ impl Transaction {
         }
         self.unlock_rows(0);
         Ok(Ticket { writer: self.writer.clone(), seen: self.seen, reads: false, commits: true })
-    }
-
-    pub fn rollback(self) -> Ticket {
-        self.ticket()
     }
 
     /// Brings back the leaves that were evicted since they were written, so that the wait is this
@@ -292,10 +338,6 @@ impl Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        self.unlock_rows(0);
-        self.client.engine().locks.unlock_names(self.client.owner(), 0);
-        if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
-            trees.into_suspects().for_each(|tree| writer.suspect(tree));
-        }
+        self.end();
     }
 }

@@ -39,6 +39,7 @@ impl Merger<'_> {
             (kept, last_key) = (longer, Some(cell.key));
         }
         self.changes.change(place.id, |mut change| {
+            // Even if no old cell moves: hints must learn that the page's range has shrunk.
             change.remove(kept.slots_done..page.len());
             write_edits(page, &edits[..kept.edits_done], &mut change);
         });

@@ -64,6 +64,21 @@ async fn pages_come_back_after_a_drop_a_rollback_and_a_crash() {
 }
 
 #[tokio::test]
+async fn a_row_goes_to_the_right_leaf_after_a_split_that_moved_no_old_row() {
+    let writer = MemoryVolume::new().writer();
+    let (tree, large) = (tree_with(&writer, &[]).await, "v".repeat(2_500));
+    for key in ["a", "b", "c", "d", "e"] {
+        put(&writer, tree, key, &large).await;
+    }
+    let mut slow = begin(&writer);
+    slow.put(tree, b"z", b"1").await.unwrap();
+    put(&writer, tree, "f", &large).await;
+    commit(slow).await;
+    put(&writer, tree, "0", "").await;
+    assert_eq!(get(&mut begin(&writer), tree, "z").await.unwrap().unwrap(), "1");
+}
+
+#[tokio::test]
 async fn a_queue_does_not_grow_the_volume() {
     let volume = MemoryVolume::new();
     let writer = volume.writer();

@@ -56,11 +56,10 @@ impl Change<'_> {
         }
     }
 
+    /// Even an empty range is logged: it marks a page whose split moved only new cells.
     pub fn remove(&mut self, slots: Range<usize>) {
-        if !slots.is_empty() {
-            self.start(REMOVE, slots.start);
-            self.number(slots.len());
-        }
+        self.start(REMOVE, slots.start);
+        self.number(slots.len());
     }
 
     /// Turns the value `old` into `new`, logging only the part that differs.
@@ -127,7 +126,7 @@ impl Page {
     }
 
     /// Like [`Page::apply`], and appends to `undo` a change that brings the old cells back. Says
-    /// whether any cell left the page.
+    /// whether it formats the page or has a removal.
     pub fn apply_reversibly(
         &mut self,
         lsn: Lsn,
@@ -243,5 +242,7 @@ fn number(input: &mut &[u8]) -> Result<usize, Malformed> {
 }
 
 fn common_prefix(left: &[u8], right: &[u8]) -> usize {
-    left.iter().zip(right).take_while(|(a, b)| a == b).count()
+    let (left_words, right_words) = (left.as_chunks::<8>().0, right.as_chunks::<8>().0);
+    let whole = 8 * left_words.iter().zip(right_words).take_while(|(a, b)| a == b).count();
+    whole + left[whole..].iter().zip(&right[whole..]).take_while(|(a, b)| a == b).count()
 }

@@ -57,7 +57,7 @@ impl Page {
 
     pub(super) fn remove(&mut self, slots: Range<usize>) -> Result<(), Malformed> {
         let count = self.len();
-        if slots.is_empty() || slots.end > count {
+        if slots.end > count {
             return Err(MISFIT);
         }
         let mut dead = self.field(DEAD);

@@ -194,9 +194,12 @@ impl Page {
     }
 }
 
-/// The order of byte strings. Keys are short, so whole words beat a call of `memcmp`.
+/// The order of byte strings. For short keys whole words beat a call of `memcmp`.
 #[inline]
 pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    if left.len() > 32 {
+        return left.cmp(right);
+    }
     while let (Some((a, left_rest)), Some((b, right_rest))) =
         (left.split_first_chunk(), right.split_first_chunk())
     {
