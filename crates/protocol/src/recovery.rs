@@ -96,7 +96,8 @@ impl Recovery {
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         match &mut self.step {
             Step::Fencing { reports, enough_since } => {
-                reports.retain(|&node, _| !facts.roster.is_condemned(node));
+                // A node that has started again is asked again: only its latest boot can be vouched for.
+                reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
                     facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
                 };

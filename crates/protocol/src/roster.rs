@@ -164,8 +164,9 @@ impl Roster {
         })
     }
 
-    pub fn is_condemned(&self, node: NodeId) -> bool {
-        self.get(node).is_none_or(|contact| contact.condemned)
+    /// Whether this is the latest boot that we know, of a disk that is not condemned.
+    pub fn is_current(&self, node: NodeId, boot: u64) -> bool {
+        self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)
     }
 
     /// Whether the node has answered lately, so that it can be asked for its files.

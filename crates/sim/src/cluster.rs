@@ -1,6 +1,5 @@
 //! The machines of one run, and how the shipped code is started on each.
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -146,13 +145,9 @@ impl World {
         self.referee.lock()
     }
 
-    /// Each of the product's metrics, summed over every process that has run.
-    pub fn metrics(&self) -> BTreeMap<&'static str, u64> {
-        let mut sums = BTreeMap::new();
-        for (name, value) in self.metrics.lock().iter().flat_map(Metrics::values) {
-            *sums.entry(name).or_default() += value as u64;
-        }
-        sums
+    /// One of the product's counters, summed over every process that has run.
+    pub fn counter(&self, name: &'static str) -> u64 {
+        self.metrics.lock().iter().map(|metrics| metrics.counter(name, "").get()).sum()
     }
 
     pub fn recorded(&self) -> Option<Arc<VolumeState>> {

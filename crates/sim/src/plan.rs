@@ -95,6 +95,10 @@ impl Plan {
             chaos: seconds(rng, &[4, 8, 8, 16, 30]),
             ..Self::scripted(seed)
         };
+        if let Load::Transactions { .. } = plan.load {
+            // A journal must hold well more than the engine's largest commits in flight.
+            (plan.limits.journal_bytes, plan.limits.queue_bytes) = (16 << 20, 16 << 20);
+        }
         if seed % LARGE_EVERY == LARGE_EVERY - 1 {
             let huge = seed % HUGE_EVERY == HUGE_EVERY - 1;
             plan.nodes_by_zone = if huge { [334, 333, 333] } else { [*rng.pick(&[4, 9, 26]); 3] };
@@ -116,7 +120,7 @@ impl Plan {
     }
 }
 
-const PAGES_CHANCE: f64 = 1.0;
+const PAGES_CHANCE: f64 = 0.4;
 
 fn draw_limits(rng: &mut Rng) -> Limits {
     let tiny = Limits::tiny();

@@ -18,6 +18,8 @@ use crate::plan::Plan;
 pub(crate) const OPENINGS: &str = "epochs opened";
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
+    "engine_cache_misses",
+    "engine_lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",
     "storage_bad_layers",
@@ -54,8 +56,9 @@ pub fn run_seed(seed: u64, shown: Option<Level>) -> Outcome {
     counts.insert("batches annulled".into(), referee.log.annulled_batches() as u64);
     counts.insert("messages".into(), cluster.sim.net().messages());
     counts.insert("polls".into(), cluster.sim.polls());
-    let metrics = cluster.metrics().into_iter().filter(|(name, _)| COUNTED_METRICS.contains(name));
-    counts.extend(metrics.map(|(name, count)| (format!("metric: {name}"), count)));
+    counts.extend(
+        COUNTED_METRICS.iter().map(|name| (format!("metric: {name}"), cluster.counter(name))),
+    );
     counts.retain(|_, count| *count > 0);
     let failovers = counts.get(OPENINGS).map_or(0, |openings| openings - 1);
     Outcome {
