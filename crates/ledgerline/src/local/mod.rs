@@ -29,6 +29,8 @@ const STOP_GRACE: Duration = Duration::from_secs(2);
 const EXIT_LIMIT: Duration = Duration::from_secs(60);
 /// Once commits work, how much longer `up` waits for the other nodes.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(5);
+/// The first database node starts alone, so that the first port is normally the writer's.
+const HEAD_START: Duration = Duration::from_secs(3);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// How long `start` watches a new process for an early end.
 const START_WATCH: Duration = Duration::from_secs(3);
@@ -54,7 +56,7 @@ pub async fn up(dir: &Path, shape: &Shape) -> anyhow::Result<Cluster> {
     }
     let cluster = plan::save(&cluster, dir)?;
     let mut launch = Launch { dir, cluster: &cluster, started: BTreeMap::new(), lost: Vec::new() };
-    launch.start_missing()?;
+    launch.start_missing(false)?;
     drop(locked);
     if let Err(error) = launch.wait_until_writable().await {
         stop(launch.started.into_values().collect(), Signal::INT).await?;
@@ -73,8 +75,11 @@ struct Launch<'a> {
 
 impl Launch<'_> {
     /// Starts each node at most once. One that was just killed may still have looked alive at first.
-    fn start_missing(&mut self) -> anyhow::Result<()> {
-        for node in &self.cluster.nodes {
+    fn start_missing(&mut self, with_replicas: bool) -> anyhow::Result<()> {
+        let first = self.cluster.with_role(Role::Db).next().map(|node| &node.name);
+        let is_due =
+            |node: &&Node| with_replicas || node.role != Role::Db || Some(&node.name) == first;
+        for node in self.cluster.nodes.iter().filter(is_due) {
             let name = node.name.as_str();
             if !self.started.contains_key(name) && Process::find(self.dir, name).is_none() {
                 self.started.insert(name, Process::spawn(self.dir, name)?);
@@ -106,14 +111,16 @@ impl Launch<'_> {
 
     async fn wait_until_writable(&mut self) -> anyhow::Result<()> {
         let observer = Observer::connect(self.cluster.clone(), Some(self.dir))?;
-        let (mut explained, mut writable_since) = (Instant::now(), None);
+        let began = Instant::now();
+        let (mut explained, mut writable_since) = (began, None);
         loop {
             let status = observer.observe(false).await;
             self.note_losses()?;
-            self.start_missing()?;
+            self.start_missing(status.writable || began.elapsed() > HEAD_START)?;
             if status.writable {
-                let settled =
-                    status.nodes.iter().all(|node| node.pid.is_none() || node.trouble.is_none());
+                let settled = status.nodes.iter().all(|node| {
+                    node.trouble.is_none() || self.lost.iter().any(|lost| lost.name == node.name)
+                });
                 if settled
                     || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
                 {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
 use super::observer::{Records, Sighting};
@@ -46,7 +47,9 @@ pub(super) fn status(
         health: Health::Unavailable,
         headline: String::new(),
         epoch: epoch.0.into(),
-        writable: holder.is_some_and(DbReport::takes_writes),
+        // An idle writer has no stalled commit to show that a group is short.
+        writable: holder.is_some_and(DbReport::takes_writes)
+            && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
         dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
             .map(|dsn| dsn + "?target_session_attrs=read-write"),
         problems: Vec::new(),

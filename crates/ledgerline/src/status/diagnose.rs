@@ -66,6 +66,11 @@ fn why_unwritable(
         problem("No database node answers.", "Start one, and it will take over.")
     } else if let Some(node) = databases().find(|node| node.trouble == Some(Trouble::Recovering)) {
         problem("There is no writer.", format!("{} is {}.", node.name, node.summary))
+    } else if status.groups.by_copies.range(..WRITE_QUORUM as u8).next().is_some() {
+        problem(
+            "Some groups have fewer than four copies.",
+            "Commits wait until nodes return, or repair makes a fourth.",
+        )
     } else if let Some(writer) = status.writer() {
         let remedy =
             "It serves again once four copies of a group answer, or else a replica takes over.";
