@@ -114,7 +114,8 @@ impl Connection<'_> {
             let frame = match self.next_frame().await {
                 Ok(Some(frame)) if frame.kind != b'X' => frame,
                 Ok(_) => return,
-                Err(error) => return drop(self.fail(error, true)),
+                Err(error) => {
+ self.fail(error, true); return; }
             };
             if self.is_skipping && frame.kind != b'S' {
                 continue;

@@ -47,6 +47,7 @@ pub(super) struct Activity {
     pub query: Option<Arc<str>>,
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
+    pub state_changed: Option<i64>,
 }
 
 /// A later one overrides an earlier one.

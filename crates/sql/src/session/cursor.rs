@@ -33,7 +33,7 @@ impl Session {
             self.require_block("DECLARE CURSOR")?;
         }
         let statement = outer.statement.clone().expect("an open portal has a statement");
-        let mut portal = self.portals.open(&declare.portalname, statement)?;
+        let mut portal = self.cx.session.portals.open(&declare.portalname, statement)?;
         portal.params = std::mem::take(&mut outer.params);
         self.start_plan(&mut portal, 1, true).await?;
         // A held cursor outlives its snapshot, so it is read now; and then it may as well scroll.
@@ -51,7 +51,7 @@ impl Session {
             passed: 0,
             created: self.cx.env.statement_time,
         };
-        self.portals.put(&declare.portalname, portal);
+        self.cx.session.portals.put(&declare.portalname, portal);
         Ok(Tag::Plain("DECLARE CURSOR"))
     }
 
@@ -64,8 +64,8 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Option<Tag>> {
-        let walk = plan_walk(self.portals.get("cursor", &fetch.portalname)?, fetch)?;
-        let mut portal = self.portals.take("cursor", &fetch.portalname)?;
+        let walk = plan_walk(self.cx.session.portals.get("cursor", &fetch.portalname)?, fetch)?;
+        let mut portal = self.cx.session.portals.take("cursor", &fetch.portalname)?;
         if portal.progress == Progress::Ready && portal.columns().is_some() {
             self.start_plan(&mut portal, 1, false).await?;
             portal.progress = Progress::Started;
@@ -94,7 +94,7 @@ impl Session {
                 kept.push(row.iter().cloned());
             }
         }
-        self.portals.put(&fetch.portalname, portal);
+        self.cx.session.portals.put(&fetch.portalname, portal);
         if fetch.ismove || max_rows == usize::MAX {
             return Ok(Some(Tag::Counted(if fetch.ismove { "MOVE" } else { "FETCH" }, count)));
         }

@@ -27,8 +27,6 @@ impl Session {
             cx: Context::new(txn, State::new(node.clone(), backend)),
             block: Block::None,
             savepoints: Vec::new(),
-            prepared: Default::default(),
-            portals: Default::default(),
             statements_run: 0,
             reveals: false,
             revealed_catalog: 0,

@@ -4,6 +4,7 @@
 
 mod backend;
 mod cursor;
+mod functions;
 mod login;
 mod notice;
 mod output;
@@ -17,6 +18,7 @@ mod statement;
 mod stream;
 mod timeout;
 mod transaction;
+mod views;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,11 +26,12 @@ use std::time::Duration;
 
 pub use backend::{Backend, Interrupt, Node};
 use ledgerline_value::{SqlError, datetime, state as code};
+pub(crate) use functions::functions;
+pub(crate) use views::relations;
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
 pub(crate) use run::run_utility;
-use rustc_hash::FxHashMap;
 pub(crate) use set::{node_text, option_text};
 pub use state::{Scope, State};
 use statement::Statement;
@@ -45,8 +48,6 @@ pub struct Session {
     pub(crate) cx: Context,
     block: Block,
     savepoints: Vec<transaction::NamedSavepoint>,
-    prepared: FxHashMap<String, requests::Prepared>,
-    portals: portal::Portals,
     /// In this transaction.
     statements_run: u64,
     /// Whether a reply since the last clearance tells the client something that the open
@@ -180,6 +181,7 @@ impl Session {
         let env = &self.cx.env;
         activity.state = "active";
         activity.query_started = Some(env.statement_time);
+        activity.state_changed = activity.query_started;
         let in_transaction = self.cx.session.in_transaction;
         activity.transaction_started =
             Some(if in_transaction { env.transaction_time } else { env.statement_time });
@@ -196,6 +198,7 @@ impl Session {
             Block::Open => "idle in transaction",
             Block::Failed => "idle in transaction (aborted)",
         };
+        activity.state_changed = Some(datetime::now());
         activity.transaction_started.take_if(|_| self.block == Block::None);
         if let Some(text) = self.text.take_if(|text| text.len() > MAX_IDLE_TEXT_BYTES) {
             activity.query =

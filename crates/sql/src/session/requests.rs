@@ -27,7 +27,7 @@ impl Session {
     /// Runs a query string, and commits unless it leaves a block open.
     pub async fn query(&mut self, text: &str, out: &mut impl Output) -> Result<()> {
         self.start_request();
-        self.prepared.remove("");
+        self.cx.session.prepared.remove("");
         if let Some(statement) = Statement::cached(text, &[]) {
             self.enter(&statement.text, statement.node.as_deref())?;
             let statement = self.renew(statement).await?;
@@ -63,12 +63,12 @@ impl Session {
         if !statement.param_types.is_empty() {
             bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
         }
-        let mut portal = self.portals.open("", statement)?;
+        let mut portal = self.cx.session.portals.open("", statement)?;
         portal.formats.0.clear();
         let deadline = Deadline::of(&self.cx);
         let tag = deadline.bound(pin!(self.run(&mut portal, usize::MAX, true, out))).await;
         portal.close();
-        self.portals.put("", portal);
+        self.cx.session.portals.put("", portal);
         let tag = tag?;
         // The commit comes first, so that a client gets either the tag or the commit's error.
         if last {
@@ -83,7 +83,7 @@ impl Session {
     pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
         self.start_request();
         if name.is_empty() {
-            self.prepared.remove(name);
+            self.cx.session.prepared.remove(name);
         }
         if types.iter().any(|&oid| oid >= crate::catalog::FIRST_USER_OID) {
             self.enter(&text.into(), None)?;
@@ -155,21 +155,21 @@ impl Session {
         statement: Arc<Statement>,
         from_sql: bool,
     ) -> Result<()> {
-        if self.prepared.contains_key(name) {
+        if self.cx.session.prepared.contains_key(name) {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
-        } else if self.prepared.len() >= MAX_PREPARED {
+        } else if self.cx.session.prepared.len() >= MAX_PREPARED {
             bail!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "a connection can have {MAX_PREPARED} prepared statements"
             );
         }
         let created = self.cx.env.statement_time;
-        self.prepared.insert(name.to_owned(), Prepared { statement, from_sql, created });
+        self.cx.session.prepared.insert(name.to_owned(), Prepared { statement, from_sql, created });
         Ok(())
     }
 
     pub(super) fn prepared(&self, name: &str) -> Result<&Arc<Statement>> {
-        match self.prepared.get(name) {
+        match self.cx.session.prepared.get(name) {
             Some(prepared) => Ok(&prepared.statement),
             None if name.is_empty() => {
                 bail!(INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist")
@@ -192,7 +192,7 @@ impl Session {
         if !statement.is_current(&self.cx) {
             statement = statement.recompile_with_same_columns(&self.cx)?;
             self.note_catalog_revealed();
-            if let Some(prepared) = self.prepared.get_mut(name) {
+            if let Some(prepared) = self.cx.session.prepared.get_mut(name) {
                 prepared.statement = statement.clone();
             }
         }
@@ -228,7 +228,7 @@ impl Session {
                 "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {wanted}"
             );
         }
-        let mut portal = self.portals.open(portal_name, statement.clone())?;
+        let mut portal = self.cx.session.portals.open(portal_name, statement.clone())?;
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
             let value = match param {
                 None => Ok(ledgerline_value::Value::Null),
@@ -251,7 +251,7 @@ impl Session {
             );
         }
         portal.formats = formats;
-        self.portals.put(portal_name, portal);
+        self.cx.session.portals.put(portal_name, portal);
         Ok(())
     }
 
@@ -267,7 +267,7 @@ impl Session {
     }
 
     pub fn describe_portal(&self, name: &str) -> Result<Option<(&[ResultColumn], &Formats)>> {
-        let portal = self.portals.get("portal", name)?;
+        let portal = self.cx.session.portals.get("portal", name)?;
         Ok(portal.columns().map(|columns| (columns, &portal.formats)))
     }
 
@@ -277,28 +277,28 @@ impl Session {
         max_rows: usize,
         out: &mut impl Output,
     ) -> Result<()> {
-        let mut portal = self.portals.take("portal", name)?;
+        let mut portal = self.cx.session.portals.take("portal", name)?;
         if let Some(statement) = &portal.statement {
             self.enter(&statement.text, statement.node.as_deref())?;
         }
-        let (deadline, closings) = (Deadline::of(&self.cx), self.portals.closings);
+        let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
-        if tag.is_err() || (self.portals.closings != closings && portal.progress == Progress::Done)
+        if tag.is_err() || (self.cx.session.portals.closings != closings && portal.progress == Progress::Done)
         {
             portal.close();
         }
-        self.portals.put(name, portal);
+        self.cx.session.portals.put(name, portal);
         self.send_notices(out);
         out.complete(&tag?);
         Ok(())
     }
 
     pub fn close_statement(&mut self, name: &str) {
-        self.prepared.remove(name);
+        self.cx.session.prepared.remove(name);
     }
 
     pub fn close_portal(&mut self, name: &str) {
-        drop(self.portals.take("portal", name));
+        drop(self.cx.session.portals.take("portal", name));
     }
 
     /// Commits, unless a block is open.

@@ -172,20 +172,20 @@ impl Session {
                 self.prepare(statement, prepare).await.map(|()| "PREPARE")?
             }
             NodeEnum::DeallocateStmt(all) if all.isall => {
-                self.prepared.retain(|name, _| name.is_empty());
+                self.cx.session.prepared.retain(|name, _| name.is_empty());
                 "DEALLOCATE ALL"
             }
             NodeEnum::DeallocateStmt(one) => {
                 self.prepared(&one.name)?;
-                self.prepared.remove(&one.name);
+                self.cx.session.prepared.remove(&one.name);
                 "DEALLOCATE"
             }
             NodeEnum::ClosePortalStmt(all) if all.portalname.is_empty() => {
-                self.portals.close_all();
+                self.cx.session.portals.close_all();
                 "CLOSE CURSOR ALL"
             }
             NodeEnum::ClosePortalStmt(one) => {
-                self.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?
+                self.cx.session.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?
             }
             NodeEnum::DiscardStmt(discard) => self.discard(discard.target())?,
             // Connection pools send this; with no LISTEN there is nothing to undo.
@@ -254,8 +254,8 @@ impl Session {
                         "DISCARD ALL cannot run inside a transaction block"
                     );
                 }
-                self.portals.close_all();
-                self.prepared.retain(|name, _| name.is_empty());
+                self.cx.session.portals.close_all();
+                self.cx.session.prepared.retain(|name, _| name.is_empty());
                 let session = &mut self.cx.session;
                 session.backend.client.unlock_all_for_session();
                 session.settings.reset_all()?;
@@ -279,7 +279,7 @@ impl Session {
             NodeEnum::VariableShowStmt(show) => return Some(super::set::show_columns(&show.name)),
             NodeEnum::ExecuteStmt(execute) => self.prepared(&execute.name).ok()?.columns(),
             NodeEnum::FetchStmt(fetch) if !fetch.ismove => {
-                self.portals.get("cursor", &fetch.portalname).ok()?.columns()
+                self.cx.session.portals.get("cursor", &fetch.portalname).ok()?.columns()
             }
             _ => None,
         };

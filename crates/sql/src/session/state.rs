@@ -4,7 +4,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
 use ledgerline_value::{Result, SqlError};
+use rustc_hash::FxHashMap;
 
+use super::portal::Portals;
+use super::requests::Prepared;
 use super::settings::{Modes, Settings};
 use super::{Backend, Clearance, Node, Notice, Severity};
 use crate::Context;
@@ -39,6 +42,8 @@ pub struct State {
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
+    pub(super) prepared: FxHashMap<String, Prepared>,
+    pub(super) portals: Portals,
     pub(crate) call_depth: usize,
     pub(crate) spare_buffers: Option<Buffers>,
 }
@@ -82,6 +87,8 @@ impl State {
             owed: Clearance::default(),
             applied_settings: 0,
             naming: 0,
+            prepared: FxHashMap::default(),
+            portals: Portals::default(),
             call_depth: 0,
             spare_buffers: None,
         }

@@ -147,7 +147,7 @@ impl Session {
                         "a transaction can have {MAX_SAVEPOINTS} savepoints"
                     );
                 }
-                let (savepoint, portals) = (self.cx.savepoint(), self.portals.next_number());
+                let (savepoint, portals) = (self.cx.savepoint(), self.cx.session.portals.next_number());
                 self.savepoints.push(NamedSavepoint { name: name.clone(), savepoint, portals });
                 Ok(Tag::Plain("SAVEPOINT"))
             }
@@ -194,15 +194,15 @@ impl Session {
 
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.savepoints.clear();
-        self.portals.close_unheld();
+        self.cx.session.portals.close_unheld();
         self.cx.commit().await?;
-        self.portals.keep_held();
+        self.cx.session.portals.keep_held();
         Ok(())
     }
 
     pub(super) fn roll_back(&mut self) {
         self.savepoints.clear();
-        self.portals.close_since(0);
+        self.cx.session.portals.close_since(0);
         if self.cx.session.in_transaction {
             self.cx.roll_back();
         }
@@ -212,7 +212,7 @@ impl Session {
     pub(super) fn undo_innermost(&mut self) {
         match self.savepoints.last() {
             Some(innermost) => {
-                self.portals.close_since(innermost.portals);
+                self.cx.session.portals.close_since(innermost.portals);
                 self.cx.return_to(&innermost.savepoint);
             }
             None => self.roll_back(),

@@ -1,0 +1,150 @@
+//! The system views that show sessions: `pg_stat_activity` and its kin.
+
+use ledgerline_engine::{LockInfo, LockName};
+use ledgerline_value::{ObjectNames, Type, Value};
+
+use super::Backend;
+use super::settings::table::{self, DEFINITIONS, Definition, Kind};
+use crate::Context;
+use crate::catalog::DATABASE;
+use crate::system::{SystemRelation, row};
+
+pub(crate) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            12900,
+            "pg_stat_activity",
+            "datid oid, datname name, pid int4, leader_pid int4=null, usesysid oid, usename name, \
+             application_name text, client_addr text, client_hostname text=null, client_port int4, \
+             backend_start timestamptz, xact_start timestamptz, query_start timestamptz, \
+             state_change timestamptz, wait_event_type text, wait_event text, state text, \
+             backend_xid xid=null, backend_xmin xid=null, query_id int8=null, query text, \
+             backend_type text=client backend",
+            |cx| {
+                let locks = cx.session.node.engine.locks();
+                let backends = cx.session.node.backends();
+                backends.iter().filter_map(|backend| activity(cx, backend, &locks)).collect()
+            },
+        ),
+        SystemRelation::new(
+            12901,
+            "pg_locks",
+            "locktype text, database oid, relation oid, page int4=null, tuple int2=null, \
+             virtualxid text=null, transactionid xid=null, classid oid, objid oid, objsubid int2, \
+             virtualtransaction text=null, pid int4, mode text, granted bool, fastpath bool=f, \
+             waitstart timestamptz=null",
+            |cx| cx.session.node.engine.locks().iter().map(lock).collect(),
+        ),
+        SystemRelation::new(
+            12902,
+            "pg_settings",
+            "name text, setting text, unit text, category text=null, short_desc text=null, \
+             extra_desc text=null, context text, vartype text, source text, min_val text=null, \
+             max_val text=null, enumvals _text=null, boot_val text, reset_val text=null, \
+             sourcefile text=null, sourceline int4=null, pending_restart bool=f",
+            |cx| DEFINITIONS.iter().map(|definition| setting(cx, definition)).collect(),
+        ),
+        SystemRelation::new(
+            12903,
+            "pg_prepared_statements",
+            "name text, statement text, prepare_time timestamptz, parameter_types _regtype, \
+             from_sql bool, generic_plans int8=null, custom_plans int8=null",
+            prepared_statements,
+        ),
+        SystemRelation::new(
+            12904,
+            "pg_cursors",
+            "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool, \
+             creation_time timestamptz",
+            |cx| {
+                let rows = cx.session.portals.named().map(|(name, portal)| {
+                    let (cursor, text) = (portal.cursor, portal.statement.as_ref().map(|it| &*it.text));
+                    row![&**name, text, cursor.hold, cursor.binary, cursor.scroll, Value::TimestampTz(cursor.created)]
+                });
+                rows.collect()
+            },
+        ),
+    ]
+}
+
+/// `None` for a client that has not logged in.
+fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<Value>> {
+    let activity = backend.activity.lock().clone();
+    let user = cx.catalog.role(activity.role)?;
+    let database = &*cx.catalog.database().name;
+    let public = row![DATABASE, database, backend.pid, user.oid, &*user.name, activity.application];
+    let awaited = locks.iter().find(|lock| lock.client == backend.pid && !lock.granted);
+    let (wait_type, wait) = match awaited {
+        Some(lock) => Some(("Lock", lock_type(lock))),
+        None => (activity.state != "active").then_some(("Client", "ClientRead")),
+    }
+    .unzip();
+    let time = |micros: Option<i64>| micros.map(Value::TimestampTz);
+    let mut private = row![
+        backend.address.map(|address| address.ip().to_string()),
+        backend.address.map(|address| i32::from(address.port())),
+        time(Some(backend.started)),
+        time(activity.transaction_started),
+        time(activity.query_started),
+        time(activity.state_changed),
+        wait_type,
+        wait,
+        activity.state,
+        activity.query.as_deref().unwrap_or_default(),
+    ];
+    if !cx.catalog.acts_as(cx.session.role(), user.oid) {
+        private = vec![Value::Null; private.len() - 1];
+        private.push(Value::text("<insufficient privilege>"));
+    }
+    Some([public, private].concat())
+}
+
+fn lock_type(lock: &LockInfo) -> &'static str {
+    match lock.name {
+        Some(LockName::Object(_)) => "relation",
+        Some(LockName::Advisory { .. }) => "advisory",
+        None => "tuple",
+    }
+}
+
+fn lock(lock: &LockInfo) -> Vec<Value> {
+    let none = || Value::Null;
+    let target = match lock.name {
+        Some(LockName::Object(oid)) => row![oid as u32, none(), none(), none()],
+        Some(LockName::Advisory { space, key }) => row![none(), (key >> 32) as u32, key as u32, i32::from(space)],
+        None => vec![Value::Null; 4],
+    };
+    let holder = row![lock.client, format!("{:?}Lock", lock.mode), lock.granted];
+    [row![lock_type(lock), DATABASE], target, holder].concat()
+}
+
+fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
+    let shown = cx.setting(definition.name).unwrap_or_default();
+    let (unit, vartype) = match definition.kind {
+        Kind::Bool => (None, "bool"),
+        Kind::Integer(..) => (None, "integer"),
+        Kind::Milliseconds => (Some("ms"), "integer"),
+        Kind::Kilobytes => (Some("kB"), "integer"),
+        Kind::Choice(_) => (None, "enum"),
+        _ => (None, "string"),
+    };
+    let bare = |text: &str| {
+        let amount = unit.and(table::milliseconds(text).or(table::kilobytes(text)));
+        amount.map_or_else(|| text.to_owned(), |amount| amount.to_string())
+    };
+    let context = if matches!(definition.kind, Kind::Fixed) { "internal" } else { "user" };
+    let source = if shown == definition.default { "default" } else { "session" };
+    row![definition.name, bare(&shown), unit, context, vartype, source, bare(definition.default)]
+}
+
+fn prepared_statements(cx: &Context) -> Vec<Vec<Value>> {
+    let namer = cx.namer();
+    let regtype = |ty: &Type| Value::Reg(ty.oid(), namer.name_of(&Type::RegType, ty.oid()).unwrap_or_default().into());
+    let named = cx.session.prepared.iter().filter(|(name, _)| !name.is_empty());
+    let rows = named.map(|(name, prepared)| {
+        let (statement, created) = (&prepared.statement, Value::TimestampTz(prepared.created));
+        let types = Value::array(statement.param_types.iter().map(regtype));
+        row![&**name, &*statement.text, created, types, prepared.from_sql]
+    });
+    rows.collect()
+}
