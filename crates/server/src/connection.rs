@@ -115,7 +115,9 @@ impl Connection<'_> {
                 Ok(Some(frame)) if frame.kind != b'X' => frame,
                 Ok(_) => return,
                 Err(error) => {
- self.fail(error, true); return; }
+                    self.fail(error, true);
+                    return;
+                }
             };
             if self.is_skipping && frame.kind != b'S' {
                 continue;

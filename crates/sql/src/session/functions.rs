@@ -76,13 +76,19 @@ async fn set_config(cx: &mut Context, args: &[Value]) -> Result<String> {
 fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
     let pid = pid.as_int().unwrap_or_default() as i32;
     let Some(backend) = cx.session.node.backend(pid) else {
-        cx.session.notice(Severity::Warning, error!(WARNING, "PID {pid} is not a PostgreSQL backend process"));
+        cx.session.notice(
+            Severity::Warning,
+            error!(WARNING, "PID {pid} is not a PostgreSQL backend process"),
+        );
         return Ok(false);
     };
     let (own, theirs) = (cx.session.role(), backend.activity.lock().role);
     let outranks = cx.catalog.is_superuser(theirs) && !cx.catalog.is_superuser(own);
     if outranks || !cx.catalog.acts_as(own, theirs) {
-        bail!(INSUFFICIENT_PRIVILEGE, "must be a member of the role whose session is being stopped");
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "must be a member of the role whose session is being stopped"
+        );
     }
     backend.interrupt(why);
     cx.session.check_interrupt().map(|()| true)
@@ -108,9 +114,17 @@ async fn lock(cx: &mut Context, args: &[Value], span: Span, mode: LockMode) -> R
     acquire(cx, args, span, mode, Wait::Block).await.map(|_| Value::VOID)
 }
 
-async fn acquire(cx: &mut Context, args: &[Value], span: Span, mode: LockMode, wait: Wait) -> Result<bool> {
+async fn acquire(
+    cx: &mut Context,
+    args: &[Value],
+    span: Span,
+    mode: LockMode,
+    wait: Wait,
+) -> Result<bool> {
     let taken = match span {
-        Span::Session => cx.session.backend.client.lock_for_session(lock_name(args), mode, wait).await,
+        Span::Session => {
+            cx.session.backend.client.lock_for_session(lock_name(args), mode, wait).await
+        }
         Span::Transaction => cx.txn.lock(lock_name(args), mode, wait).await,
     };
     if taken == Err(Error::LockNotAvailable) { Ok(false) } else { taken.sql().map(|()| true) }
@@ -119,7 +133,10 @@ async fn acquire(cx: &mut Context, args: &[Value], span: Span, mode: LockMode, w
 fn unlock(cx: &mut Context, args: &[Value], mode: LockMode) -> bool {
     let held = cx.session.backend.client.unlock_for_session(lock_name(args), mode);
     if !held {
-        cx.session.notice(Severity::Warning, error!(WARNING, "you don't own a lock of type {mode:?}Lock"));
+        cx.session.notice(
+            Severity::Warning,
+            error!(WARNING, "you don't own a lock of type {mode:?}Lock"),
+        );
     }
     held
 }

@@ -25,9 +25,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use backend::{Backend, Interrupt, Node};
-use ledgerline_value::{SqlError, datetime, state as code};
 pub(crate) use functions::functions;
-pub(crate) use views::relations;
+use ledgerline_value::{SqlError, datetime, state as code};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
@@ -38,6 +37,7 @@ use statement::Statement;
 pub(crate) use stream::{Stream, check_held_bytes};
 pub use transaction::Block;
 pub(crate) use transaction::Savepoint;
+pub(crate) use views::relations;
 
 use crate::Context;
 

@@ -283,7 +283,8 @@ impl Session {
         }
         let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
-        if tag.is_err() || (self.cx.session.portals.closings != closings && portal.progress == Progress::Done)
+        if tag.is_err()
+            || (self.cx.session.portals.closings != closings && portal.progress == Progress::Done)
         {
             portal.close();
         }

@@ -261,9 +261,13 @@ impl Session {
                 session.settings.reset_all()?;
                 session.settings.set_roles(session.login_role, None, false)?;
                 self.cx.apply_settings();
+                self.cx.exec.drawn = Default::default();
                 "DISCARD ALL"
             }
-            DiscardMode::DiscardSequences => "DISCARD SEQUENCES",
+            DiscardMode::DiscardSequences => {
+                self.cx.exec.drawn = Default::default();
+                "DISCARD SEQUENCES"
+            }
             DiscardMode::DiscardTemp => "DISCARD TEMP",
             DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
         })
@@ -306,6 +310,9 @@ pub(crate) fn run_utility<'a>(
         }
         if let NodeEnum::DoStmt(block) = node {
             return routine::run_inline(cx, block, may_commit).await.map(|()| Tag::Plain("DO"));
+        }
+        if let Some(name) = ddl::needs_own_transaction(node).filter(|_| !may_commit) {
+            bail!(ACTIVE_SQL_TRANSACTION, "{name} cannot run inside a transaction block");
         }
         let tag = ddl::execute(cx, node).await;
         cx.resolve_path();

@@ -125,7 +125,7 @@ impl Context {
                 local,
             );
         };
-        self.refresh_catalog().await?;
+        self.glance_at_catalog().await?;
         let Some(role) = self.catalog.role_named(wanted).map(|role| role.oid) else {
             bail!(INVALID_PARAMETER_VALUE, "role \"{wanted}\" does not exist");
         };

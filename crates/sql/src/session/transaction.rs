@@ -147,7 +147,8 @@ impl Session {
                         "a transaction can have {MAX_SAVEPOINTS} savepoints"
                     );
                 }
-                let (savepoint, portals) = (self.cx.savepoint(), self.cx.session.portals.next_number());
+                let (savepoint, portals) =
+                    (self.cx.savepoint(), self.cx.session.portals.next_number());
                 self.savepoints.push(NamedSavepoint { name: name.clone(), savepoint, portals });
                 Ok(Tag::Plain("SAVEPOINT"))
             }

@@ -58,8 +58,16 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              creation_time timestamptz",
             |cx| {
                 let rows = cx.session.portals.named().map(|(name, portal)| {
-                    let (cursor, text) = (portal.cursor, portal.statement.as_ref().map(|it| &*it.text));
-                    row![&**name, text, cursor.hold, cursor.binary, cursor.scroll, Value::TimestampTz(cursor.created)]
+                    let (cursor, text) =
+                        (portal.cursor, portal.statement.as_ref().map(|it| &*it.text));
+                    row![
+                        &**name,
+                        text,
+                        cursor.hold,
+                        cursor.binary,
+                        cursor.scroll,
+                        Value::TimestampTz(cursor.created)
+                    ]
                 });
                 rows.collect()
             },
@@ -111,7 +119,9 @@ fn lock(lock: &LockInfo) -> Vec<Value> {
     let none = || Value::Null;
     let target = match lock.name {
         Some(LockName::Object(oid)) => row![oid as u32, none(), none(), none()],
-        Some(LockName::Advisory { space, key }) => row![none(), (key >> 32) as u32, key as u32, i32::from(space)],
+        Some(LockName::Advisory { space, key }) => {
+            row![none(), (key >> 32) as u32, key as u32, i32::from(space)]
+        }
         None => vec![Value::Null; 4],
     };
     let holder = row![lock.client, format!("{:?}Lock", lock.mode), lock.granted];
@@ -139,7 +149,9 @@ fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
 
 fn prepared_statements(cx: &Context) -> Vec<Vec<Value>> {
     let namer = cx.namer();
-    let regtype = |ty: &Type| Value::Reg(ty.oid(), namer.name_of(&Type::RegType, ty.oid()).unwrap_or_default().into());
+    let regtype = |ty: &Type| {
+        Value::Reg(ty.oid(), namer.name_of(&Type::RegType, ty.oid()).unwrap_or_default().into())
+    };
     let named = cx.session.prepared.iter().filter(|(name, _)| !name.is_empty());
     let rows = named.map(|(name, prepared)| {
         let (statement, created) = (&prepared.statement, Value::TimestampTz(prepared.created));

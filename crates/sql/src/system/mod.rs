@@ -40,6 +40,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         depend::relations(),
         information_schema::relations(),
         objects::relations(),
+        crate::session::relations(),
         summaries::relations(),
         types::relations(),
     ];
@@ -48,7 +49,12 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
 
 static FUNCTIONS: LazyLock<FxHashMap<&str, Vec<Function>>> = LazyLock::new(|| {
     let mut by_name: FxHashMap<_, Vec<_>> = FxHashMap::default();
-    let all = [definitions::functions(), inquiry::functions(), rights::functions()];
+    let all = [
+        definitions::functions(),
+        inquiry::functions(),
+        rights::functions(),
+        crate::session::functions(),
+    ];
     for function in all.into_iter().flatten() {
         by_name.entry(function.name).or_default().push(function);
     }
