@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
+use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::Mutex;
@@ -41,7 +42,12 @@ struct Nodes {
 
 /// Every durable record, by page.
 #[derive(Default)]
-struct Store(Mutex<BTreeMap<PageId, Vec<(Lsn, Change)>>>);
+struct Store(Mutex<BTreeMap<PageId, Stored>>);
+
+struct Stored {
+    newest: Page,
+    records: Vec<(Lsn, Change)>,
+}
 
 struct EpochLog(Arc<MemoryVolume>);
 
@@ -106,7 +112,11 @@ impl MemoryVolume {
             && let Some((lsn, records)) = nodes.in_flight.pop_front()
         {
             for (page, change) in &records {
-                self.store.0.lock().entry(*page).or_default().push((lsn, change.clone()));
+                let mut store = self.store.0.lock();
+                let new = || Stored { newest: Page::zeroed(), records: Vec::new() };
+                let stored = store.entry(*page).or_insert_with(new);
+                stored.newest.apply(lsn, change).expect("the writer's records are sound");
+                stored.records.push((lsn, change.clone()));
             }
             nodes.durable = lsn;
             let records: Vec<_> =
@@ -149,16 +159,24 @@ impl Log for EpochLog {
     }
 }
 
+impl Stored {
+    fn at(&self, point: Lsn) -> Page {
+        if self.newest.lsn() <= point {
+            return self.newest.clone();
+        }
+        let records = &self.records[..self.records.partition_point(|(lsn, _)| *lsn <= point)];
+        let start = records.iter().rposition(|(_, change)| starts_afresh(change)).unwrap_or(0);
+        let mut page = Page::zeroed();
+        for (lsn, change) in &records[start..] {
+            page.apply(*lsn, change).expect("the writer's records are sound");
+        }
+        page
+    }
+}
+
 impl Pages for Store {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
-        let mut page = Page::zeroed();
-        if let Some(records) = self.0.lock().get(&id) {
-            let records = &records[..records.partition_point(|(lsn, _)| *lsn <= at.lsn())];
-            let afresh = |(_, change): &(Lsn, Vec<u8>)| ledgerline_log::page::starts_afresh(change);
-            for (lsn, change) in &records[records.iter().rposition(afresh).unwrap_or(0)..] {
-                page.apply(*lsn, change).expect("the writer's records are sound");
-            }
-        }
+        let page = self.0.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
         Box::pin(async {
             // Lets batches overtake the read.
             tokio::task::yield_now().await;

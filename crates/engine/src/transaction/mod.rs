@@ -92,7 +92,9 @@ impl Transaction {
 
     /// Begins anew, after `commit_in_place` or `rollback_in_place`. Cheaper than [`Client::begin`].
     pub fn restart(&mut self, isolation: Isolation) {
-        debug_assert!(self.writes.is_empty() && self.row_locks.is_empty());
+        if !self.writes.is_empty() || !self.row_locks.is_empty() || self.trees.is_some() {
+            self.end();
+        }
         self.view = self.client.view();
         if !matches!(&self.view.state, State::Writer(writer) if writer.term == self.term()) {
             self.writer = self.client.handle(&self.view);

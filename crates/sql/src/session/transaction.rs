@@ -52,7 +52,7 @@ impl Context {
         let session = &mut self.session;
         session.modes = session.settings.default_modes;
         (session.in_transaction, session.has_queried) = (true, false);
-        self.txn = session.backend.client.begin(session.modes.engine_isolation());
+        self.txn.restart(session.modes.engine_isolation());
         self.exec.read_only = session.modes.read_only;
         self.env.transaction_time = self.env.statement_time;
     }
@@ -64,12 +64,12 @@ impl Context {
             self.roll_back();
             return Err(error);
         }
-        let txn = self.end();
-        let (wrote, seen) = (txn.has_writes(), txn.ticket());
+        self.end();
+        let (wrote, seen) = (self.txn.has_writes(), self.txn.ticket());
         if wrote {
             self.session.backend.committing.store(true, Relaxed);
         }
-        let committed = txn.commit().await.sql();
+        let committed = self.txn.commit_in_place().await.sql();
         let session = &mut self.session;
         let result = match committed {
             Ok(ticket) => {
@@ -89,17 +89,16 @@ impl Context {
     }
 
     pub(crate) fn roll_back(&mut self) {
-        let ticket = self.end().rollback();
+        self.end();
+        let ticket = self.txn.rollback_in_place();
         self.session.owed.ticket.merge(ticket);
         self.session.settings.roll_back();
         self.apply_settings();
     }
 
-    fn end(&mut self) -> Transaction {
+    fn end(&mut self) {
         self.exec.reset();
         self.session.in_transaction = false;
-        let idle = self.session.backend.client.begin(Isolation::ReadCommitted);
-        std::mem::replace(&mut self.txn, idle)
     }
 
     pub(crate) fn savepoint(&mut self) -> Savepoint {
