@@ -8,7 +8,7 @@ set -euo pipefail
 packages=(build-essential pkg-config clang libclang-dev protobuf-compiler postgresql-client)
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
-    packages+=(postgresql etcd-server chromium curl python3)
+    packages+=(postgresql etcd-server chromium curl python3 python3-venv libpq5)
 fi
 
 command -v cargo >/dev/null || { echo "Rust is not installed: see https://rustup.rs" >&2; exit 1; }
@@ -32,4 +32,14 @@ fi
 if [[ ${1:-run} == test ]] && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
     echo "Installing with rustup: rustfmt clippy"
     rustup component add rustfmt clippy
+fi
+
+# Django, SQLAlchemy and psycopg, at versions that Debian's own are too old for.
+root=$(dirname "$0")/..
+wanted=$root/crates/ledgerline/tests/tools/requirements.txt
+if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
+    echo "Installing with pip, into target/python: $(paste -sd' ' "$wanted")"
+    python3 -m venv "$root/target/python"
+    "$root/target/python/bin/pip" install --quiet --requirement "$wanted"
+    cp "$wanted" "$root/target/python/requirements.txt"
 fi

@@ -5,6 +5,7 @@
 mod etcd;
 mod load;
 mod machine;
+mod postgres;
 
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
@@ -17,6 +18,7 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 pub use etcd::Etcd;
 pub use machine::Site;
+pub use postgres::Postgres;
 pub use rustix::process::Signal;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");

@@ -1,0 +1,145 @@
+//! Stock PostgreSQL tools and ORMs. Each does the same to a cluster and to a real PostgreSQL
+//! server, and must print the same.
+
+use std::path::{Path, PathBuf};
+
+use tokio::process::Command;
+
+use crate::harness::{Cluster, Postgres, succeed};
+
+struct Pair {
+    cluster: Cluster,
+    postgres: Postgres,
+}
+
+impl Pair {
+    async fn start() -> Self {
+        let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+        Self { postgres: Postgres::start(&cluster.site).await, cluster }
+    }
+
+    async fn with_shop() -> Self {
+        let pair = Self::start().await;
+        pair.agree(|dsn| strict_psql(dsn, &file("shop.sql"))).await;
+        pair
+    }
+
+    async fn agree(&self, command: impl Fn(&str) -> Command) {
+        let expected = succeed(&mut command(&self.postgres.dsn)).await;
+        assert_same(&expected, &succeed(&mut command(&self.cluster.dsn)).await);
+    }
+}
+
+fn assert_same(expected: &str, actual: &str) {
+    let changes = similar::TextDiff::from_lines(expected, actual);
+    assert!(expected == actual, "\n{}", changes.unified_diff().header("PostgreSQL", "Ledgerline"));
+}
+
+fn file(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/tools").join(name)
+}
+
+/// Echoes each statement with its rows, its tag or its SQLSTATE.
+fn transcript(dsn: &str, script: &Path) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "psql -XaA -v VERBOSITY=sqlstate \"$0\" <\"$1\" 2>&1", dsn]).arg(script);
+    shell.env("PGOPTIONS", "-c client_min_messages=error");
+    shell
+}
+
+fn strict_psql(dsn: &str, script: &Path) -> Command {
+    let mut psql = Command::new("psql");
+    psql.args(["-Xq", "-v", "ON_ERROR_STOP=1", dsn, "-f"]).arg(script);
+    psql
+}
+
+fn python(script: &str, dsn: &str) -> Command {
+    let venv = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/python");
+    assert!(venv.exists(), "Python's packages are not installed; run scripts/setup.sh test");
+    let mut python = Command::new(venv.join("bin/python"));
+    python.arg("-B").arg(file(script)).arg(dsn);
+    python
+}
+
+async fn script_agrees(name: &str) {
+    Pair::start().await.agree(|dsn| transcript(dsn, &file(name))).await;
+}
+
+#[tokio::test]
+async fn tables_are_created_altered_and_dropped_as_in_postgresql() {
+    script_agrees("schema/tables.sql").await;
+}
+
+#[tokio::test]
+async fn indexes_and_foreign_keys_behave_as_in_postgresql() {
+    script_agrees("schema/keys.sql").await;
+}
+
+#[tokio::test]
+async fn sequences_and_enums_behave_as_in_postgresql() {
+    script_agrees("schema/sequences.sql").await;
+}
+
+#[tokio::test]
+async fn views_functions_and_triggers_outlive_renames_as_in_postgresql() {
+    script_agrees("schema/dependencies.sql").await;
+}
+
+#[tokio::test]
+async fn roles_are_allowed_and_refused_as_in_postgresql() {
+    script_agrees("schema/privileges.sql").await;
+}
+
+#[tokio::test]
+async fn psql_describes_a_schema() {
+    let pair = Pair::with_shop().await;
+    pair.agree(|dsn| strict_psql(dsn, &file("describe.sql"))).await;
+    let databases = succeed(pair.cluster.psql().args(["-c", "\\l"])).await;
+    assert!(databases.starts_with("ledgerline|ledgerline|UTF8|C|C|"), "{databases}");
+}
+
+#[tokio::test]
+async fn django_migrates_and_its_orm_gets_the_same_answers() {
+    Pair::start().await.agree(|dsn| python("django_project.py", dsn)).await;
+}
+
+#[tokio::test]
+async fn sqlalchemy_reflects_a_schema_and_uses_it() {
+    Pair::with_shop().await.agree(|dsn| python("reflect.py", dsn)).await;
+}
+
+/// A dump, less the lines that differ between any two runs or servers.
+async fn dump(dsn: &str) -> String {
+    let text = succeed(Command::new("pg_dump").arg(dsn)).await;
+    let varies = |line: &&str| {
+        ["\\restrict ", "\\unrestrict ", "-- Dumped "].iter().any(|start| line.starts_with(start))
+    };
+    text.lines().filter(|line| !varies(line)).map(|line| format!("{line}\n")).collect()
+}
+
+async fn restore(pair: &Pair, dump: &str, dsn: &str) {
+    let path = pair.cluster.site.path("dump.sql");
+    std::fs::write(&path, dump).unwrap();
+    succeed(&mut strict_psql(dsn, &path)).await;
+}
+
+#[tokio::test]
+async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
+    let pair = Pair::start().await;
+    let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);
+    succeed(&mut strict_psql(original, &file("shop.sql"))).await;
+    succeed(pair.cluster.psql().args(["-c", "CREATE ROLE clerk"])).await;
+    let first = dump(original).await;
+    restore(&pair, &first, cluster).await;
+
+    succeed(Command::new("psql").args(["-X", original, "-c", "CREATE DATABASE back"])).await;
+    let back = format!("{}back", original.strip_suffix("ledgerline").unwrap());
+    restore(&pair, &dump(cluster).await, &back).await;
+
+    // PostgreSQL itself respells some expressions when it reads its own dump, so that is the match.
+    succeed(Command::new("psql").args(["-X", original, "-c", "CREATE DATABASE direct"])).await;
+    let direct = format!("{}direct", original.strip_suffix("ledgerline").unwrap());
+    restore(&pair, &first, &direct).await;
+    assert_same(&dump(&direct).await, &dump(&back).await);
+    pair.agree(|dsn| transcript(dsn, &file("contents.sql"))).await;
+}

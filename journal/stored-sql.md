@@ -1,0 +1,23 @@
+# How the catalog keeps views, defaults and checks
+
+**Problem.** They must keep their meaning when a table, column, function or schema is renamed, when
+a column is added, and whatever the reader's `search_path` is; and `pg_dump` must get them back as
+SQL. This was decided by argument, before the binder existed. Nothing here was measured.
+
+**Options.**
+1. *The bound tree, as PostgreSQL does.* Renames are free. But the binder's types become a disk
+   format, so a change to the planner's input is a change to the volume, and it needs a printer for
+   every kind of node.
+2. *The text as written, bound on each use.* Simple and wrong: a rename breaks a view, `*` grows, and
+   the reader's `search_path` decides which table is read with the owner's rights.
+3. *Text that DDL keeps valid.* Names are qualified when it is stored, and rewritten on a rename. A
+   view's source that has changed shape is replaced by a subquery with its old name and columns.
+
+**Choice: 3.** The disk format is SQL, and the binder knows nothing of history. The price: definitions
+are printed without PostgreSQL's implicit casts; which columns a view reads is judged by spelling, so
+a `DROP COLUMN` may ask for `CASCADE` where PostgreSQL would not; and renaming an enum label that
+stored SQL spells out is refused.
+
+**A wrong start.** The first plan gave every statement the newest catalog, as PostgreSQL does. Here
+an index built after a REPEATABLE READ snapshot is an empty tree in that snapshot, so a scan of it
+would have found nothing. A statement now uses the catalog that is in its snapshot.
