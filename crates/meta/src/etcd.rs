@@ -142,7 +142,10 @@ impl Client {
                     return Ok(answer);
                 }
                 Ok(Some((index, Err(error)))) => {
-                    complaint = format!("{}: {error}", self.members[index].endpoint);
+                    let error = error.to_string();
+                    // gRPC appends a debug dump of every layer beneath it.
+                    let gist = error.split(", source:").next().unwrap_or_default();
+                    complaint = format!("{}: {gist}", self.members[index].endpoint);
                 }
                 Ok(None) => return Err(Unavailable(complaint)),
                 Err(_) => {}

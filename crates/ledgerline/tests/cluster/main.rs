@@ -7,5 +7,5 @@ mod doors;
 mod harness;
 mod main_job;
 mod operations;
-mod tools;
 mod schema_changes;
+mod tools;

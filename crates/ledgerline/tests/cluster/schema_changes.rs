@@ -41,7 +41,8 @@ impl Crowd {
         for sql in statements {
             let client = connect(dsn).await.unwrap();
             let statement = client.prepare(sql).await.unwrap();
-            let (stop, done, expected) = (crowd.stop.clone(), crowd.done.clone(), expected.to_vec());
+            let (stop, done, expected) =
+                (crowd.stop.clone(), crowd.done.clone(), expected.to_vec());
             crowd.clients.push(tokio::spawn(async move {
                 while !stop.load(Relaxed) {
                     let [a, b] = [(); 2].map(|()| rand::rng().random_range(1..=25_000_i32));
@@ -86,10 +87,12 @@ const WRITES: [&str; 5] = [
 
 /// Compares what an index has with what the table has.
 async fn assert_index_is_whole(client: &Client, column: &str) {
-    let through_index = format!("SELECT id FROM t WHERE {column} > 0 ORDER BY {column} LIMIT 99999");
+    let through_index =
+        format!("SELECT id FROM t WHERE {column} > 0 ORDER BY {column} LIMIT 99999");
     let plan = query(client, &format!("EXPLAIN {through_index}")).await.unwrap();
     assert!(plan.contains(&format!("t_{column}_idx")), "{plan}");
-    let summary = |rows: &str| format!("SELECT count(*), sum(id * 7919::int8 % 10007) FROM ({rows}) r");
+    let summary =
+        |rows: &str| format!("SELECT count(*), sum(id * 7919::int8 % 10007) FROM ({rows}) r");
     let indexed = query(client, &summary(&through_index)).await.unwrap();
     assert_eq!(indexed, query(client, &summary("SELECT id FROM t")).await.unwrap());
 }
@@ -116,10 +119,12 @@ async fn indexes_built_under_writes_miss_no_row() {
 #[tokio::test]
 async fn a_concurrent_build_waits_for_an_open_writer_and_lets_others_write_meanwhile() {
     let cluster = Cluster::up(SMALL).await;
-    let [slow, builder, other] = [cluster.writer().await, cluster.writer().await, cluster.writer().await];
+    let [slow, builder, other] =
+        [cluster.writer().await, cluster.writer().await, cluster.writer().await];
     query(&other, TABLE).await.unwrap();
     query(&slow, "BEGIN; INSERT INTO t VALUES (30000, 1, 1)").await.unwrap();
-    let build = tokio::spawn(async move { query(&builder, "CREATE INDEX CONCURRENTLY ON t (a)").await });
+    let build =
+        tokio::spawn(async move { query(&builder, "CREATE INDEX CONCURRENTLY ON t (a)").await });
     let listed = async || query(&other, "SELECT 't_a_idx'::regclass").await.ok();
     until("the index is in the catalog", listed).await;
     query(&other, "INSERT INTO t VALUES (30001, 1, 1)").await.unwrap();
@@ -138,7 +143,8 @@ async fn rewrites_lose_no_update_and_replicas_never_see_half_of_one() {
     catch_up(&client, &connect(&replica).await.unwrap()).await;
     let count = "UPDATE t SET a = a + 1 WHERE id = 1 + ($1::int + $2::int) % 20000";
     let writers = Crowd::start(&cluster.dsn, &[count; 4], &[]).await;
-    let whole = "SELECT 1 / (count(*) = 2)::int FROM t WHERE id IN (1, 20000) AND $1::int + $2::int > 0";
+    let whole =
+        "SELECT 1 / (count(*) = 2)::int FROM t WHERE id IN (1, 20000) AND $1::int + $2::int > 0";
     let readers = Crowd::start(&replica, &[whole; 2], &[SqlState::CANNOT_CONNECT_NOW]).await;
     for change in [
         "ALTER TABLE t ADD b float8 DEFAULT random()",
@@ -165,7 +171,9 @@ async fn an_old_snapshot_reads_the_old_table_and_may_not_write_to_the_new() {
     let [old, other] = [cluster.writer().await, cluster.writer().await];
     query(&other, TABLE).await.unwrap();
     query(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
-    query(&other, "CREATE INDEX ON t (a); ALTER TABLE t ADD b float8 DEFAULT random()").await.unwrap();
+    query(&other, "CREATE INDEX ON t (a); ALTER TABLE t ADD b float8 DEFAULT random()")
+        .await
+        .unwrap();
     assert_eq!(query(&old, "SELECT * FROM t WHERE a = 7").await.unwrap(), "7|7|7");
     let write = state(&old, "INSERT INTO t VALUES (0, 0, 0)").await;
     assert_eq!(write, Some(SqlState::T_R_SERIALIZATION_FAILURE));
@@ -184,7 +192,8 @@ async fn a_replica_enforces_passwords_and_grants_as_they_change() {
     let log_in = async |password: &str| {
         connect(&format!("postgresql://ann:{password}@{}", dsn.split_once('@').unwrap().1)).await
     };
-    change("CREATE USER ann PASSWORD 'first'; CREATE TABLE t (a int); GRANT SELECT ON t TO ann").await;
+    change("CREATE USER ann PASSWORD 'first'; CREATE TABLE t (a int); GRANT SELECT ON t TO ann")
+        .await;
     let ann = log_in("first").await.unwrap();
     let read = ann.prepare("SELECT * FROM t").await.unwrap();
     ann.query(&read, &[]).await.unwrap();
@@ -203,13 +212,17 @@ async fn a_replica_enforces_passwords_and_grants_as_they_change() {
 async fn a_failover_keeps_committed_ddl_and_repeats_no_sequence_value() {
     let cluster = Cluster::up(SMALL).await;
     let (client, unfinished) = (cluster.writer().await, cluster.writer().await);
-    query(&client, "CREATE TABLE t (id serial, a int); INSERT INTO t (a) VALUES (1)").await.unwrap();
-    let drawn = query(&client, "SELECT max(nextval('t_id_seq')) FROM generate_series(1, 100)").await;
+    query(&client, "CREATE TABLE t (id serial, a int); INSERT INTO t (a) VALUES (1)")
+        .await
+        .unwrap();
+    let drawn =
+        query(&client, "SELECT max(nextval('t_id_seq')) FROM generate_series(1, 100)").await;
     query(&unfinished, "BEGIN; ALTER TABLE t RENAME TO u; CREATE TABLE v ()").await.unwrap();
     cluster.kill(&[&cluster.until_healthy().await.writer().name]).await;
 
     let client = cluster.writer().await;
-    let tables = query(&client, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'").await;
+    let tables =
+        query(&client, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'").await;
     assert_eq!(tables.unwrap(), "t");
     let next = query(&client, "INSERT INTO t (a) VALUES (2) RETURNING id").await.unwrap();
     assert!(next.parse::<i64>().unwrap() > drawn.unwrap().parse().unwrap());
