@@ -1,0 +1,110 @@
+//! Bad bytes close the one connection that sent them, and bad SQL is only an error.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::io::AsyncWriteExt;
+use tokio_postgres::error::ErrorPosition;
+
+use crate::node::{Node, code, until};
+use crate::raw::{Raw, bind, execute, message, parse, query, sync};
+
+#[tokio::test]
+async fn a_malformed_or_oversized_frame_closes_only_its_connection_and_undoes_its_work() {
+    let node = Node::writer();
+    let mut bystander = node.raw().await;
+    bystander.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    for frame in [
+        message(b'?', b"what"),
+        b"Q\0\0\0\x03".to_vec(),
+        b"Q\x7f\xff\xff\xff".to_vec(),
+        b"S\0\x10\0\0".to_vec(),
+        message(b'Q', b"no terminator"),
+        message(b'Q', b"SELECT 1\0trailing"),
+        message(b'B', b"\0\0\0\0\0\x01\0\0\0\x09short"),
+        message(b'B', b"\0\0\0\0\0\x01\xff\xff\xff\xfe\0\0"),
+        message(b'D', b"X\0"),
+    ] {
+        let mut raw = node.raw().await;
+        assert_eq!(raw.query("BEGIN; INSERT INTO t VALUES (1)").await, "BEGIN, INSERT 0 1, ready T");
+        assert_eq!(raw.exchange(std::slice::from_ref(&frame)).await, "FATAL 08P01, closed", "{frame:?}");
+    }
+    assert_eq!(bystander.query("SELECT count(*) FROM t").await, "T, (0), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn a_stranger_is_told_why_and_turned_away() {
+    let node = Node::writer();
+    for (greeting, state) in [
+        (&b"GET / HTTP/1.1\r\n\r\n"[..], "08P01"),
+        (b"\0\0\0\x04", "08P01"),
+        (b"\0\0\0\x09\0\x02\0\0\0", "0A000"),
+        (b"\0\0\0\x09\0\x03\0\0\0", "28000"),
+        (b"\0\0\0\x0c\0\x03\0\0user", "08P01"),
+    ] {
+        let mut raw = Raw::connect(node.server.local_addr()).await;
+        assert_eq!(raw.exchange(&[greeting.to_vec()]).await, format!("FATAL {state}, closed"));
+    }
+    let mut raw = Raw::connect(node.server.local_addr()).await;
+    let impatient = [b"\0\0\0\x14\0\x03\0\0user\0admin\0\0".to_vec(), query("SELECT 1")];
+    assert_eq!(raw.exchange(&impatient).await, "R, FATAL 08P01, closed");
+}
+
+#[tokio::test]
+async fn mangled_conversations_never_stop_the_node() {
+    let node = Node::writer();
+    let mut bystander = node.raw().await;
+    bystander.query("CREATE TABLE t (id int, word text)").await;
+    let conversation = [
+        parse("s", "INSERT INTO t VALUES ($1, $2) RETURNING *"),
+        message(b'D', b"Ss\0"),
+        bind("p", "s", &["1", "one"]),
+        execute("p", 1),
+        sync(),
+        query("DO $$ DECLARE a int[]; BEGIN FOR i IN 1..2 LOOP a[i] := i; END LOOP; RAISE '%', a; END $$"),
+        query("COPY t FROM STDIN CSV"),
+        message(b'd', b"2,\"two\"\n"),
+        message(b'c', &[]),
+    ];
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let (mut raw, mut bytes) = (node.raw().await, conversation.concat());
+        for _ in 0..random.random_range(1..4) {
+            let at = random.random_range(0..bytes.len());
+            bytes[at] = if random.random() { random.random() } else { bytes[random.random_range(0..bytes.len())] };
+        }
+        raw.send(&bytes).await;
+        _ = raw.stream.shutdown().await;
+        while !raw.replies().await.ends_with("closed") {}
+    }
+    assert_eq!(bystander.query("SELECT 1").await, "T, (1), SELECT 1, ready I");
+    until(async || node.server.stats().connections == 1).await;
+}
+
+#[tokio::test]
+async fn bad_sql_gets_its_state_and_a_position_in_characters() {
+    let node = Node::writer();
+    let client = node.client().await;
+    for (text, state, position) in [
+        ("SELECT 'é' FROM FROM", "42601", 17),
+        ("SELECT 'é'; SELECT * FROM absent", "42P01", 27),
+        ("SELECT 'é', absent", "42703", 13),
+    ] {
+        let error = client.batch_execute(text).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert_eq!((error.code().code(), error.position()), (state, Some(&ErrorPosition::Original(position))));
+    }
+    for text in ["LISTEN x", "PREPARE TRANSACTION 'x'", "SET synchronous_commit = off", "COPY (SELECT 1) TO '/x'"] {
+        assert_eq!(code(client.batch_execute(text).await), "0A000", "{text}");
+    }
+}
+
+#[tokio::test]
+async fn endless_recursion_is_an_error() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let create = "CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN f(n + 1); END'";
+    client.batch_execute(create).await.unwrap();
+    assert_eq!(code(client.batch_execute("SELECT f(0)").await), "54001");
+    let nested = format!("DO $$ {} NULL; {} $$", "BEGIN ".repeat(5000), "END; ".repeat(5000));
+    assert_eq!(code(client.batch_execute(&nested).await), "54001");
+}

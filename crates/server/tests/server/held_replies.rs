@@ -1,0 +1,171 @@
+//! Rule R2: nothing reaches a client before all that it depends on is durable.
+
+use crate::node::{Node, until};
+use crate::raw::{Raw, message, query, run, sync};
+
+/// A writer whose storage has stopped, with one commit ordered and not durable: row 1 has become
+/// 11, row 2 is gone, and row 3 is new.
+struct Stalled {
+    node: Node,
+    committer: Raw,
+    probe: Raw,
+    clients: Vec<Raw>,
+}
+
+impl Stalled {
+    async fn with_clients(count: usize) -> Stalled {
+        let node = Node::writer();
+        let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
+        committer.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10), (2, 20)").await;
+        for _ in 0..count {
+            clients.push(node.raw().await);
+        }
+        node.volume.set_stalled(true);
+        let change = "UPDATE t SET n = 11 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 30)";
+        committer.send(&query(change)).await;
+        until(async || node.engine.stats().commits_in_flight == 1).await;
+        Stalled { node, committer, probe, clients }
+    }
+
+    /// Sends one statement's messages, and checks that they have run and that nothing came back.
+    async fn expect_held(&mut self, client: usize, messages: &[u8]) {
+        let before = self.node.server.stats().statements;
+        self.clients[client].send(&[messages, &query("")].concat()).await;
+        self.node.until_statements(before + 2).await;
+        for _ in 0..3 {
+            assert_eq!(self.probe.query("").await, "I, ready I");
+        }
+        assert!(self.clients[client].is_silent(), "{}", String::from_utf8_lossy(messages));
+        assert!(self.committer.is_silent());
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_reply_waits_for_the_commit_that_it_shows() {
+    let cases = [
+        ("SELECT n FROM t WHERE id = 1", "T, (11), SELECT 1"),
+        ("SELECT n FROM t WHERE id = 2", "T, SELECT 0"),
+        ("SELECT count(*) FROM t WHERE n > 20", "T, (1), SELECT 1"),
+        ("UPDATE t SET n = 0 WHERE id = 2", "UPDATE 0"),
+        ("INSERT INTO t VALUES (3, 0)", "ERROR 23505"),
+        ("INSERT INTO t VALUES (3, 0) ON CONFLICT DO NOTHING", "INSERT 0 0"),
+        ("UPDATE t SET n = n WHERE id = 1 RETURNING n", "T, (11), UPDATE 1"),
+        ("COPY t TO STDOUT", "H, d, d, c, COPY 2"),
+        ("DO $$ BEGIN RAISE NOTICE '%', (SELECT n FROM t WHERE id = 1); END $$", "NOTICE 00000, DO"),
+    ];
+    for in_block in [false, true] {
+        let mut stalled = Stalled::with_clients(cases.len()).await;
+        for (client, (statement, _)) in cases.iter().enumerate() {
+            if in_block {
+                assert_eq!(stalled.clients[client].query("BEGIN").await, "BEGIN, ready T");
+            }
+            stalled.expect_held(client, &query(statement)).await;
+            if in_block {
+                stalled.clients[client].send(&query("ROLLBACK")).await;
+            }
+        }
+        stalled.node.volume.set_stalled(false);
+        assert_eq!(stalled.committer.replies().await, "UPDATE 1, DELETE 1, INSERT 0 1, ready I");
+        for (client, (statement, expected)) in stalled.clients.iter_mut().zip(cases) {
+            let replies = client.replies().await;
+            assert!(replies.starts_with(&format!("{expected}, ready")), "{statement}: {replies}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_flush_does_not_let_rows_out_early() {
+    let mut stalled = Stalled::with_clients(1).await;
+    stalled.expect_held(0, &[run("SELECT n FROM t WHERE id = 1"), message(b'H', &[])].concat()).await;
+}
+
+#[tokio::test]
+async fn a_write_in_a_block_is_answered_at_once_and_the_blocks_end_waits() {
+    for end in ["COMMIT", "ROLLBACK", "ROLLBACK TO s", "SELECT 1/0"] {
+        let mut stalled = Stalled::with_clients(1).await;
+        let client = &mut stalled.clients[0];
+        let replies = client.query("BEGIN; SAVEPOINT s; UPDATE t SET n = n + 1 WHERE id = 1").await;
+        assert_eq!(replies, "BEGIN, SAVEPOINT, UPDATE 1, ready T");
+        stalled.expect_held(0, &query(end)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_is_not_yet_durable_cannot_be_described() {
+    let mut stalled = Stalled::with_clients(2).await;
+    stalled.expect_held(0, &query("CREATE TABLE u (x int)")).await;
+    let parse = crate::raw::parse("", "SELECT x FROM u");
+    stalled.expect_held(1, &[parse, message(b'H', &[]), query("")].concat()).await;
+}
+
+#[tokio::test]
+async fn held_replies_do_not_stop_pipelined_requests_and_keep_their_order() {
+    let mut stalled = Stalled::with_clients(1).await;
+    let request = [run("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n"), sync()].concat();
+    stalled.clients[0].send(&request.repeat(100)).await;
+    until(async || stalled.node.engine.stats().commits_in_flight == 101).await;
+    assert!(stalled.clients[0].is_silent());
+    stalled.node.volume.set_stalled(false);
+    for n in 12..112 {
+        assert_eq!(stalled.clients[0].replies().await, format!("1, 2, ({n}), UPDATE 1, ready I"));
+    }
+}
+
+#[tokio::test]
+async fn a_connection_stops_running_requests_once_it_holds_enough() {
+    let mut stalled = Stalled::with_clients(1).await;
+    let before = stalled.node.server.stats().statements;
+    stalled.clients[0].send(&query("SELECT repeat('x', 10000 + n) FROM t WHERE id = 1").repeat(200)).await;
+    stalled.node.until_statements(before + 10).await;
+    for _ in 0..200 {
+        stalled.probe.query("").await;
+    }
+    assert!(stalled.node.server.stats().statements < before + 200 + 20);
+    stalled.node.volume.set_stalled(false);
+    for _ in 0..200 {
+        assert!(stalled.clients[0].replies().await.ends_with("SELECT 1, ready I"));
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_never_reports_an_ordered_commit_as_failed() {
+    let mut stalled = Stalled::with_clients(0).await;
+    stalled.committer.cancel(stalled.committer.key).await;
+    assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
+    stalled.node.volume.set_stalled(false);
+    assert_eq!(stalled.probe.query("SELECT n FROM t WHERE id = 3").await, "T, (30), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn a_timeout_never_reports_an_ordered_commit_as_failed() {
+    let mut stalled = Stalled::with_clients(1).await;
+    let client = &mut stalled.clients[0];
+    client.query("BEGIN; INSERT INTO t VALUES (4, 40); SET statement_timeout = 500").await;
+    assert_eq!(client.query("COMMIT").await, "FATAL 08007, closed");
+}
+
+#[tokio::test]
+async fn a_deposed_writer_shows_nothing_of_what_was_lost() {
+    let mut stalled = Stalled::with_clients(2).await;
+    stalled.expect_held(0, &query("SELECT n FROM t WHERE id = 1")).await;
+    // The read comes first, but the commit behind it decides what may be said.
+    let read_then_write = [query("SELECT n FROM t WHERE id = 1"), query("INSERT INTO t VALUES (4, 40)")];
+    stalled.clients[1].send(&read_then_write.concat()).await;
+    until(async || stalled.node.engine.stats().commits_in_flight == 2).await;
+
+    let successor = stalled.node.replica();
+    stalled.node.volume.promote(&successor.engine);
+    stalled.node.volume.set_stalled(false);
+    assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
+    assert_eq!(stalled.clients[0].replies().await, "FATAL 40001, closed");
+    assert_eq!(stalled.clients[1].replies().await, "FATAL 08007, closed");
+    assert_eq!(successor.raw().await.query("SELECT sum(n) FROM t").await, "T, (30), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn a_shutdown_does_not_acknowledge_what_is_not_durable() {
+    let mut stalled = Stalled::with_clients(0).await;
+    let told = async { (stalled.committer.replies().await, stalled.probe.replies().await) };
+    let ((committer, idle), ()) = tokio::join!(told, stalled.node.server.shutdown());
+    assert_eq!((&*committer, &*idle), ("FATAL 08007, closed", "FATAL 57P01, closed"));
+}

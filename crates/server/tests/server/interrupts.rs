@@ -1,0 +1,94 @@
+//! Cancels, timeouts, and what one session can see of another.
+
+use crate::node::{Node, until};
+use crate::raw::{Raw, query};
+
+const ENDLESS: [&str; 4] = [
+    "SELECT pg_sleep(1000)",
+    "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 1000000) b WHERE a + b < 0",
+    "DO $$ BEGIN LOOP BEGIN PERFORM 1; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$",
+    "SELECT pg_advisory_lock(1)",
+];
+
+async fn until_seen(watcher: &mut Raw, pid: i32, condition: &str) {
+    let text = format!("SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND {condition}");
+    until(async || watcher.query(&text).await.contains("SELECT 1")).await;
+}
+
+#[tokio::test]
+async fn an_endless_statement_stalls_no_other_connection_and_can_be_cancelled() {
+    let node = Node::writer();
+    let (mut raw, mut watcher) = (node.raw().await, node.raw().await);
+    watcher.query("SELECT pg_advisory_lock(1)").await;
+    for text in ENDLESS {
+        raw.send(&query(text)).await;
+        until_seen(&mut watcher, raw.pid(), "state = 'active'").await;
+        let mut forged = raw.key;
+        forged[7] ^= 1;
+        raw.cancel(forged).await;
+        until_seen(&mut watcher, raw.pid(), "state = 'active'").await;
+        raw.cancel(raw.key).await;
+        assert!(raw.replies().await.ends_with("ERROR 57014, ready I"), "{text}");
+    }
+    raw.cancel(raw.key).await;
+    assert_eq!(raw.query("SELECT 1").await, "T, (1), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn statement_and_lock_timeouts_end_only_the_statement() {
+    let node = Node::writer();
+    let (mut raw, mut holder) = (node.raw().await, node.raw().await);
+    holder.query("SELECT pg_advisory_lock(1)").await;
+    for text in ENDLESS {
+        let replies = raw.query(&format!("SET statement_timeout = '20ms'; {text}")).await;
+        assert!(replies.ends_with("ERROR 57014, ready I"), "{text}: {replies}");
+    }
+    let replies = raw.query("SET lock_timeout = 20; SELECT pg_advisory_lock(1)").await;
+    assert!(replies.ends_with("ERROR 55P03, ready I"), "{replies}");
+    drop(holder);
+    assert!(raw.query("SELECT pg_advisory_lock(1)").await.ends_with("SELECT 1, ready I"));
+}
+
+#[tokio::test]
+async fn an_idle_transaction_is_ended_and_its_locks_freed() {
+    let node = Node::writer();
+    let (mut idle, mut other) = (node.raw().await, node.raw().await);
+    other.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    idle.query("SET idle_in_transaction_session_timeout = 20; BEGIN; INSERT INTO t VALUES (1)").await;
+    assert_eq!(other.query("INSERT INTO t VALUES (1)").await, "INSERT 0 1, ready I");
+    assert_eq!(idle.replies().await, "FATAL 25P03, closed");
+    other.query("SET idle_session_timeout = 20").await;
+    assert_eq!(other.replies().await, "FATAL 57P05, closed");
+}
+
+#[tokio::test]
+async fn a_deadlocks_victim_frees_its_locks_before_it_rolls_back() {
+    let node = Node::writer();
+    let (mut first, mut second) = (node.raw().await, node.raw().await);
+    first.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
+    first.query("BEGIN; DELETE FROM t WHERE id = 1").await;
+    second.query("BEGIN; DELETE FROM t WHERE id = 2").await;
+    let both = tokio::join!(first.query("DELETE FROM t WHERE id = 2"), second.query("DELETE FROM t WHERE id = 1"));
+    let mut replies = <[String; 2]>::from(both);
+    replies.sort();
+    assert_eq!(replies, ["DELETE 1, ready T", "ERROR 40P01, ready E"]);
+}
+
+#[tokio::test]
+async fn a_waiter_shows_in_the_views_and_only_its_peers_can_see_or_stop_it() {
+    let node = Node::writer();
+    let (mut waiter, mut admin) = (node.raw().await, node.raw().await);
+    let pid = waiter.pid();
+    admin.query("CREATE ROLE guest; SELECT pg_advisory_lock(7)").await;
+    waiter.send(&query("SELECT pg_advisory_lock(7)")).await;
+    until_seen(&mut admin, pid, "wait_event = 'advisory' AND query LIKE '%lock(7)'").await;
+    assert!(admin.query("SELECT pid FROM pg_locks WHERE objid = 7 AND NOT granted").await.contains(&format!("({pid})")));
+
+    let terminate = format!("SELECT pg_terminate_backend({pid})");
+    admin.query("SET ROLE guest").await;
+    until_seen(&mut admin, pid, "query = '<insufficient privilege>'").await;
+    assert!(admin.query(&terminate).await.contains("ERROR 42501"));
+    admin.query("RESET ROLE").await;
+    assert!(admin.query(&terminate).await.contains("(t)"));
+    assert_eq!(waiter.replies().await, "FATAL 57P01, closed");
+}

@@ -1,0 +1,73 @@
+//! Who gets in, tried with libpq itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_server::Tls;
+use rustls::pki_types::PrivateKeyDer;
+
+use crate::node::{Node, code, connect, psql, until};
+use crate::raw::Raw;
+
+#[tokio::test]
+async fn only_a_login_role_with_its_password_gets_in() {
+    let node = Node::writer();
+    let roles = "CREATE ROLE teller LOGIN PASSWORD 'pin'; CREATE ROLE staff PASSWORD 'pin'; CREATE ROLE bare LOGIN;
+                 ALTER ROLE teller SET lock_timeout = '3s'";
+    node.client().await.batch_execute(roles).await.unwrap();
+    let attempt = async |rest: &str| connect(&format!("{} {rest}", node.dsn())).await;
+    for (rest, state) in [
+        ("password=wrong", "28P01"),
+        ("user=absent", "28P01"),
+        ("user=bare", "28P01"),
+        ("user=staff password=pin", "28000"),
+        ("dbname=other", "3D000"),
+        ("options='-c absent=1'", "42704"),
+        ("user=teller password=pin options='-c role=admin'", "42501"),
+    ] {
+        assert_eq!(code(attempt(rest).await), state, "{rest}");
+    }
+    let teller = attempt("user=teller password=pin options='-c search_path=a,b'").await.unwrap();
+    teller.batch_execute("SET search_path = c; RESET ALL").await.unwrap();
+    let settings = "SELECT concat_ws(' ', current_user, current_setting('lock_timeout'), current_setting('search_path'))";
+    assert_eq!(teller.query_one(settings, &[]).await.unwrap().get::<_, &str>(0), "teller 3s a,b");
+    assert_eq!(node.server.stats().failed_logins, 3);
+}
+
+#[tokio::test]
+async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
+    let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider())).with_safe_default_protocol_versions().unwrap().with_no_client_auth().with_single_cert(vec![made.cert.der().clone()], key);
+    let tls = Tls { server: Arc::new(server.unwrap()), certificate_pem: made.cert.pem().into(), required: true };
+    let node = Node::writer_with(|config| config.tls = Some(tls));
+    assert_eq!(code(connect(&node.dsn()).await), "28000");
+
+    let root = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&root, made.cert.pem()).unwrap();
+    let dsn = format!("{} sslmode=verify-ca sslrootcert={} channel_binding=require", node.dsn(), root.path().display());
+    let output = psql(&dsn).args(["-tc", "SELECT repeat('x', 999) FROM generate_series(1, 5000)"]).output().await.unwrap();
+    assert_eq!(output.stdout.len(), 5_000_000, "{}", String::from_utf8_lossy(&output.stderr));
+
+    // What is sent in the clear behind a TLS request must not pass for what follows the handshake.
+    let mut raw = Raw::connect(node.server.local_addr()).await;
+    assert_eq!(raw.exchange(&[b"\0\0\0\x08\x04\xd2\x16\x2f\0\0\0\x14\0\x03\0\0user\0admin\0\0".to_vec()]).await, "closed");
+}
+
+#[tokio::test]
+async fn connections_are_bounded() {
+    let node = Node::writer_with(|config| config.max_connections = 2);
+    let (_first, second) = (node.raw().await, node.raw().await);
+    assert_eq!(code(connect(&node.dsn()).await), "53300");
+    drop(second);
+    until(async || connect(&node.dsn()).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_log_in_is_dropped() {
+    let node = Node::writer_with(|config| config.login_timeout = Duration::from_millis(50));
+    for start in [&b""[..], b"\0\0\0\x14\0\x03"] {
+        let mut raw = Raw::connect(node.server.local_addr()).await;
+        assert_eq!(raw.exchange(&[start.to_vec()]).await, "closed");
+    }
+}

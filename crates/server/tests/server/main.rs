@@ -1,0 +1,11 @@
+//! The server as its clients meet it: real sockets, over a volume in memory.
+
+mod bad_input;
+mod extended;
+mod held_replies;
+mod interrupts;
+mod login;
+mod node;
+mod raw;
+mod roles;
+mod scripts;

@@ -1,0 +1,92 @@
+//! A database node for one test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::Engine;
+use ledgerline_engine::testing::MemoryVolume;
+use ledgerline_server::{Config, Server, Superuser};
+use tokio::process::Command;
+use tokio_postgres::{Client, NoTls};
+
+use crate::raw::Raw;
+
+pub const USER: &str = "admin";
+pub const PASSWORD: &str = "correct horse";
+/// Only a broken server takes this long over anything here.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Node {
+    pub volume: Arc<MemoryVolume>,
+    pub engine: Arc<Engine>,
+    pub server: Server,
+}
+
+impl Node {
+    pub fn writer() -> Node {
+        Node::writer_with(|_| {})
+    }
+
+    pub fn writer_with(configure: impl FnOnce(&mut Config)) -> Node {
+        let volume = MemoryVolume::new();
+        Node::start(volume.writer(), volume, configure)
+    }
+
+    pub fn replica(&self) -> Node {
+        Node::start(self.volume.replica(), self.volume.clone(), |_| {})
+    }
+
+    fn start(engine: Arc<Engine>, volume: Arc<MemoryVolume>, configure: impl FnOnce(&mut Config)) -> Node {
+        let superuser = Superuser { name: USER.into(), password: PASSWORD.into() };
+        // With one loop, a reply on one connection shows that the others have had their turn.
+        let mut config = Config { threads: 1, ..Config::new(([127, 0, 0, 1], 0).into(), superuser) };
+        configure(&mut config);
+        Node { server: Server::start(engine.clone(), config).unwrap(), volume, engine }
+    }
+
+    pub fn port(&self) -> u16 {
+        self.server.local_addr().port()
+    }
+
+    pub fn dsn(&self) -> String {
+        format!("host=127.0.0.1 port={} user={USER} password='{PASSWORD}' dbname=ledgerline", self.port())
+    }
+
+    pub async fn client(&self) -> Client {
+        connect(&self.dsn()).await.unwrap()
+    }
+
+    pub async fn raw(&self) -> Raw {
+        Raw::log_in(self.server.local_addr()).await
+    }
+
+    pub async fn until_statements(&self, count: u64) {
+        until(async || self.server.stats().statements >= count).await;
+    }
+}
+
+pub async fn connect(dsn: &str) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(dsn, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+pub fn code<T>(result: Result<T, tokio_postgres::Error>) -> String {
+    let error = result.err().expect("an error");
+    error.code().map_or_else(|| format!("{error:?}"), |state| state.code().to_owned())
+}
+
+pub fn psql(dsn: &str) -> Command {
+    let mut command = Command::new("psql");
+    command.args(["--no-psqlrc", "--no-align", "--no-password", dsn]).env("PGCLIENTENCODING", "UTF8");
+    command
+}
+
+pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let met = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, met).await.expect("the condition never came to hold");
+}

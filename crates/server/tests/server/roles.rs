@@ -1,0 +1,71 @@
+//! Writers and replicas, as clients tell them apart, also when they change places.
+
+use ledgerline_log::port::Compute;
+
+use crate::node::{Node, PASSWORD, USER, code, connect, psql};
+
+async fn writer_and_replica() -> (Node, Node) {
+    let writer = Node::writer();
+    writer.raw().await.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let replica = writer.replica();
+    (writer, replica)
+}
+
+#[tokio::test]
+async fn a_replica_reads_and_refuses_every_write() {
+    let (_writer, replica) = writer_and_replica().await;
+    let mut raw = replica.raw().await;
+    assert_eq!(raw.query("SELECT id FROM t").await, "T, (1), SELECT 1, ready I");
+    assert_eq!(raw.query("SHOW transaction_read_only").await, "T, (on), SHOW, ready I");
+    for write in ["INSERT INTO t VALUES (2)", "DELETE FROM t WHERE false", "SELECT * FROM t FOR UPDATE", "DROP TABLE t", "COPY t FROM STDIN"] {
+        assert_eq!(raw.query(write).await, "ERROR 25006, ready I", "{write}");
+    }
+}
+
+#[tokio::test]
+async fn libpq_finds_the_writer_before_and_after_a_failover() {
+    let (first, second) = writer_and_replica().await;
+    let hosts = format!("host=127.0.0.1,127.0.0.1 port={},{}", first.port(), second.port());
+    let port_of = async |wanted: &str| {
+        let dsn = format!("{hosts} user={USER} password='{PASSWORD}' dbname=ledgerline target_session_attrs={wanted}");
+        let output = psql(&dsn).args(["-c", "\\echo :PORT"]).output().await.unwrap();
+        String::from_utf8(output.stdout).unwrap().trim().parse::<u16>().unwrap()
+    };
+    for (writer, replica) in [(&first, &second), (&second, &first)] {
+        if writer.port() == second.port() {
+            first.volume.promote(&second.engine);
+        }
+        assert_eq!([port_of("read-write").await, port_of("primary").await], [writer.port(); 2]);
+        assert_eq!([port_of("read-only").await, port_of("standby").await], [replica.port(); 2]);
+    }
+}
+
+#[tokio::test]
+async fn open_connections_learn_that_the_roles_have_changed() {
+    let (first, second) = writer_and_replica().await;
+    let (mut demoted, mut promoted) = (first.raw().await, second.raw().await);
+    first.volume.promote(&second.engine);
+    assert_eq!(promoted.query("INSERT INTO t VALUES (2)").await, "INSERT 0 1, in_hot_standby=off, ready I");
+    assert_eq!(demoted.query("SELECT pg_is_in_recovery()").await, "T, (t), SELECT 1, in_hot_standby=on, ready I");
+    assert_eq!(demoted.query("SELECT max(id) FROM t").await, "T, (2), SELECT 1, ready I");
+    assert_eq!(demoted.query("INSERT INTO t VALUES (3)").await, "FATAL 25006, closed");
+}
+
+#[tokio::test]
+async fn a_position_can_be_carried_to_a_replica() {
+    let (writer, replica) = writer_and_replica().await;
+    let (client, reader) = (writer.client().await, replica.client().await);
+    let lsn: String = client.query_one("SHOW ledgerline.lsn", &[]).await.unwrap().get(0);
+    reader.batch_execute(&format!("SET ledgerline.min_lsn = '{lsn}'")).await.unwrap();
+    assert_eq!(code(reader.batch_execute("SET ledgerline.min_lsn = '99/1'").await), "57P03");
+    assert_eq!(code(reader.batch_execute("SET ledgerline.min_lsn = 'soon'").await), "22023");
+}
+
+#[tokio::test]
+async fn a_node_that_is_not_fresh_refuses_statements_and_logins_with_a_retryable_error() {
+    let (writer, _replica) = writer_and_replica().await;
+    let client = writer.client().await;
+    writer.engine.depose();
+    assert_eq!(code(client.batch_execute("SELECT * FROM t").await), "57P03");
+    assert_eq!(code(connect(&writer.dsn()).await), "57P03");
+}

@@ -1,0 +1,33 @@
+//! Each script in tests/scripts must print what it prints on PostgreSQL. `record.sh`, beside them,
+//! writes the expected output from a real server.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use crate::node::{Node, psql};
+
+async fn prints_what_postgresql_prints(name: &str) {
+    let (node, folder) = (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scripts"));
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let status = psql(&node.dsn())
+        .args(["--echo-all", "--tuples-only", "--set=VERBOSITY=sqlstate"])
+        .stdin(std::fs::File::open(folder.join(name).with_extension("sql")).unwrap())
+        .stdout(Stdio::from(output.as_file().try_clone().unwrap()))
+        .stderr(Stdio::from(output.as_file().try_clone().unwrap()))
+        .status();
+    assert!(status.await.unwrap().success());
+    let expected = folder.join(name).with_extension("out");
+    let diff = std::process::Command::new("diff").arg("-U3").args([&expected, output.path()]).output().unwrap();
+    assert!(diff.status.success(), "{}", String::from_utf8_lossy(&diff.stdout));
+}
+
+macro_rules! scripts {
+    ($($name:ident)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            prints_what_postgresql_prints(stringify!($name)).await;
+        }
+    )*};
+}
+
+scripts!(transactions settings cursors copy plpgsql routines triggers);
