@@ -9,6 +9,11 @@ packages=(build-essential pkg-config clang libclang-dev protobuf-compiler postgr
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
     packages+=(postgresql etcd-server chromium curl python3 python3-venv libpq5)
+    # Stock clients, and what examples/ runs on.
+    packages+=(sysbench libpostgresql-jdbc-java)
+    command -v javac >/dev/null || packages+=(default-jdk-headless)
+    command -v go >/dev/null || packages+=(golang-go)
+    command -v npm >/dev/null || packages+=(nodejs npm)
 fi
 
 command -v cargo >/dev/null || { echo "Rust is not installed: see https://rustup.rs" >&2; exit 1; }
@@ -42,4 +47,13 @@ if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requiremen
     python3 -m venv "$root/target/python"
     "$root/target/python/bin/pip" install --quiet --requirement "$wanted"
     cp "$wanted" "$root/target/python/requirements.txt"
+fi
+
+if [[ ${1:-run} == test ]]; then
+    examples=$root/examples
+    if [[ ! -d $examples/node-postgres/node_modules ]]; then
+        echo "Installing with npm: pg"
+        npm install --silent --no-package-lock --prefix "$examples/node-postgres"
+    fi
+    (cd "$examples/pgx" && go mod download)
 fi

@@ -11,7 +11,9 @@ use crate::harness::{Cluster, PATIENCE, query, succeed};
 #[tokio::test(flavor = "multi_thread")]
 async fn pgbench_initialises_and_runs_its_scripts_in_every_protocol_mode() {
     let cluster = Cluster::up("--replicas 0").await;
-    let pgbench = async |flags: &str| succeed(Command::new("pgbench").args(flags.split(' ')).arg(&cluster.dsn)).await;
+    let pgbench = async |flags: &str| {
+        succeed(Command::new("pgbench").args(flags.split(' ')).arg(&cluster.dsn)).await
+    };
     pgbench("-i -I dtGvp").await;
     pgbench("-i -s 2 --foreign-keys").await;
     // simple-update leaves the branches behind, so it comes after the books are checked.
@@ -39,9 +41,14 @@ async fn psql_copies_a_table_to_a_file_and_back_in_each_format() {
     query(&client, create).await.unwrap();
     for format in ["text", "csv", "binary"] {
         let file = format!("'{}' (FORMAT {format})", cluster.site.path(format).display());
-        let steps = ["TRUNCATE b".to_owned(), format!("\\copy a TO {file}"), format!("\\copy b FROM {file}")];
+        let steps = [
+            "TRUNCATE b".to_owned(),
+            format!("\\copy a TO {file}"),
+            format!("\\copy b FROM {file}"),
+        ];
         succeed(cluster.psql().args(steps.iter().flat_map(|step| ["-c", step]))).await;
-        let same = "SELECT count(*), (SELECT count(*) FROM (TABLE a EXCEPT TABLE b) missing) FROM b";
+        let same =
+            "SELECT count(*), (SELECT count(*) FROM (TABLE a EXCEPT TABLE b) missing) FROM b";
         assert_eq!(query(&client, same).await.unwrap(), "50000|0", "{format}");
     }
 }
@@ -52,11 +59,17 @@ async fn sysbench_prepares_and_runs_oltp_read_write() {
     let dsn: tokio_postgres::Config = cluster.dsn.parse().unwrap();
     let sysbench = async |step| {
         let mut sysbench = Command::new("sysbench");
-        sysbench.args("oltp_read_write --db-driver=pgsql --pgsql-host=127.0.0.1 --pgsql-db=ledgerline".split(' '));
+        sysbench.args(
+            "oltp_read_write --db-driver=pgsql --pgsql-host=127.0.0.1 --pgsql-db=ledgerline"
+                .split(' '),
+        );
         sysbench.args("--tables=2 --table-size=10000 --threads=4 --events=400 --time=0".split(' '));
         sysbench.arg(format!("--pgsql-port={}", dsn.get_ports()[0]));
         sysbench.arg(format!("--pgsql-user={}", dsn.get_user().unwrap()));
-        sysbench.arg(format!("--pgsql-password={}", String::from_utf8_lossy(dsn.get_password().unwrap())));
+        sysbench.arg(format!(
+            "--pgsql-password={}",
+            String::from_utf8_lossy(dsn.get_password().unwrap())
+        ));
         succeed(sysbench.arg(step)).await
     };
     sysbench("prepare").await;
@@ -82,7 +95,8 @@ impl Example {
         let mut words = line.split(' ');
         let mut command = Command::new(words.next().unwrap());
         command.args(words).current_dir(examples().join(folder)).env("LEDGERLINE_DSN", dsn);
-        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn();
+        let spawned =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn();
         let mut process = spawned.expect("a driver is not installed; run scripts/setup.sh test");
         Example { folder, done: BufReader::new(process.stdout.take().unwrap()).lines(), process }
     }
@@ -94,7 +108,8 @@ impl Example {
 
     async fn until_done(&mut self, id: usize) {
         loop {
-            let line = tokio::time::timeout(PATIENCE, self.done.next_line()).await.expect(self.folder);
+            let line =
+                tokio::time::timeout(PATIENCE, self.done.next_line()).await.expect(self.folder);
             if line.unwrap().expect(self.folder) == id.to_string() {
                 return;
             }
@@ -107,7 +122,7 @@ async fn four_drivers_make_each_transfer_once_through_a_crash_and_a_switchover()
     let cluster = Cluster::up("--replicas 2").await;
     succeed(cluster.psql().arg("-f").arg(examples().join("schema.sql"))).await;
     let mut drivers = [
-        ("psycopg", "/usr/bin/python3 transfer.py"),
+        ("psycopg", "../../target/python/bin/python transfer.py"),
         ("jdbc", "java -cp /usr/share/java/postgresql.jar Transfer.java"),
         ("pgx", "go run ."),
         ("node-postgres", "node transfer.js"),

@@ -2,6 +2,7 @@
 //! One binary, because each one is slow to link.
 
 mod bad_input;
+mod clients;
 mod console;
 mod doors;
 mod harness;

@@ -25,8 +25,15 @@ async fn a_malformed_or_oversized_frame_closes_only_its_connection_and_undoes_it
         message(b'D', b"X\0"),
     ] {
         let mut raw = node.raw().await;
-        assert_eq!(raw.query("BEGIN; INSERT INTO t VALUES (1)").await, "BEGIN, INSERT 0 1, ready T");
-        assert_eq!(raw.exchange(std::slice::from_ref(&frame)).await, "FATAL 08P01, closed", "{frame:?}");
+        assert_eq!(
+            raw.query("BEGIN; INSERT INTO t VALUES (1)").await,
+            "BEGIN, INSERT 0 1, ready T"
+        );
+        assert_eq!(
+            raw.exchange(std::slice::from_ref(&frame)).await,
+            "FATAL 08P01, closed",
+            "{frame:?}"
+        );
     }
     assert_eq!(bystander.query("SELECT count(*) FROM t").await, "T, (0), SELECT 1, ready I");
 }
@@ -60,7 +67,9 @@ async fn mangled_conversations_never_stop_the_node() {
         bind("p", "s", &["1", "one"]),
         execute("p", 1),
         sync(),
-        query("DO $$ DECLARE a int[]; BEGIN FOR i IN 1..2 LOOP a[i] := i; END LOOP; RAISE '%', a; END $$"),
+        query(
+            "DO $$ DECLARE a int[]; BEGIN FOR i IN 1..2 LOOP a[i] := i; END LOOP; RAISE '%', a; END $$",
+        ),
         query("COPY t FROM STDIN CSV"),
         message(b'd', b"2,\"two\"\n"),
         message(b'c', &[]),
@@ -70,7 +79,11 @@ async fn mangled_conversations_never_stop_the_node() {
         let (mut raw, mut bytes) = (node.raw().await, conversation.concat());
         for _ in 0..random.random_range(1..4) {
             let at = random.random_range(0..bytes.len());
-            bytes[at] = if random.random() { random.random() } else { bytes[random.random_range(0..bytes.len())] };
+            bytes[at] = if random.random() {
+                random.random()
+            } else {
+                bytes[random.random_range(0..bytes.len())]
+            };
         }
         raw.send(&bytes).await;
         _ = raw.stream.shutdown().await;
@@ -91,9 +104,17 @@ async fn bad_sql_gets_its_state_and_a_position_in_characters() {
     ] {
         let error = client.batch_execute(text).await.unwrap_err();
         let error = error.as_db_error().unwrap();
-        assert_eq!((error.code().code(), error.position()), (state, Some(&ErrorPosition::Original(position))));
+        assert_eq!(
+            (error.code().code(), error.position()),
+            (state, Some(&ErrorPosition::Original(position)))
+        );
     }
-    for text in ["LISTEN x", "PREPARE TRANSACTION 'x'", "SET synchronous_commit = off", "COPY (SELECT 1) TO '/x'"] {
+    for text in [
+        "LISTEN x",
+        "PREPARE TRANSACTION 'x'",
+        "SET synchronous_commit = off",
+        "COPY (SELECT 1) TO '/x'",
+    ] {
         assert_eq!(code(client.batch_execute(text).await), "0A000", "{text}");
     }
 }
@@ -102,7 +123,8 @@ async fn bad_sql_gets_its_state_and_a_position_in_characters() {
 async fn endless_recursion_is_an_error() {
     let node = Node::writer();
     let client = node.client().await;
-    let create = "CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN f(n + 1); END'";
+    let create =
+        "CREATE FUNCTION f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN f(n + 1); END'";
     client.batch_execute(create).await.unwrap();
     assert_eq!(code(client.batch_execute("SELECT f(0)").await), "54001");
     let nested = format!("DO $$ {} NULL; {} $$", "BEGIN ".repeat(5000), "END; ".repeat(5000));

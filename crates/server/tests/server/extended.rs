@@ -15,7 +15,8 @@ async fn an_error_skips_to_the_sync_and_undoes_the_pipeline_before_it() {
     let mut raw = node.raw().await;
     raw.query("CREATE TABLE t (id int PRIMARY KEY)").await;
     let insert = || run("INSERT INTO t VALUES (1)");
-    let replies = raw.exchange(&[insert(), insert(), run("SELECT 1"), query("SELECT 2"), sync()]).await;
+    let replies =
+        raw.exchange(&[insert(), insert(), run("SELECT 1"), query("SELECT 2"), sync()]).await;
     assert_eq!(replies, "1, 2, INSERT 0 1, 1, 2, ERROR 23505, ready I");
     assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (0), SELECT 1, ready I");
 }
@@ -25,10 +26,18 @@ async fn a_portal_gives_its_rows_in_turns_until_its_transaction_ends() {
     let node = Node::writer();
     let mut raw = node.raw().await;
     raw.query("BEGIN").await;
-    let open = [parse("s", "SELECT generate_series(1, $1::int)"), bind("p", "s", &["5"]), execute("p", 2), sync()];
+    let open = [
+        parse("s", "SELECT generate_series(1, $1::int)"),
+        bind("p", "s", &["5"]),
+        execute("p", 2),
+        sync(),
+    ];
     assert_eq!(raw.exchange(&open).await, "1, 2, (1), (2), s, ready T");
     assert_eq!(raw.query("FETCH p").await, "T, (3), FETCH 1, ready T");
-    assert_eq!(raw.exchange(&[execute("p", 9), execute("p", 9), sync()]).await, "(4), (5), SELECT 2, SELECT 0, ready T");
+    assert_eq!(
+        raw.exchange(&[execute("p", 9), execute("p", 9), sync()]).await,
+        "(4), (5), SELECT 2, SELECT 0, ready T"
+    );
     raw.query("COMMIT").await;
     assert_eq!(raw.exchange(&[execute("p", 0), sync()]).await, "ERROR 34000, ready I");
 }
@@ -49,7 +58,10 @@ async fn mistakes_in_well_formed_messages_leave_the_connection_open() {
     ] {
         assert_eq!(raw.exchange(&[mistake, sync()]).await, format!("ERROR {state}, ready I"));
     }
-    assert_eq!(raw.exchange(&[run(""), message(b'C', b"Sabsent\0"), sync()]).await, "1, 2, I, 3, ready I");
+    assert_eq!(
+        raw.exchange(&[run(""), message(b'C', b"Sabsent\0"), sync()]).await,
+        "1, 2, I, 3, ready I"
+    );
 }
 
 #[tokio::test]
@@ -58,7 +70,10 @@ async fn a_prepared_statement_follows_another_sessions_ddl() {
     let (client, other) = (node.client().await, node.client().await);
     other.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)").await.unwrap();
     let select = client.prepare("SELECT * FROM t WHERE n > $1").await.unwrap();
-    other.batch_execute("DROP TABLE t; CREATE TABLE t (n int); INSERT INTO t VALUES (2)").await.unwrap();
+    other
+        .batch_execute("DROP TABLE t; CREATE TABLE t (n int); INSERT INTO t VALUES (2)")
+        .await
+        .unwrap();
     assert_eq!(client.query_one(&select, &[&0]).await.unwrap().get::<_, i32>(0), 2);
     other.batch_execute("ALTER TABLE t ADD m int").await.unwrap();
     assert_eq!(code(client.query(&select, &[&0]).await), "0A000");
@@ -87,10 +102,14 @@ async fn sessions_share_no_plan_across_roles_paths_or_time_zones() {
 async fn calls_and_cursors_take_parameters() {
     let node = Node::writer();
     let client = node.client().await;
-    let create = "CREATE PROCEDURE twice(INOUT n bigint) LANGUAGE plpgsql AS 'BEGIN n := n * 2; END'";
+    let create =
+        "CREATE PROCEDURE twice(INOUT n bigint) LANGUAGE plpgsql AS 'BEGIN n := n * 2; END'";
     client.batch_execute(create).await.unwrap();
     assert_eq!(client.query_one("CALL twice($1)", &[&21i64]).await.unwrap().get::<_, i64>("n"), 42);
-    client.execute("DECLARE c CURSOR WITH HOLD FOR SELECT $1::text AS word", &[&"kept"]).await.unwrap();
+    client
+        .execute("DECLARE c CURSOR WITH HOLD FOR SELECT $1::text AS word", &[&"kept"])
+        .await
+        .unwrap();
     assert_eq!(client.query_one("FETCH c", &[]).await.unwrap().get::<_, &str>("word"), "kept");
 }
 
@@ -101,13 +120,18 @@ async fn binary_copy_goes_in_and_comes_out() {
     let (client, types) = (node.client().await, [Type::INT8, Type::TEXT]);
     let word = |id: i64| (id % 3 > 0).then(|| format!("word\t{id}"));
     client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, word text)").await.unwrap();
-    let mut writer = pin!(BinaryCopyInWriter::new(client.copy_in("COPY t FROM STDIN BINARY").await.unwrap(), &types));
+    let mut writer = pin!(BinaryCopyInWriter::new(
+        client.copy_in("COPY t FROM STDIN BINARY").await.unwrap(),
+        &types
+    ));
     for id in 0..ROWS {
         writer.as_mut().write(&[&id, &word(id)]).await.unwrap();
     }
     assert_eq!(writer.finish().await.unwrap(), ROWS as u64);
-    let rows = BinaryCopyOutStream::new(client.copy_out("COPY t TO STDOUT BINARY").await.unwrap(), &types);
-    let rows: Vec<(i64, Option<String>)> = rows.map_ok(|row| (row.get(0), row.get(1))).try_collect().await.unwrap();
+    let rows =
+        BinaryCopyOutStream::new(client.copy_out("COPY t TO STDOUT BINARY").await.unwrap(), &types);
+    let rows: Vec<(i64, Option<String>)> =
+        rows.map_ok(|row| (row.get(0), row.get(1))).try_collect().await.unwrap();
     assert!(rows.into_iter().eq((0..ROWS).map(|id| (id, word(id)))));
 }
 
@@ -116,8 +140,12 @@ async fn a_failed_copy_leaves_nothing_and_the_rest_of_its_data_is_ignored() {
     let node = Node::writer();
     let mut raw = node.raw().await;
     raw.query("CREATE TABLE t (id int)").await;
-    let (start, data) = (|| query("COPY t FROM STDIN"), |text: &str| message(b'd', text.as_bytes()));
-    assert_eq!(raw.exchange(&[start(), data("1\n"), message(b'f', b"no\0")]).await, "G, ERROR 57014, ready I");
+    let (start, data) =
+        (|| query("COPY t FROM STDIN"), |text: &str| message(b'd', text.as_bytes()));
+    assert_eq!(
+        raw.exchange(&[start(), data("1\n"), message(b'f', b"no\0")]).await,
+        "G, ERROR 57014, ready I"
+    );
     let bad = [start(), data("1\nx\n"), data("3\n"), message(b'c', &[])];
     assert_eq!(raw.exchange(&bad).await, "G, ERROR 22P02, ready I");
     assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (0), SELECT 1, ready I");

@@ -16,7 +16,11 @@ impl Stalled {
     async fn with_clients(count: usize) -> Stalled {
         let node = Node::writer();
         let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
-        committer.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10), (2, 20)").await;
+        committer
+            .query(
+                "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10), (2, 20)",
+            )
+            .await;
         for _ in 0..count {
             clients.push(node.raw().await);
         }
@@ -51,7 +55,10 @@ async fn every_kind_of_reply_waits_for_the_commit_that_it_shows() {
         ("INSERT INTO t VALUES (3, 0) ON CONFLICT DO NOTHING", "INSERT 0 0"),
         ("UPDATE t SET n = n WHERE id = 1 RETURNING n", "T, (11), UPDATE 1"),
         ("COPY t TO STDOUT", "H, d, d, c, COPY 2"),
-        ("DO $$ BEGIN RAISE NOTICE '%', (SELECT n FROM t WHERE id = 1); END $$", "NOTICE 00000, DO"),
+        (
+            "DO $$ BEGIN RAISE NOTICE '%', (SELECT n FROM t WHERE id = 1); END $$",
+            "NOTICE 00000, DO",
+        ),
     ];
     for in_block in [false, true] {
         let mut stalled = Stalled::with_clients(cases.len()).await;
@@ -76,7 +83,9 @@ async fn every_kind_of_reply_waits_for_the_commit_that_it_shows() {
 #[tokio::test]
 async fn a_flush_does_not_let_rows_out_early() {
     let mut stalled = Stalled::with_clients(1).await;
-    stalled.expect_held(0, &[run("SELECT n FROM t WHERE id = 1"), message(b'H', &[])].concat()).await;
+    stalled
+        .expect_held(0, &[run("SELECT n FROM t WHERE id = 1"), message(b'H', &[])].concat())
+        .await;
 }
 
 #[tokio::test]
@@ -115,7 +124,9 @@ async fn held_replies_do_not_stop_pipelined_requests_and_keep_their_order() {
 async fn a_connection_stops_running_requests_once_it_holds_enough() {
     let mut stalled = Stalled::with_clients(1).await;
     let before = stalled.node.server.stats().statements;
-    stalled.clients[0].send(&query("SELECT repeat('x', 10000 + n) FROM t WHERE id = 1").repeat(200)).await;
+    stalled.clients[0]
+        .send(&query("SELECT repeat('x', 10000 + n) FROM t WHERE id = 1").repeat(200))
+        .await;
     stalled.node.until_statements(before + 10).await;
     for _ in 0..200 {
         stalled.probe.query("").await;
@@ -133,7 +144,10 @@ async fn a_cancel_never_reports_an_ordered_commit_as_failed() {
     stalled.committer.cancel(stalled.committer.key).await;
     assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
     stalled.node.volume.set_stalled(false);
-    assert_eq!(stalled.probe.query("SELECT n FROM t WHERE id = 3").await, "T, (30), SELECT 1, ready I");
+    assert_eq!(
+        stalled.probe.query("SELECT n FROM t WHERE id = 3").await,
+        "T, (30), SELECT 1, ready I"
+    );
 }
 
 #[tokio::test]
@@ -149,7 +163,8 @@ async fn a_deposed_writer_shows_nothing_of_what_was_lost() {
     let mut stalled = Stalled::with_clients(2).await;
     stalled.expect_held(0, &query("SELECT n FROM t WHERE id = 1")).await;
     // The read comes first, but the commit behind it decides what may be said.
-    let read_then_write = [query("SELECT n FROM t WHERE id = 1"), query("INSERT INTO t VALUES (4, 40)")];
+    let read_then_write =
+        [query("SELECT n FROM t WHERE id = 1"), query("INSERT INTO t VALUES (4, 40)")];
     stalled.clients[1].send(&read_then_write.concat()).await;
     until(async || stalled.node.engine.stats().commits_in_flight == 2).await;
 
@@ -159,7 +174,10 @@ async fn a_deposed_writer_shows_nothing_of_what_was_lost() {
     assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
     assert_eq!(stalled.clients[0].replies().await, "FATAL 40001, closed");
     assert_eq!(stalled.clients[1].replies().await, "FATAL 08007, closed");
-    assert_eq!(successor.raw().await.query("SELECT sum(n) FROM t").await, "T, (30), SELECT 1, ready I");
+    assert_eq!(
+        successor.raw().await.query("SELECT sum(n) FROM t").await,
+        "T, (30), SELECT 1, ready I"
+    );
 }
 
 #[tokio::test]

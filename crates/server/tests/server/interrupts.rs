@@ -54,7 +54,8 @@ async fn an_idle_transaction_is_ended_and_its_locks_freed() {
     let node = Node::writer();
     let (mut idle, mut other) = (node.raw().await, node.raw().await);
     other.query("CREATE TABLE t (id int PRIMARY KEY)").await;
-    idle.query("SET idle_in_transaction_session_timeout = 20; BEGIN; INSERT INTO t VALUES (1)").await;
+    idle.query("SET idle_in_transaction_session_timeout = 20; BEGIN; INSERT INTO t VALUES (1)")
+        .await;
     assert_eq!(other.query("INSERT INTO t VALUES (1)").await, "INSERT 0 1, ready I");
     assert_eq!(idle.replies().await, "FATAL 25P03, closed");
     other.query("SET idle_session_timeout = 20").await;
@@ -68,7 +69,10 @@ async fn a_deadlocks_victim_frees_its_locks_before_it_rolls_back() {
     first.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
     first.query("BEGIN; DELETE FROM t WHERE id = 1").await;
     second.query("BEGIN; DELETE FROM t WHERE id = 2").await;
-    let both = tokio::join!(first.query("DELETE FROM t WHERE id = 2"), second.query("DELETE FROM t WHERE id = 1"));
+    let both = tokio::join!(
+        first.query("DELETE FROM t WHERE id = 2"),
+        second.query("DELETE FROM t WHERE id = 1")
+    );
     let mut replies = <[String; 2]>::from(both);
     replies.sort();
     assert_eq!(replies, ["DELETE 1, ready T", "ERROR 40P01, ready E"]);
@@ -82,7 +86,12 @@ async fn a_waiter_shows_in_the_views_and_only_its_peers_can_see_or_stop_it() {
     admin.query("CREATE ROLE guest; SELECT pg_advisory_lock(7)").await;
     waiter.send(&query("SELECT pg_advisory_lock(7)")).await;
     until_seen(&mut admin, pid, "wait_event = 'advisory' AND query LIKE '%lock(7)'").await;
-    assert!(admin.query("SELECT pid FROM pg_locks WHERE objid = 7 AND NOT granted").await.contains(&format!("({pid})")));
+    assert!(
+        admin
+            .query("SELECT pid FROM pg_locks WHERE objid = 7 AND NOT granted")
+            .await
+            .contains(&format!("({pid})"))
+    );
 
     let terminate = format!("SELECT pg_terminate_backend({pid})");
     admin.query("SET ROLE guest").await;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::real::crypto_provider;
 use ledgerline_server::Tls;
 use rustls::pki_types::PrivateKeyDer;
 
@@ -38,20 +39,40 @@ async fn only_a_login_role_with_its_password_gets_in() {
 async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
-    let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider())).with_safe_default_protocol_versions().unwrap().with_no_client_auth().with_single_cert(vec![made.cert.der().clone()], key);
-    let tls = Tls { server: Arc::new(server.unwrap()), certificate_pem: made.cert.pem().into(), required: true };
+    let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![made.cert.der().clone()], key);
+    let tls = Tls {
+        server: Arc::new(server.unwrap()),
+        certificate_pem: made.cert.pem().into(),
+        required: true,
+    };
     let node = Node::writer_with(|config| config.tls = Some(tls));
     assert_eq!(code(connect(&node.dsn()).await), "28000");
 
     let root = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&root, made.cert.pem()).unwrap();
-    let dsn = format!("{} sslmode=verify-ca sslrootcert={} channel_binding=require", node.dsn(), root.path().display());
-    let output = psql(&dsn).args(["-tc", "SELECT repeat('x', 999) FROM generate_series(1, 5000)"]).output().await.unwrap();
+    let dsn = format!(
+        "{} sslmode=verify-ca sslrootcert={} channel_binding=require",
+        node.dsn(),
+        root.path().display()
+    );
+    let output = psql(&dsn)
+        .args(["-tc", "SELECT repeat('x', 999) FROM generate_series(1, 5000)"])
+        .output()
+        .await
+        .unwrap();
     assert_eq!(output.stdout.len(), 5_000_000, "{}", String::from_utf8_lossy(&output.stderr));
 
     // What is sent in the clear behind a TLS request must not pass for what follows the handshake.
     let mut raw = Raw::connect(node.server.local_addr()).await;
-    assert_eq!(raw.exchange(&[b"\0\0\0\x08\x04\xd2\x16\x2f\0\0\0\x14\0\x03\0\0user\0admin\0\0".to_vec()]).await, "closed");
+    assert_eq!(
+        raw.exchange(&[b"\0\0\0\x08\x04\xd2\x16\x2f\0\0\0\x14\0\x03\0\0user\0admin\0\0".to_vec()])
+            .await,
+        "closed"
+    );
 }
 
 #[tokio::test]

@@ -36,10 +36,15 @@ impl Node {
         Node::start(self.volume.replica(), self.volume.clone(), |_| {})
     }
 
-    fn start(engine: Arc<Engine>, volume: Arc<MemoryVolume>, configure: impl FnOnce(&mut Config)) -> Node {
+    fn start(
+        engine: Arc<Engine>,
+        volume: Arc<MemoryVolume>,
+        configure: impl FnOnce(&mut Config),
+    ) -> Node {
         let superuser = Superuser { name: USER.into(), password: PASSWORD.into() };
         // With one loop, a reply on one connection shows that the others have had their turn.
-        let mut config = Config { threads: 1, ..Config::new(([127, 0, 0, 1], 0).into(), superuser) };
+        let mut config =
+            Config { threads: 1, ..Config::new(([127, 0, 0, 1], 0).into(), superuser) };
         configure(&mut config);
         Node { server: Server::start(engine.clone(), config).unwrap(), volume, engine }
     }
@@ -49,7 +54,10 @@ impl Node {
     }
 
     pub fn dsn(&self) -> String {
-        format!("host=127.0.0.1 port={} user={USER} password='{PASSWORD}' dbname=ledgerline", self.port())
+        format!(
+            "host=127.0.0.1 port={} user={USER} password='{PASSWORD}' dbname=ledgerline",
+            self.port()
+        )
     }
 
     pub async fn client(&self) -> Client {
@@ -78,7 +86,9 @@ pub fn code<T>(result: Result<T, tokio_postgres::Error>) -> String {
 
 pub fn psql(dsn: &str) -> Command {
     let mut command = Command::new("psql");
-    command.args(["--no-psqlrc", "--no-align", "--no-password", dsn]).env("PGCLIENTENCODING", "UTF8");
+    command
+        .args(["--no-psqlrc", "--no-align", "--no-password", dsn])
+        .env("PGCLIENTENCODING", "UTF8");
     command
 }
 

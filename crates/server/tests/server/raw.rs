@@ -32,7 +32,9 @@ pub fn parse(name: &str, text: &str) -> Vec<u8> {
 pub fn bind(portal: &str, statement: &str, params: &[&str]) -> Vec<u8> {
     let mut body = format!("{portal}\0{statement}\0\0\0").into_bytes();
     body.extend((params.len() as u16).to_be_bytes());
-    body.extend(params.iter().flat_map(|it| [&(it.len() as u32).to_be_bytes(), it.as_bytes()].concat()));
+    body.extend(
+        params.iter().flat_map(|it| [&(it.len() as u32).to_be_bytes(), it.as_bytes()].concat()),
+    );
     message(b'B', &[&body[..], &[0, 0]].concat())
 }
 
@@ -136,7 +138,9 @@ impl Raw {
 
     /// Asks the kernel, which on loopback has all that the server has written.
     pub fn is_silent(&self) -> bool {
-        let peeked = socket2::SockRef::from(&self.stream).peek(&mut [std::mem::MaybeUninit::uninit()]);
-        self.input.is_empty() && peeked.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        let peeked =
+            socket2::SockRef::from(&self.stream).peek(&mut [std::mem::MaybeUninit::uninit()]);
+        self.input.is_empty()
+            && peeked.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
     }
 }

@@ -17,7 +17,13 @@ async fn a_replica_reads_and_refuses_every_write() {
     let mut raw = replica.raw().await;
     assert_eq!(raw.query("SELECT id FROM t").await, "T, (1), SELECT 1, ready I");
     assert_eq!(raw.query("SHOW transaction_read_only").await, "T, (on), SHOW, ready I");
-    for write in ["INSERT INTO t VALUES (2)", "DELETE FROM t WHERE false", "SELECT * FROM t FOR UPDATE", "DROP TABLE t", "COPY t FROM STDIN"] {
+    for write in [
+        "INSERT INTO t VALUES (2)",
+        "DELETE FROM t WHERE false",
+        "SELECT * FROM t FOR UPDATE",
+        "DROP TABLE t",
+        "COPY t FROM STDIN",
+    ] {
         assert_eq!(raw.query(write).await, "ERROR 25006, ready I", "{write}");
     }
 }
@@ -27,7 +33,9 @@ async fn libpq_finds_the_writer_before_and_after_a_failover() {
     let (first, second) = writer_and_replica().await;
     let hosts = format!("host=127.0.0.1,127.0.0.1 port={},{}", first.port(), second.port());
     let port_of = async |wanted: &str| {
-        let dsn = format!("{hosts} user={USER} password='{PASSWORD}' dbname=ledgerline target_session_attrs={wanted}");
+        let dsn = format!(
+            "{hosts} user={USER} password='{PASSWORD}' dbname=ledgerline target_session_attrs={wanted}"
+        );
         let output = psql(&dsn).args(["-c", "\\echo :PORT"]).output().await.unwrap();
         String::from_utf8(output.stdout).unwrap().trim().parse::<u16>().unwrap()
     };
@@ -45,8 +53,14 @@ async fn open_connections_learn_that_the_roles_have_changed() {
     let (first, second) = writer_and_replica().await;
     let (mut demoted, mut promoted) = (first.raw().await, second.raw().await);
     first.volume.promote(&second.engine);
-    assert_eq!(promoted.query("INSERT INTO t VALUES (2)").await, "INSERT 0 1, in_hot_standby=off, ready I");
-    assert_eq!(demoted.query("SELECT pg_is_in_recovery()").await, "T, (t), SELECT 1, in_hot_standby=on, ready I");
+    assert_eq!(
+        promoted.query("INSERT INTO t VALUES (2)").await,
+        "INSERT 0 1, in_hot_standby=off, ready I"
+    );
+    assert_eq!(
+        demoted.query("SELECT pg_is_in_recovery()").await,
+        "T, (t), SELECT 1, in_hot_standby=on, ready I"
+    );
     assert_eq!(demoted.query("SELECT max(id) FROM t").await, "T, (2), SELECT 1, ready I");
     assert_eq!(demoted.query("INSERT INTO t VALUES (3)").await, "FATAL 25006, closed");
 }

@@ -7,7 +7,8 @@ use std::process::Stdio;
 use crate::node::{Node, psql};
 
 async fn prints_what_postgresql_prints(name: &str) {
-    let (node, folder) = (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scripts"));
+    let (node, folder) =
+        (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scripts"));
     let output = tempfile::NamedTempFile::new().unwrap();
     let status = psql(&node.dsn())
         .args(["--echo-all", "--tuples-only", "--set=VERBOSITY=sqlstate"])
@@ -17,7 +18,11 @@ async fn prints_what_postgresql_prints(name: &str) {
         .status();
     assert!(status.await.unwrap().success());
     let expected = folder.join(name).with_extension("out");
-    let diff = std::process::Command::new("diff").arg("-U3").args([&expected, output.path()]).output().unwrap();
+    let diff = std::process::Command::new("diff")
+        .arg("-U3")
+        .args([&expected, output.path()])
+        .output()
+        .unwrap();
     assert!(diff.status.success(), "{}", String::from_utf8_lossy(&diff.stdout));
 }
 
