@@ -4,6 +4,7 @@
 mod bad_input;
 mod clients;
 mod console;
+mod differential;
 mod doors;
 mod harness;
 mod main_job;

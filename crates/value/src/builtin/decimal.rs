@@ -94,7 +94,7 @@ fn width_bucket([value, from, to]: [&Numeric; 3], count: i64) -> Result<Value> {
     } else if value.cmp(to) != direction {
         Numeric::from(count + 1)
     } else {
-        value.sub(from)?.mul(&count.into())?.div(&to.sub(from)?)?.add(&Numeric::ONE)?.floor()?
+        value.sub(from)?.mul(&count.into())?.div_whole(&to.sub(from)?)?.add(&Numeric::ONE)?
     };
     bucket.to_int::<i32>("integer").map(Value::from)
 }

@@ -14,12 +14,7 @@ pub(super) fn register(r: &mut Registry) {
                 Ok(extract(&cx.time_zone, a.str(0)?, &a[1])?.into())
             }),
             (format!("date_part(text, {ty}) float8"), |cx, a| {
-                let value = if let Value::Date(days) = a[1] {
-                    Value::Timestamp(midnight(days)?)
-                } else {
-                    a[1].clone()
-                };
-                Ok(extract(&cx.time_zone, a.str(0)?, &value)?.map(|number| number.to_f64()).into())
+                Ok(date_part(&cx.time_zone, a.str(0)?, &a[1])?.into())
             }),
         ];
         for (declaration, body) in forms {
@@ -33,7 +28,8 @@ pub(super) fn register(r: &mut Registry) {
         truncate(a, &TimeZone::UTC).map(Value::Timestamp)
     });
     r.scalar("date_trunc(text, timestamptz, text?) timestamptz", |cx, a| {
-        let zone = a.optional_str(2).map(TimeZone::lookup).transpose()?;
+        let finite = is_finite(a.micros(1)?);
+        let zone = a.optional_str(2).filter(|_| finite).map(TimeZone::lookup).transpose()?;
         truncate(a, zone.as_ref().unwrap_or(&cx.time_zone)).map(Value::TimestampTz)
     })
     .stable();
@@ -92,6 +88,27 @@ fn extract(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<Numeric>
         _ => return Err(value.mistyped()),
     };
     field.map(Some).ok_or_else(|| refused(name))
+}
+
+/// `extract` as a float. Fractions of seconds are summed in PostgreSQL's order, to round alike.
+fn date_part(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<f64>> {
+    Ok(match (Unit::parse(name), value) {
+        (_, Value::Date(days)) => {
+            return date_part(zone, name, &Value::Timestamp(midnight(*days)?));
+        }
+        (Some(Unit::Epoch), Value::Interval(Interval { months, days, micros })) => {
+            let parts = [(months / 12, 365.25), (months % 12, 30.0), (*days, 1.0)];
+            Some(parts.iter().fold(*micros as f64 / 1e6, |sum, (count, days)| {
+                sum + f64::from(*count) * days * 86_400.0
+            }))
+        }
+        (Some(unit @ (Unit::Second | Unit::Millisecond)), _) => {
+            let length = if unit == Unit::Second { 1e6 } else { 1e3 };
+            let micros = extract(zone, "microseconds", value)?.map(|micros| micros.to_f64());
+            micros.map(|micros| (micros - micros % 1e6) / length + micros % 1e6 / length)
+        }
+        _ => extract(zone, name, value)?.map(|number| number.to_f64()),
+    })
 }
 
 fn of_timestamp(unit: Unit, local: i64) -> Result<Option<Numeric>> {

@@ -18,11 +18,9 @@ pub(super) fn parse_int(ty: &Type, text: &str) -> Result<i64> {
     }
     // Digits that overflow are reported before any rubbish after them.
     let digits = split_sign(trimmed).1;
-    let digits = &digits[..digits.bytes().take_while(u8::is_ascii_digit).count()];
-    if digits.is_empty()
-        || digits.parse::<i64>().is_ok_and(|value| range.contains(&value))
-            && digits != split_sign(trimmed).1
-    {
+    let (digits, rubbish) = digits.split_at(digits.bytes().take_while(u8::is_ascii_digit).count());
+    let fits = digits.parse::<i64>().is_ok_and(|value| range.contains(&value) || !ty.is_integer());
+    if digits.is_empty() || (fits && !rubbish.is_empty()) {
         return Err(bad_syntax(ty, text));
     }
     bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}")

@@ -1,0 +1,155 @@
+//! Generated statements, sent to both servers: no row, type or SQLSTATE may differ.
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio_postgres::Client;
+
+use super::Servers;
+use super::client::{Format, connect_in, run};
+use super::expression::Expressions;
+use super::query::{Queries, SCHEMA};
+
+/// Each has its own seed, connections and schema.
+const STREAMS: u64 = 4;
+const EXPRESSIONS_PER_STREAM: usize = 25_000;
+const QUERIES_PER_STREAM: usize = 4000;
+/// Refusing with 0A000 is allowed, but must not become a way to pass.
+const MAX_REFUSED_PER_THOUSAND: usize = 2;
+const MAX_REPORTED: usize = 40;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expressions_give_what_postgresql_gives() {
+    let (servers, expressions) = (Servers::start().await, Expressions::new());
+    let streams = (0..STREAMS).map(async |stream| {
+        let (mut pair, mut rng) = Pair::open(&servers, stream).await;
+        let zone = if stream % 2 == 0 { "UTC" } else { "America/New_York" };
+        pair.set_up(&format!("SET TIME ZONE '{zone}'")).await;
+        while pair.sent < EXPRESSIONS_PER_STREAM {
+            // Which of two faults is reported is not defined, so none is built on a part that fails.
+            for part in expressions.any(&mut rng).parts() {
+                if pair.compare(&format!("SELECT {part}"), true).await != Verdict::SameRows {
+                    break;
+                }
+            }
+        }
+        pair
+    });
+    conclude(join_all(streams).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_and_writes_give_what_postgresql_gives() {
+    let servers = Servers::start().await;
+    let streams = (0..STREAMS).map(async |stream| {
+        let (mut pair, rng) = Pair::open(&servers, stream).await;
+        pair.set_up(SCHEMA).await;
+        let mut queries = Queries::new(rng);
+        while pair.sent < QUERIES_PER_STREAM {
+            let statement = queries.statement();
+            match pair.compare(&statement.sql, statement.ordered).await {
+                Verdict::SameRows => {}
+                // The tables may differ from here on, and then every answer would.
+                Verdict::Different
+                    if ["INSERT", "UPDATE", "DELETE"]
+                        .iter()
+                        .any(|verb| statement.sql.starts_with(verb)) =>
+                {
+                    break;
+                }
+                _ => {
+                    pair.compare("ROLLBACK", false).await;
+                }
+            }
+        }
+        pair
+    });
+    conclude(join_all(streams).await);
+}
+
+#[derive(PartialEq)]
+enum Verdict {
+    SameRows,
+    SameError,
+    Refused,
+    Different,
+}
+
+struct Pair {
+    ours: Client,
+    theirs: Client,
+    sent: usize,
+    failed: usize,
+    refused: Vec<String>,
+    differences: Vec<String>,
+}
+
+impl Pair {
+    /// `DIFFERENTIAL_SEED` picks other statements than the usual ones.
+    async fn open(servers: &Servers, stream: u64) -> (Pair, SmallRng) {
+        let seed: u64 =
+            std::env::var("DIFFERENTIAL_SEED").map_or(0, |seed| seed.parse().expect("a number"));
+        let schema = format!("stream_{stream}");
+        let (ours, theirs) = (
+            connect_in(&servers.ours(), &schema).await,
+            connect_in(&servers.theirs(), &schema).await,
+        );
+        let pair =
+            Pair { ours, theirs, sent: 0, failed: 0, refused: Vec::new(), differences: Vec::new() };
+        (pair, SmallRng::seed_from_u64(seed * STREAMS + stream))
+    }
+
+    async fn set_up(&self, sql: &str) {
+        for client in [&self.theirs, &self.ours] {
+            client.batch_execute(sql).await.expect("the set-up");
+        }
+    }
+
+    async fn compare(&mut self, sql: &str, ordered: bool) -> Verdict {
+        self.sent += 1;
+        let format = if self.sent.is_multiple_of(4) { Format::Binary } else { Format::Text };
+        let (mut ours, mut theirs) =
+            tokio::join!(run(&self.ours, sql, format), run(&self.theirs, sql, format));
+        if !ordered {
+            [&mut ours, &mut theirs].into_iter().flatten().for_each(|answer| answer.rows.sort());
+        }
+        match &ours {
+            Ok(_) if ours == theirs => Verdict::SameRows,
+            Err(_) if ours == theirs => {
+                self.failed += 1;
+                Verdict::SameError
+            }
+            Err(failure) if failure.state == "0A000" => {
+                self.refused.push(failure.message.clone());
+                Verdict::Refused
+            }
+            _ => {
+                let (ours, theirs) = (format!("{ours:?}"), format!("{theirs:?}"));
+                self.differences
+                    .push(format!("{sql}\n  Ledgerline: {ours:.600}\n  PostgreSQL: {theirs:.600}"));
+                Verdict::Different
+            }
+        }
+    }
+}
+
+fn conclude(pairs: Vec<Pair>) {
+    let (sent, failed) =
+        pairs.iter().fold((0, 0), |sum, pair| (sum.0 + pair.sent, sum.1 + pair.failed));
+    let mut refused: Vec<_> = pairs.iter().flat_map(|pair| pair.refused.clone()).collect();
+    let mut differences: Vec<_> = pairs.into_iter().flat_map(|pair| pair.differences).collect();
+    let (refusals, different) = (refused.len(), differences.len());
+    println!(
+        "{sent} statements: {failed} failed alike, {refusals} were refused, {different} differed"
+    );
+
+    differences.sort_by_key(String::len);
+    differences.truncate(MAX_REPORTED);
+    assert!(different == 0, "the shortest differences:\n{}", differences.join("\n"));
+    refused.sort();
+    refused.dedup();
+    assert!(
+        refusals * 1000 <= sent * MAX_REFUSED_PER_THOUSAND,
+        "too many were refused: {refused:#?}"
+    );
+}
