@@ -6,6 +6,8 @@ use ledgerline_engine::{Error, Isolation, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
 use crate::catalog::{Catalog, CatalogCache, Namer, SearchPath};
+use crate::exec::Scratch;
+use crate::table::ForeignKeys;
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
 pub struct Context {
@@ -29,12 +31,43 @@ pub struct ExecState {
     /// Set by the executor while it calls a stable or immutable function, whose statements read
     /// with their caller's snapshot and may not write.
     pub pinned: Option<Snapshot>,
+    pub(crate) foreign_keys: ForeignKeys,
+    /// In rows scanned, since the task last yielded or the transaction began.
+    work: usize,
+    /// Each statement that may have a scan open holds a clone.
+    open: Arc<()>,
+    #[allow(clippy::vec_box, reason = "they are moved in and out for every statement")]
+    scratch: Vec<Box<Scratch>>,
 }
 
 impl ExecState {
     /// Forgets the transaction that has ended.
     pub fn reset(&mut self) {
         self.pinned = None;
+        self.work = 0;
+        self.foreign_keys.end_transaction();
+    }
+
+    pub(crate) fn open_statement(&self) -> Arc<()> {
+        self.open.clone()
+    }
+
+    pub(crate) fn open_statements(&self) -> usize {
+        Arc::strong_count(&self.open) - 1
+    }
+
+    #[inline]
+    pub(crate) fn take_scratch(&mut self) -> Box<Scratch> {
+        self.scratch.pop().unwrap_or_default()
+    }
+
+    #[inline]
+    pub(crate) fn return_scratch(&mut self, mut scratch: Box<Scratch>) {
+        /// Statements seldom nest more deeply.
+        const MOST_KEPT: usize = 4;
+        if scratch.tidy() && self.scratch.len() < MOST_KEPT {
+            self.scratch.push(scratch);
+        }
     }
 }
 
@@ -86,15 +119,28 @@ impl Context {
         aside.rollback().wait().await.sql()
     }
 
-    /// Checks the foreign keys that were put off. Call before committing.
-    pub async fn check_deferred(&mut self) -> Result<()> {
-        Ok(())
-    }
-
     /// Lets other tasks run if this one has had its turn, and notices a cancel. Call it once for
     /// each pass of any loop that a client can make long.
+    #[inline]
     pub async fn breathe(&mut self) -> Result<()> {
-        Ok(())
+        /// A pass is taken to cost as much as writing a row.
+        const PASS_ROWS: usize = 16;
+        self.spend(PASS_ROWS).await
+    }
+
+    /// The same, for work that is counted in rows scanned. It is counted and not timed, so that a
+    /// short transaction never yields while it holds a lock, however long the machine stalled it.
+    #[inline]
+    pub(crate) async fn spend(&mut self, rows: usize) -> Result<()> {
+        /// Some 100 µs.
+        const TURN_ROWS: usize = 4096;
+        self.exec.work += rows;
+        if self.exec.work < TURN_ROWS {
+            return Ok(());
+        }
+        self.exec.work = 0;
+        tokio::task::yield_now().await;
+        self.session.check_interrupt()
     }
 }
 

@@ -1,11 +1,16 @@
 //! SQL over the engine's transactions: parser, binder, planner, executor, catalog, PL/pgSQL and
 //! sessions. README.md follows a statement through them.
 
+mod bind;
 pub mod catalog;
 mod context;
 mod copy;
 pub mod ddl;
+mod exec;
+mod expr;
+mod logical;
 pub mod parse;
+mod plan;
 mod routine;
 mod rows;
 mod scalar;

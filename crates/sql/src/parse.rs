@@ -130,6 +130,13 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     }
 }
 
+/// Runs one level of a recursive pass, on a new segment of stack if this one is nearly used up.
+#[inline]
+pub(crate) fn with_stack<T>(pass: impl FnOnce() -> T) -> T {
+    const RED_ZONE: usize = if cfg!(debug_assertions) { 1 << 20 } else { 384 << 10 };
+    stacker::maybe_grow(RED_ZONE, MOST_STACK, pass)
+}
+
 pub(crate) fn too_deep() -> SqlError {
     SqlError::new(state::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
 }

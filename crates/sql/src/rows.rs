@@ -74,4 +74,39 @@ impl Rows {
         self.len = self.len.min(len);
         self.values.truncate(self.len * self.width);
     }
+
+    /// Moves all of `other`'s rows to the end.
+    pub fn append(&mut self, other: &mut Rows) {
+        if self.is_empty() {
+            std::mem::swap(self, other);
+        } else {
+            self.values.append(&mut other.values);
+            self.len += other.len;
+        }
+        other.clear();
+    }
+
+    /// Moves a row towards the front, for filtering in place.
+    #[inline]
+    pub fn move_row(&mut self, from: usize, to: usize) {
+        if from != to {
+            let (front, back) = self.values.split_at_mut(from * self.width);
+            front[to * self.width..][..self.width].swap_with_slice(&mut back[..self.width]);
+        }
+    }
+
+    #[inline]
+    pub fn last(&self) -> &[Value] {
+        self.row(self.len - 1)
+    }
+
+    #[inline]
+    pub fn pop(&mut self) {
+        self.truncate(self.len - 1);
+    }
+}
+
+/// About how much memory a copy of a row takes.
+pub(crate) fn row_bytes(row: &[Value]) -> usize {
+    size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>()
 }

@@ -1,10 +1,13 @@
 //! One expression, compiled apart from any statement.
-#![allow(unused)]
 
-use ledgerline_value::{Coercion, Result, Type, Value};
+use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
+use crate::bind::Binder;
 use crate::catalog::{ColumnId, Oid, Relation};
+use crate::exec::{Run, RunState};
+use crate::expr::{Expr, Scope};
+use crate::plan::lower_over_table;
 use crate::{Context, Variables};
 
 /// It may call any function, but holds no subquery, aggregate or set-returning function: run
@@ -15,7 +18,8 @@ pub struct Scalar {
     pub uses: Vec<Oid>,
     /// The table's columns that it reads.
     pub columns: Vec<ColumnId>,
-    pub volatility: ledgerline_value::Volatility,
+    pub volatility: Volatility,
+    expr: Expr,
 }
 
 impl Scalar {
@@ -26,7 +30,11 @@ impl Scalar {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<Option<Scalar>> {
-        todo!()
+        let mut binder = Binder::new(cx, params, variables);
+        match binder.lone_expr(node, None, "an expression") {
+            Err(_) if binder.found.needs_plan => Ok(None),
+            bound => Ok(Some(Scalar::new(cx, &bound?, binder.found.uses))),
+        }
     }
 
     /// Over a row of `table`, which need not be in the catalog yet; with `None`, naming a column
@@ -37,7 +45,19 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        todo!()
+        let mut binder = Binder::new(cx, &[], None);
+        let expr = binder.lone_expr(node, table, place)?;
+        Ok(Scalar::new(cx, &expr, binder.found.uses))
+    }
+
+    fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
+        Scalar {
+            ty: expr.ty.clone(),
+            uses,
+            columns: expr.columns().iter().map(|id| id.0).collect(),
+            volatility: expr.volatility(),
+            expr: lower_over_table(cx, expr),
+        }
     }
 
     /// Converts the result; `None` if there is no such cast. A bare literal is still `unknown`
@@ -49,16 +69,22 @@ impl Scalar {
         typmod: i32,
         how: Coercion,
     ) -> Result<Option<Scalar>> {
-        todo!()
+        let converted = Binder::new(cx, &[], None).try_coerce(self.expr, ty, how)?;
+        Ok(converted.map(|expr| {
+            let expr = Binder::fit(expr, typmod, how == Coercion::Explicit);
+            Scalar { columns: self.columns, ..Scalar::new(cx, &expr, self.uses) }
+        }))
     }
 
     /// `inputs` are the parameters, or the table's row by [`ColumnId`].
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
-        todo!()
+        Run::new(cx, inputs, &mut RunState::default()).eval(&self.expr, inputs).await
     }
 
     /// The same with no future; `None` if it calls something that may have to wait.
+    #[inline]
     pub fn eval_now(&self, cx: &Context, inputs: &[Value]) -> Option<Result<Value>> {
-        todo!()
+        let scope = Scope { row: inputs, params: inputs, ..Scope::empty(&cx.env) };
+        (!self.expr.waits).then(|| self.expr.eval(&scope))
     }
 }

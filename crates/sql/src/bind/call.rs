@@ -1,0 +1,380 @@
+//! Binding calls of functions and aggregates.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use ledgerline_value::{
+    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Volatility, bail, builtin,
+    error, resolve_function,
+};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{FuncCall, Node};
+
+use super::operator::applied;
+use super::{Binder, Place, each, malformed, strings};
+use crate::catalog::{self, Privileges};
+use crate::expr::{AggregateCall, Expr, Kind};
+use crate::system;
+
+enum Callee<'c> {
+    Builtin(&'static Builtin),
+    System(&'static system::Function),
+    /// With the parameter that each argument is for.
+    Routine(&'c Arc<catalog::Function>, Vec<usize>),
+}
+
+/// The aggregates that are written with `WITHIN GROUP`.
+fn is_ordered_set(name: &str) -> bool {
+    matches!(name, "percentile_cont" | "percentile_disc" | "mode")
+}
+
+/// The parameter for each of `count` arguments, of which the last have names. `None` unless every
+/// other parameter has a default.
+fn match_parameters(
+    function: &catalog::Function,
+    count: usize,
+    names: &[&str],
+) -> Option<Vec<usize>> {
+    let inputs: Vec<_> = function.inputs().collect();
+    let mut order: Vec<_> = (0..count - names.len()).collect();
+    for name in names {
+        let at =
+            inputs.iter().position(|input| input.name == *name).filter(|at| !order.contains(at))?;
+        order.push(at);
+    }
+    let mut left_out = inputs.iter().enumerate().filter(|(at, _)| !order.contains(at));
+    (count <= inputs.len() && left_out.all(|(_, input)| input.default.is_some())).then_some(order)
+}
+
+fn row_type(columns: &Arc<[Field]>, declared: Type) -> Type {
+    if columns.len() > 1 { Type::record_of(columns.clone()) } else { declared }
+}
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &FuncCall) -> Result<Expr> {
+        let (schema, name) = match strings(&call.funcname)[..] {
+            [name] => ("", name),
+            [.., schema, name] => (schema, name),
+            [] => return Err(malformed()),
+        };
+        let (mut args, names) = self.arguments(&call.args)?;
+        if call.func_variadic {
+            let spread = args.pop().filter(|last| matches!(last.kind, Kind::Array));
+            args.extend(
+                spread.ok_or_else(|| SqlError::unsupported("VARIADIC with a computed array"))?.args,
+            );
+        }
+        let is_builtin = matches!(schema, "" | "pg_catalog");
+        if let Some(window) = &call.over
+            && is_builtin
+            && let Some((function, args, ty)) = self.window_function(name, &args)?
+        {
+            if call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
+                return Err(SqlError::unsupported(format!(
+                    "DISTINCT, FILTER or ORDER BY for {name}"
+                )));
+            }
+            return self.over(function, args, ty, window);
+        }
+        if let ("pg_typeof", [arg], true) = (name, &args[..], is_builtin) {
+            // The argument stays, since it may hold an aggregate or fail.
+            let oid = Expr::constant(arg.ty.oid(), Type::Oid);
+            let ty = self.coerce(oid, &Type::RegType, Coercion::Explicit)?;
+            return Ok(Expr::new(Kind::Let, vec![args.remove(0), ty], Type::RegType));
+        }
+        if call.agg_within_group {
+            if !is_ordered_set(name) {
+                return Err(SqlError::unsupported(format!("{name} WITHIN GROUP")));
+            }
+            let sorted = each!(call.agg_order, SortBy).map(|key| self.operand(&key.node));
+            args.splice(0..0, sorted.collect::<Result<Vec<_>>>()?);
+        }
+
+        let bound = match self.plain_call(schema, name, args, &names) {
+            Err(_)
+                if is_builtin
+                    && call.over.is_none()
+                    && self.window_function(name, &[]).is_ok_and(|f| f.is_some()) =>
+            {
+                bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
+            }
+            bound => bound?,
+        };
+        if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
+            return self.aggregate(call, function, bound.args, bound.ty);
+        }
+        let clauses = [
+            (call.agg_star, "*"),
+            (call.agg_distinct, "DISTINCT"),
+            (!call.agg_order.is_empty(), "ORDER BY"),
+            (call.agg_filter.is_some(), "FILTER"),
+            (call.over.is_some(), "OVER"),
+        ];
+        if let Some((_, clause)) = clauses.into_iter().find(|(given, _)| *given) {
+            bail!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function");
+        }
+        let place = self.level().place;
+        if bound.returns_set() && !place.sets {
+            self.found.needs_plan = true;
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "set-returning functions are not allowed in {}",
+                place.name
+            );
+        }
+        Ok(bound)
+    }
+
+    /// With the names of the last ones, where they have names.
+    fn arguments<'n>(&mut self, nodes: &'n [Node]) -> Result<(Vec<Expr>, Vec<&'n str>)> {
+        const MAX_ARGUMENTS: usize = 100;
+        if nodes.len() > MAX_ARGUMENTS {
+            bail!(
+                TOO_MANY_ARGUMENTS,
+                "cannot pass more than {MAX_ARGUMENTS} arguments to a function"
+            );
+        }
+        let (mut args, mut names) = (Vec::new(), Vec::new());
+        for node in nodes {
+            match &node.node {
+                Some(NodeEnum::NamedArgExpr(named)) if names.contains(&named.name.as_str()) => {
+                    bail!(SYNTAX_ERROR, "argument name \"{}\" used more than once", named.name)
+                }
+                Some(NodeEnum::NamedArgExpr(named)) => {
+                    names.push(named.name.as_str());
+                    args.push(self.operand(&named.arg)?);
+                }
+                _ if names.is_empty() => args.push(self.expr(node)?),
+                _ => bail!(SYNTAX_ERROR, "positional argument cannot follow named argument"),
+            }
+        }
+        Ok((args, names))
+    }
+
+    /// Chooses among the built-in, system and user functions of a name. An aggregate comes back as a
+    /// plain call.
+    pub(super) fn plain_call(
+        &mut self,
+        schema: &str,
+        name: &str,
+        mut args: Vec<Expr>,
+        names: &[&str],
+    ) -> Result<Expr> {
+        let catalog = &self.cx.catalog;
+        let mut candidates: Vec<(Option<Callee<'_>>, Cow<'_, Signature>)> = Vec::new();
+        if matches!(schema, "" | "pg_catalog" | "information_schema") {
+            let builtins = builtin::functions(name).iter();
+            candidates
+                .extend(builtins.map(|f| (Some(Callee::Builtin(f)), Cow::Borrowed(&f.signature))));
+            let system = system::functions(name).iter();
+            candidates
+                .extend(system.map(|f| (Some(Callee::System(f)), Cow::Borrowed(&f.signature))));
+            if !names.is_empty() && !candidates.is_empty() {
+                args = self.in_positions(name, args, names)?;
+                return self.plain_call(schema, name, args, &[]);
+            }
+        } else if catalog.schema_named(schema).is_none() {
+            bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
+        }
+        for function in catalog.find_functions(&self.path, schema, name)? {
+            let Some(order) = match_parameters(function, args.len(), names) else { continue };
+            let Signature { params, returns, .. } = function.signature();
+            // The parameters that were left out stay in, so that two functions that differ only in
+            // those are ambiguous.
+            let rest = (0..params.len()).filter(|at| !order.contains(at));
+            let types: Vec<_> =
+                order.iter().copied().chain(rest).map(|at| params[at].clone()).collect();
+            let signature = Signature {
+                defaults: params.len() - order.len(),
+                ..Signature::new(types, returns)
+            };
+            candidates.push((Some(Callee::Routine(function, order)), Cow::Owned(signature)));
+        }
+
+        let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
+        let shown = if schema.is_empty() { name.to_owned() } else { format!("{schema}.{name}") };
+        let numbered = candidates.iter().enumerate().map(|(at, (_, signature))| (at, &**signature));
+        let chosen = match resolve_function(&shown, numbered, &types) {
+            Ok(chosen) => chosen,
+            Err(error) => return self.cast_by_name(schema, name, args)?.ok_or(error),
+        };
+        let args = self.coerce_all(args, &chosen.args)?;
+        let call = match candidates[chosen.target].0.take().ok_or_else(malformed)? {
+            Callee::Builtin(function) => {
+                applied(function, args, row_type(&function.columns, chosen.returns))
+            }
+            Callee::System(function) => {
+                let ty = match chosen.returns {
+                    ty @ Type::Composite(_) => ty,
+                    ty => row_type(&function.columns, ty),
+                };
+                Expr::new(Kind::System(function), args, ty)
+            }
+            Callee::Routine(function, order) => {
+                self.routine_call(function, args, &order, chosen.returns)?
+            }
+        };
+        self.volatile_calls += usize::from(call.own_volatility() == Volatility::Volatile);
+        Ok(call)
+    }
+
+    /// Named arguments of a built-in, put in order.
+    fn in_positions(
+        &mut self,
+        name: &str,
+        mut args: Vec<Expr>,
+        names: &[&str],
+    ) -> Result<Vec<Expr>> {
+        const INTERVAL_PARTS: [&str; 7] =
+            ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        if name != "make_interval" || args.len() > INTERVAL_PARTS.len() {
+            return Err(SqlError::unsupported(format!("naming the arguments of {name}")));
+        }
+        let named = args.split_off(args.len() - names.len());
+        let given = args.len();
+        args.resize(INTERVAL_PARTS.len(), Expr::constant(0, Type::Int4));
+        for (name, value) in names.iter().zip(named) {
+            let at = INTERVAL_PARTS.iter().position(|part| part == name).filter(|at| *at >= given);
+            args[at.ok_or_else(|| {
+                error!(UNDEFINED_FUNCTION, "make_interval has no such argument as {name}")
+            })?] = value;
+        }
+        Ok(args)
+    }
+
+    /// `date(x)` and the like, where no function has that name.
+    fn cast_by_name(
+        &mut self,
+        schema: &str,
+        name: &str,
+        mut args: Vec<Expr>,
+    ) -> Result<Option<Expr>> {
+        match (args.pop(), self.cx.catalog.find_type(&self.path, schema, name)?) {
+            (Some(arg), Some(ty)) if args.is_empty() && !matches!(ty, Type::Composite(_)) => {
+                self.try_coerce(arg, &ty, Coercion::Explicit)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn routine_call(
+        &mut self,
+        function: &Arc<catalog::Function>,
+        args: Vec<Expr>,
+        order: &[usize],
+        ty: Type,
+    ) -> Result<Expr> {
+        if function.is_procedure {
+            return Err(error!(WRONG_OBJECT_TYPE, "{} is a procedure", function.name)
+                .with_hint("To call a procedure, use CALL."));
+        }
+        if ty == Type::Trigger {
+            bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+        }
+        self.cx.catalog.require(self.cx.path.role, &**function, Privileges::EXECUTE)?;
+        self.note_use(function.oid);
+        self.found.calls_routines = true;
+        self.found.calls_stable_routines |= function.volatility != Volatility::Volatile;
+        let mut given: Vec<_> = order.iter().copied().zip(args).collect();
+        for (at, input) in function.inputs().enumerate().filter(|(at, _)| !order.contains(at)) {
+            let default =
+                self.stored_expr(input.default.as_ref().ok_or_else(malformed)?, Vec::new())?;
+            given.push((at, self.coerce(default, &input.ty, Coercion::Assignment)?));
+        }
+        given.sort_by_key(|(at, _)| *at);
+        Ok(Expr::new(
+            Kind::Routine(function.clone()),
+            given.into_iter().map(|(_, arg)| arg).collect(),
+            ty,
+        ))
+    }
+
+    pub(super) fn allow_aggregate(&mut self, what: &str) -> Result<()> {
+        let place = self.level().place;
+        if !place.aggregates {
+            self.found.needs_plan = true;
+            bail!(GROUPING_ERROR, "{what} are not allowed in {}", place.name);
+        }
+        Ok(())
+    }
+
+    fn aggregate(
+        &mut self,
+        call: &FuncCall,
+        function: &'static Builtin,
+        mut inputs: Vec<Expr>,
+        ty: Type,
+    ) -> Result<Expr> {
+        let (name, arguments) = (function.name, inputs.len());
+        if arguments == 0 && !call.agg_star {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            );
+        }
+        if is_ordered_set(name) && !call.agg_within_group {
+            bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}");
+        }
+        let mut order = Vec::new();
+        for key in each!(call.agg_order, SortBy) {
+            let value = self.operand(&key.node)?;
+            let value = self.comparable(value, "ordering")?;
+            if call.agg_distinct && !inputs[..arguments].contains(&value) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+                );
+            }
+            inputs.push(value);
+            order.push(super::select::order_of(key)?);
+        }
+        for input in inputs[..arguments].iter().filter(|_| call.agg_distinct) {
+            self.comparable(input.clone(), "equality")?;
+        }
+        if let Some(filter) = &call.agg_filter {
+            let place = Place { aggregates: call.over.is_some(), ..Place::plain("FILTER") };
+            let terms = self.condition(place, Some(filter))?;
+            inputs.push(Expr::all_of(terms).unwrap_or_else(|| Expr::constant(true, Type::Bool)));
+        }
+        let (distinct, filtered) = (call.agg_distinct, call.agg_filter.is_some());
+        let aggregate = AggregateCall { function, arguments, order, distinct, filtered };
+        if let Some(window) = &call.over {
+            if aggregate.sorts() {
+                return Err(SqlError::unsupported(
+                    "DISTINCT or ORDER BY in a window function's arguments",
+                ));
+            }
+            return self.over(
+                crate::logical::WindowFunction::Aggregate(aggregate),
+                inputs,
+                ty,
+                window,
+            );
+        }
+
+        let call = Expr::new(Kind::Aggregate(Arc::new(aggregate)), inputs, ty);
+        let inside = |test: fn(&Expr) -> bool| call.args.iter().find_map(|arg| arg.find(&test));
+        if let Some(nested) =
+            inside(|expr| matches!(expr.kind, Kind::Aggregate(_) | Kind::Grouping))
+        {
+            return Err(error!(GROUPING_ERROR, "aggregate function calls cannot be nested")
+                .at(nested.location));
+        }
+        if inside(|expr| matches!(expr.kind, Kind::Window(_))).is_some() {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        if inside(Expr::returns_set).is_some() {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "aggregate function calls cannot contain set-returning function calls"
+            );
+        }
+        if call.columns().iter().last().is_some_and(|id| id.0 < self.level().first_id) {
+            return Err(SqlError::unsupported(
+                "an aggregate over only the columns of an outer query",
+            ));
+        }
+        self.allow_aggregate("aggregate functions")?;
+        Ok(call)
+    }
+}

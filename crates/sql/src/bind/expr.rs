@@ -1,0 +1,421 @@
+//! Binding scalar expressions.
+
+use ledgerline_value::{
+    Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
+};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    AArrayExpr, AConst, AIndices, AIndirection, BoolExpr, BoolExprType, BoolTestType, BooleanTest,
+    CaseExpr, CollateClause, MinMaxOp, Node, NullTest, NullTestType, SqlValueFunction,
+    SqlValueFunctionOp, TypeCast, a_const,
+};
+
+use super::scope::{field_of, fields_of, is_star};
+use super::{Binder, MAX_PARAMETERS, Place, each, inner, naming, required, strings};
+use crate::expr::{Expr, Kind};
+
+/// The row constructor of these values.
+pub(super) fn row_of(values: Vec<Expr>) -> Expr {
+    let fields = values.iter().enumerate().map(|(at, value)| Field {
+        name: format!("f{}", at + 1),
+        ty: if value.ty == Type::Unknown { Type::Text } else { value.ty.clone() },
+    });
+    let fields: std::sync::Arc<[Field]> = fields.collect();
+    Expr::new(Kind::Row(fields.clone()), values, Type::record_of(fields))
+}
+
+/// Builds a body that uses a value several times, and evaluates it only once.
+pub(super) fn sharing(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
+    if value.args.is_empty() && !value.waits && !value.is_volatile() {
+        return body(value);
+    }
+    let body = body(value.with_kind(Kind::Operand, Vec::new()))?;
+    let (ty, typmod) = (body.ty.clone(), body.typmod);
+    Ok(Expr::new(Kind::Let, vec![value, body], ty).with_typmod(typmod))
+}
+
+fn refuse_sets(construct: &str, exprs: &[Expr]) -> Result<()> {
+    match exprs.iter().find_map(|expr| expr.find(&Expr::returns_set)) {
+        Some(call) => Err(error!(
+            FEATURE_NOT_SUPPORTED,
+            "set-returning functions are not allowed in {construct}"
+        )
+        .at(call.location)),
+        None => Ok(()),
+    }
+}
+
+impl Binder<'_> {
+    pub fn expr(&mut self, node: &Node) -> Result<Expr> {
+        let (node, location) = (inner(node)?, naming::location(node));
+        self.count_nodes(1)?;
+        let bound = crate::parse::with_stack(|| self.expr_of_kind(node));
+        bound.map(|expr| expr.at(location)).map_err(|error| error.at(location))
+    }
+
+    pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
+        nodes.iter().map(|node| self.expr(node)).collect()
+    }
+
+    pub(super) fn expr_in(&mut self, place: Place, node: &Node) -> Result<Expr> {
+        self.in_place(place, |binder| binder.expr(node))
+    }
+
+    /// The terms of a clause such as `WHERE`; none if it is absent.
+    pub(super) fn condition(&mut self, place: Place, node: Option<&Node>) -> Result<Vec<Expr>> {
+        let Some(node) = node else { return Ok(Vec::new()) };
+        let condition = self.expr_in(place, node)?;
+        Ok(self.argument_of(place.name, condition, &Type::Bool)?.into_conjuncts())
+    }
+
+    pub(super) fn operand(&mut self, node: &Option<Box<Node>>) -> Result<Expr> {
+        self.expr(required(node)?)
+    }
+
+    fn expr_of_kind(&mut self, node: &NodeEnum) -> Result<Expr> {
+        match node {
+            NodeEnum::ColumnRef(reference) => self.column_ref(reference),
+            NodeEnum::AConst(constant) => self.literal(constant),
+            NodeEnum::ParamRef(param) => self.param(param.number),
+            NodeEnum::AExpr(operation) => self.operation(operation),
+            NodeEnum::BoolExpr(logic) => self.logic(logic),
+            NodeEnum::NullTest(test) => self.null_test(test),
+            NodeEnum::BooleanTest(test) => self.boolean_test(test),
+            NodeEnum::TypeCast(cast) => self.cast(cast),
+            NodeEnum::FuncCall(call) => self.call(call),
+            NodeEnum::CaseExpr(case) => self.case(case),
+            NodeEnum::CoalesceExpr(call) => self.choice("COALESCE", Kind::Coalesce, &call.args),
+            NodeEnum::MinMaxExpr(call) if call.op() == MinMaxOp::IsGreatest => {
+                self.choice("GREATEST", Kind::Greatest, &call.args)
+            }
+            NodeEnum::MinMaxExpr(call) => self.choice("LEAST", Kind::Least, &call.args),
+            NodeEnum::SubLink(link) => self.sublink(link),
+            NodeEnum::RowExpr(row) => Ok(row_of(self.expanded(&row.args)?)),
+            NodeEnum::AArrayExpr(array) => self.array(array, None),
+            NodeEnum::AIndirection(path) => self.indirection(path, &path.indirection),
+            NodeEnum::SqlvalueFunction(function) => self.niladic(function),
+            NodeEnum::CollateClause(clause) => self.collate(clause),
+            NodeEnum::GroupingFunc(call) => {
+                self.allow_aggregate("grouping operations")?;
+                Ok(Expr::new(Kind::Grouping, self.exprs(&call.args)?, Type::Int4))
+            }
+            NodeEnum::SetToDefault(_) => {
+                bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")
+            }
+            NodeEnum::CurrentOfExpr(_) => Err(SqlError::unsupported("WHERE CURRENT OF")),
+            other => Err(SqlError::unsupported(naming::kind(other))),
+        }
+    }
+
+    fn literal(&mut self, constant: &AConst) -> Result<Expr> {
+        Ok(match &constant.val {
+            None => Expr::null(Type::Unknown),
+            Some(a_const::Val::Ival(number)) => Expr::constant(number.ival, Type::Int4),
+            Some(a_const::Val::Boolval(truth)) => Expr::constant(truth.boolval, Type::Bool),
+            Some(a_const::Val::Sval(text)) => Expr::constant(text.sval.as_str(), Type::Unknown),
+            Some(a_const::Val::Fval(number)) => match number.fval.parse::<i64>() {
+                Ok(whole) if i32::try_from(whole).is_ok() => Expr::constant(whole, Type::Int4),
+                Ok(whole) => Expr::constant(whole, Type::Int8),
+                Err(_) => Expr::constant(
+                    wire::parse_text(&self.cx.env, &Type::Numeric, &number.fval)?,
+                    Type::Numeric,
+                ),
+            },
+            Some(a_const::Val::Bsval(_)) => return Err(SqlError::unsupported("type bit")),
+        })
+    }
+
+    fn param(&mut self, number: i32) -> Result<Expr> {
+        let open =
+            self.variables.is_none() && self.forbids_subqueries.is_none() && !self.in_stored_sql;
+        let most = if open { MAX_PARAMETERS } else { self.found.params.len() };
+        let Some(at) = usize::try_from(number - 1).ok().filter(|at| *at < most) else {
+            bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}");
+        };
+        let params = &mut self.found.params;
+        params.resize(params.len().max(at + 1), None);
+        Ok(Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown)))
+    }
+
+    fn logic(&mut self, logic: &BoolExpr) -> Result<Expr> {
+        let (kind, name) = match logic.boolop() {
+            BoolExprType::AndExpr => (Kind::And, "AND"),
+            BoolExprType::OrExpr => (Kind::Or, "OR"),
+            _ => (Kind::Not, "NOT"),
+        };
+        let args = logic.args.iter().map(|arg| {
+            let arg = self.expr(arg)?;
+            self.argument_of(name, arg, &Type::Bool)
+        });
+        Ok(Expr::test(kind, args.collect::<Result<_>>()?))
+    }
+
+    fn null_test(&mut self, test: &NullTest) -> Result<Expr> {
+        let (arg, is_null) =
+            (self.operand(&test.arg)?, test.nulltesttype() == NullTestType::IsNull);
+        if matches!(arg.ty, Type::Composite(_) | Type::Record) {
+            return Ok(Expr::test(Kind::AllFieldsNull(is_null), vec![arg]));
+        }
+        let test = Expr::test(Kind::Is(None), vec![arg]);
+        Ok(if is_null { test } else { test.negated() })
+    }
+
+    fn boolean_test(&mut self, test: &BooleanTest) -> Result<Expr> {
+        let (name, truth) = match test.booltesttype() {
+            BoolTestType::IsTrue => ("IS TRUE", Some(true)),
+            BoolTestType::IsNotTrue => ("IS NOT TRUE", Some(true)),
+            BoolTestType::IsFalse => ("IS FALSE", Some(false)),
+            BoolTestType::IsNotFalse => ("IS NOT FALSE", Some(false)),
+            BoolTestType::IsUnknown => ("IS UNKNOWN", None),
+            _ => ("IS NOT UNKNOWN", None),
+        };
+        let arg = self.operand(&test.arg)?;
+        let test = Expr::test(Kind::Is(truth), vec![self.argument_of(name, arg, &Type::Bool)?]);
+        Ok(if name.contains("NOT") { test.negated() } else { test })
+    }
+
+    fn cast(&mut self, cast: &TypeCast) -> Result<Expr> {
+        let (ty, typmod) = self.cx.catalog.resolve_type(&self.path, required(&cast.type_name)?)?;
+        if let Type::Enum(_) | Type::Composite(_) = ty.element().unwrap_or(&ty) {
+            self.note_use(ty.element().unwrap_or(&ty).oid());
+        }
+        let arg = required(&cast.arg)?;
+        let mut arg = match (inner(arg)?, &ty) {
+            (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
+                self.array(array, Some(element))?
+            }
+            _ => self.expr(arg)?,
+        };
+        if let (Kind::Const(Value::Text(text)), Type::Unknown, Type::Interval) =
+            (&mut arg.kind, &arg.ty, &ty)
+            && let Some(unit) = naming::last_interval_field(typmod)
+            && text.trim().parse::<f64>().is_ok()
+        {
+            *text = format!("{text} {unit}").into();
+        }
+        let from = arg.ty.clone();
+        let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {
+            bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
+        };
+        if typmod < 0 && !matches!(converted.kind, Kind::Fit { .. }) {
+            converted.typmod = typmod;
+        }
+        Ok(Binder::fit(converted, typmod, true))
+    }
+
+    fn case(&mut self, case: &CaseExpr) -> Result<Expr> {
+        let Some(subject) = &case.arg else { return self.case_over(case, None) };
+        let subject = self.expr(subject)?;
+        let subject = self.settle(subject)?;
+        refuse_sets("CASE", std::slice::from_ref(&subject))?;
+        sharing(subject, |subject| self.case_over(case, Some(subject)))
+    }
+
+    fn case_over(&mut self, case: &CaseExpr, subject: Option<Expr>) -> Result<Expr> {
+        let (mut tests, mut results) = (Vec::new(), Vec::new());
+        for branch in each!(case.args, CaseWhen) {
+            let mut test = self.operand(&branch.expr)?;
+            if let Some(subject) = &subject {
+                test = self
+                    .operator("=", vec![subject.clone(), test])
+                    .map_err(|e| e.at(branch.location))?;
+            }
+            tests.push(self.argument_of("CASE/WHEN", test, &Type::Bool)?);
+            results.push(self.operand(&branch.result)?);
+        }
+        // PostgreSQL lets the ELSE weigh first in the choice of a type.
+        let otherwise = case.defresult.as_ref().map(|node| self.expr(node)).transpose()?;
+        results.insert(0, otherwise.unwrap_or_else(|| Expr::null(Type::Unknown)));
+        refuse_sets("CASE", &results)?;
+        let (mut results, ty, typmod) = self.unify("CASE", results)?;
+        let otherwise = results.remove(0);
+        let branches = tests.into_iter().zip(results).flat_map(|(test, result)| [test, result]);
+        Ok(Expr::new(Kind::Case, branches.chain([otherwise]).collect(), ty).with_typmod(typmod))
+    }
+
+    fn choice(&mut self, name: &str, kind: Kind, args: &[Node]) -> Result<Expr> {
+        let args = self.exprs(args)?;
+        let (args, ty, typmod) = self.unify(name, args)?;
+        if matches!(kind, Kind::Coalesce) {
+            refuse_sets(name, &args)?;
+        } else if !ty.is_ordered() {
+            bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+        }
+        Ok(Expr::new(kind, args, ty).with_typmod(typmod))
+    }
+
+    /// `element` is set if the constructor is cast to an array of that.
+    fn array(&mut self, array: &AArrayExpr, element: Option<&Type>) -> Result<Expr> {
+        let items = array.elements.iter().map(|item| match inner(item)? {
+            NodeEnum::AArrayExpr(nested) => {
+                crate::parse::with_stack(|| self.array(nested, element))
+            }
+            _ => self.expr(item),
+        });
+        let items = items.collect::<Result<Vec<_>>>()?;
+        let Some(element) = element else {
+            if items.is_empty() {
+                return Err(error!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
+                    .with_hint(
+                        "Explicitly cast to the desired type, for example ARRAY[]::integer[].",
+                    ));
+            }
+            let (items, ty, typmod) = self.unify("ARRAY", items)?;
+            return Ok(Expr::new(Kind::Array, items, ty.array()).with_typmod(typmod));
+        };
+        let (ty, nested) =
+            (element.clone().array(), items.iter().any(|item| item.ty.element().is_some()));
+        let each = if nested { &ty } else { element };
+        let items = items.into_iter().map(|item| self.coerce(item, each, Coercion::Explicit));
+        let items = items.collect::<Result<Vec<_>>>()?;
+        Ok(match items.is_empty() {
+            true => Expr::constant(Value::array([]), ty),
+            false => Expr::new(Kind::Array, items, ty),
+        })
+    }
+
+    /// `steps` are all of the path's, or those before its `.*`.
+    fn indirection(&mut self, path: &AIndirection, mut steps: &[Node]) -> Result<Expr> {
+        let mut value = self.operand(&path.arg)?;
+        while let Some(step) = steps.first() {
+            let subscripts = steps.iter().map_while(|step| match &step.node {
+                Some(NodeEnum::AIndices(indices)) => Some(&**indices),
+                _ => None,
+            });
+            let subscripts: Vec<_> = subscripts.collect();
+            steps = &steps[subscripts.len().max(1)..];
+            value = match inner(step)? {
+                NodeEnum::AIndices(_) => self.subscript(value, &subscripts)?,
+                NodeEnum::String(name) => {
+                    field_of(&value, &name.sval).ok_or_else(|| no_field(&value.ty, &name.sval))?
+                }
+                _ => return Err(SqlError::unsupported("row expansion via \"*\" here")),
+            };
+        }
+        Ok(value)
+    }
+
+    pub(super) fn array_subscript(&mut self, node: &Node) -> Result<Expr> {
+        let subscript = self.expr(node)?;
+        (self.try_coerce(subscript, &Type::Int4, Coercion::Assignment)?)
+            .ok_or_else(|| error!(DATATYPE_MISMATCH, "array subscript must have type integer"))
+    }
+
+    fn subscript(&mut self, mut value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
+        let is_slice = subscripts.iter().any(|indices| indices.is_slice);
+        if value.ty == Type::Jsonb && !is_slice {
+            for indices in subscripts {
+                let key = self.operand(&indices.uidx)?;
+                let path = self.coerce(key, &Type::Text, Coercion::Assignment)?;
+                value = self.operator(
+                    "#>",
+                    vec![value, Expr::new(Kind::Array, vec![path], Type::Text.array())],
+                )?;
+            }
+            return Ok(value);
+        }
+        let Some(element) = value.ty.element().cloned() else {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot subscript type {} because it does not support subscripting",
+                value.ty
+            );
+        };
+        let (typmod, mut args, mut given) = (value.typmod, vec![value], Vec::new());
+        for indices in subscripts {
+            let from_one = is_slice && !indices.is_slice;
+            args.extend(from_one.then(|| Expr::constant(1, Type::Int4)));
+            for bound in indices.lidx.iter().chain(&indices.uidx) {
+                args.push(self.array_subscript(bound)?);
+            }
+            given.push((from_one || indices.lidx.is_some(), indices.uidx.is_some()));
+        }
+        let (kind, ty) =
+            if is_slice { (Kind::Slice(given), element.array()) } else { (Kind::Element, element) };
+        Ok(Expr::new(kind, args, ty).with_typmod(typmod))
+    }
+
+    /// If the node is `*`, `name.*` or `(record).*`, the columns that it stands for.
+    pub(super) fn star(&mut self, node: &Node) -> Result<Option<Vec<(String, Expr)>>> {
+        match inner(node)? {
+            NodeEnum::ColumnRef(reference) if is_star(reference) => {
+                let columns =
+                    self.expand_star(reference).map_err(|error| error.at(reference.location))?;
+                Ok(Some(
+                    columns
+                        .into_iter()
+                        .map(|(name, expr)| (name, expr.at(reference.location)))
+                        .collect(),
+                ))
+            }
+            NodeEnum::AIndirection(path) => match path.indirection.split_last() {
+                Some((Node { node: Some(NodeEnum::AStar(_)) }, steps)) => {
+                    let record = self.indirection(path, steps)?;
+                    let fields = fields_of(&record).map(Iterator::collect);
+                    fields.map(Some).ok_or_else(|| {
+                        error!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty)
+                    })
+                }
+                _ => Ok(None),
+            },
+            _ => Ok(None),
+        }
+    }
+
+    /// A list of expressions in which stars are expanded.
+    pub(super) fn expanded(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
+        let mut exprs = Vec::new();
+        for node in nodes {
+            match self.star(node)? {
+                Some(columns) => exprs.extend(columns.into_iter().map(|(_, expr)| expr)),
+                None => exprs.push(self.expr(node)?),
+            }
+        }
+        Ok(exprs)
+    }
+
+    fn niladic(&mut self, function: &SqlValueFunction) -> Result<Expr> {
+        use SqlValueFunctionOp::*;
+        let (name, ty) = match function.op() {
+            SvfopCurrentDate => ("now", Type::Date),
+            SvfopCurrentTimestamp | SvfopCurrentTimestampN => ("now", Type::TimestampTz),
+            SvfopLocaltime | SvfopLocaltimeN => ("now", Type::Time),
+            SvfopLocaltimestamp | SvfopLocaltimestampN => ("now", Type::Timestamp),
+            SvfopCurrentRole | SvfopCurrentUser | SvfopUser => ("current_user", Type::Name),
+            SvfopSessionUser => ("session_user", Type::Name),
+            SvfopCurrentCatalog => ("current_database", Type::Name),
+            SvfopCurrentSchema => ("current_schema", Type::Name),
+            _ => return Err(SqlError::unsupported("type time with time zone")),
+        };
+        let call = self.plain_call("pg_catalog", name, Vec::new(), &[])?;
+        Ok(Binder::fit(self.coerce(call, &ty, Coercion::Explicit)?, function.typmod, true))
+    }
+
+    /// Text always sorts by its bytes.
+    fn collate(&mut self, clause: &CollateClause) -> Result<Expr> {
+        let arg = self.operand(&clause.arg)?;
+        let ty = arg.ty.element().unwrap_or(&arg.ty);
+        if !matches!(ty.category(), Category::String | Category::Unknown) {
+            bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", arg.ty);
+        }
+        match strings(&clause.collname).last().copied().unwrap_or_default() {
+            "C" | "POSIX" | "default" | "ucs_basic" => Ok(arg),
+            other => Err(SqlError::unsupported(format!("collation \"{other}\""))),
+        }
+    }
+}
+
+fn no_field(ty: &Type, name: &str) -> SqlError {
+    match ty {
+        Type::Composite(_) | Type::Record if ty.oid() == Type::Record.oid() => {
+            error!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record data type")
+        }
+        Type::Composite(_) => {
+            error!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {ty}")
+        }
+        _ => error!(
+            WRONG_OBJECT_TYPE,
+            "column notation .{name} applied to type {ty}, which is not a composite type"
+        ),
+    }
+}

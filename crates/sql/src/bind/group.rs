@@ -1,0 +1,241 @@
+//! Binding `GROUP BY`, and checking that a grouped query reads only what its groups have.
+//!
+//! Grouping sets need no operator of their own. Each input row is paired with the number of each
+//! set, the keys that are not in that set are made null, and the number is one more key.
+
+use ledgerline_value::{Result, Type, Value, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
+
+use super::select::{Clause, Staged, Targets};
+use super::{Binder, Place, inner};
+use crate::expr::{ColId, Expr, Kind};
+use crate::logical::{JoinKind, Logical};
+
+/// PostgreSQL's limit.
+const MAX_SETS: usize = 4096;
+
+/// Positions in [`Groups::keys`].
+type Set = Vec<usize>;
+
+#[derive(Default)]
+pub(super) struct Groups {
+    keys: Vec<Expr>,
+    sets: Vec<Set>,
+}
+
+pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
+    let mut seen = crate::expr::ColumnSet::default();
+    ids.into_iter().filter(|id| seen.insert(*id)).collect()
+}
+
+fn product(a: &[Set], b: &[Set]) -> Result<Vec<Set>> {
+    if a.len() * b.len() > MAX_SETS {
+        bail!(STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum {MAX_SETS})");
+    }
+    Ok(a.iter().flat_map(|a| b.iter().map(move |b| [&a[..], b].concat())).collect())
+}
+
+impl Binder<'_> {
+    /// With no `GROUP BY` there is one set, with no keys.
+    pub(super) fn group_by(
+        &mut self,
+        select: &SelectStmt,
+        targets: &mut Targets,
+    ) -> Result<Groups> {
+        let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
+        for node in &select.group_clause {
+            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
+            groups.sets = product(&groups.sets, &sets)?;
+        }
+        for set in &mut groups.sets {
+            set.sort_unstable();
+            set.dedup();
+        }
+        if select.group_distinct {
+            groups.sets.sort();
+            groups.sets.dedup();
+        }
+        Ok(groups)
+    }
+
+    fn grouping_item(
+        &mut self,
+        node: &Node,
+        keys: &mut Vec<Expr>,
+        targets: &mut Targets,
+    ) -> Result<Vec<Set>> {
+        let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
+            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
+        };
+        let flat = |sets: &[Set]| -> Set { sets.concat() };
+        match inner(node)? {
+            NodeEnum::RowExpr(row)
+                if row.row_format() == pg_query::protobuf::CoercionForm::CoerceImplicitCast =>
+            {
+                Ok(vec![flat(&parts(&row.args)?.concat())])
+            }
+            NodeEnum::GroupingSet(set) => {
+                let parts = parts(&set.content)?;
+                match set.kind() {
+                    GroupingSetKind::GroupingSetRollup => Ok((0..=parts.len())
+                        .rev()
+                        .map(|length| flat(&parts[..length].concat()))
+                        .collect()),
+                    GroupingSetKind::GroupingSetCube => (parts.iter())
+                        .try_fold(vec![Vec::new()], |sets, part| {
+                            product(&sets, &[flat(part), Vec::new()])
+                        }),
+                    GroupingSetKind::GroupingSetSets => Ok(parts.concat()),
+                    _ => Ok(vec![flat(&parts.concat())]),
+                }
+            }
+            _ => {
+                let key = match self.output_position(node, Clause::GroupBy, targets)? {
+                    Some(at) => {
+                        targets.exprs[at] = self.settle(targets.exprs[at].clone())?;
+                        targets.exprs[at].clone()
+                    }
+                    None => self.expr_in(Place::plain("GROUP BY"), node)?,
+                };
+                match key.find(&|expr| {
+                    matches!(expr.kind, Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping)
+                }) {
+                    Some(Expr { kind: Kind::Window(_), .. }) => {
+                        bail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY")
+                    }
+                    Some(_) => {
+                        bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY")
+                    }
+                    None => {}
+                }
+                let key = self.comparable(key, "equality")?;
+                let known = keys.iter().position(|other| *other == key);
+                keys.extend(known.is_none().then_some(key));
+                Ok(vec![vec![known.unwrap_or(keys.len() - 1)]])
+            }
+        }
+    }
+
+    /// Groups a query, and makes `exprs` read its groups.
+    pub(super) fn group(
+        &mut self,
+        mut query: Logical,
+        groups: Groups,
+        exprs: &mut [Expr],
+    ) -> Result<Logical> {
+        let Groups { keys: written, sets } = groups;
+        let mut values = written.clone();
+        query = self.extract_sets(query, &mut values)?;
+        let mut staged = Staged::default();
+        let mut keys: Vec<ColId> =
+            values.iter().map(|value| self.stage(&mut staged, value)).collect();
+        query = query.compute(staged.0);
+
+        let mut number = None;
+        if sets.len() > 1 {
+            let id = *number.insert(self.new_column("grouping set"));
+            let rows =
+                (1..=sets.len()).map(|at| vec![Expr::constant(at as i64, Type::Int8)]).collect();
+            query = query.join(
+                JoinKind::Inner,
+                Logical::Values { rows, columns: vec![id] },
+                Vec::new(),
+            );
+            let mut masked = Vec::new();
+            for (at, (key, value)) in keys.iter_mut().zip(&values).enumerate() {
+                let kept = by_set(id, &sets, |set| set.contains(&at).into(), Type::Bool);
+                let choice = vec![kept, value.stored_in(*key), Expr::null(value.ty.clone())];
+                *key = self.new_column(&self.found.names[key.0].clone());
+                masked.push((*key, value.with_kind(Kind::Case, choice)));
+            }
+            query = query.compute(masked);
+        }
+
+        let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
+        let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
+        let fixed: Vec<_> =
+            (0..written.len()).filter(in_all).filter_map(|at| written[at].as_column()).collect();
+        let first_id = self.level().first_id;
+        for expr in exprs {
+            *expr = expr.rewrite(&mut |node| {
+                if let Some(at) = written.iter().position(|key| key == node) {
+                    return Ok(Some(node.stored_in(keys[at])));
+                }
+                match node.kind {
+                    Kind::Aggregate(_) => Ok(Some(node.stored_in(self.intern(&mut calls, node)))),
+                    Kind::Grouping => grouping_mask(node, &written, &sets, number).map(Some),
+                    Kind::Column(id) if id.0 >= first_id && !dependents.contains(&id) => {
+                        self.require_dependent(id, &fixed)
+                            .map_err(|error| error.at(node.location))?;
+                        dependents.push(id);
+                        Ok(None)
+                    }
+                    _ => Ok(None),
+                }
+            })?;
+        }
+
+        let keys = distinct(keys.into_iter().chain(dependents).chain(number));
+        let empty = sets.iter().enumerate().filter(|(_, set)| set.is_empty());
+        let always = empty.map(|(at, _)| {
+            keys.iter()
+                .map(|key| Value::from((Some(*key) == number).then_some(at as i64 + 1)))
+                .collect()
+        });
+        Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
+    }
+
+    /// A column that is not a key may be read if its table's primary key is among the keys.
+    fn require_dependent(&mut self, id: ColId, keys: &[ColId]) -> Result<()> {
+        let table = self.found.tables.iter().find(|table| table.columns.contains(&id));
+        let primary = table.and_then(|table| table.indexes.first()).filter(|index| index.primary);
+        let grouped = |(key, _): &(Expr, _)| key.as_column().is_some_and(|key| keys.contains(&key));
+        if primary.is_some_and(|index| index.keys.iter().all(grouped)) {
+            return Ok(());
+        }
+        for item in &self.level().items {
+            if item.presence == Some(id) {
+                return Ok(());
+            }
+            if let Some((name, _)) =
+                item.columns.iter().find(|(_, column)| column.as_column() == Some(id))
+            {
+                bail!(
+                    GROUPING_ERROR,
+                    "column \"{}.{name}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                    item.name
+                );
+            }
+        }
+        bail!(
+            GROUPING_ERROR,
+            "a column must appear in the GROUP BY clause or be used in an aggregate function"
+        )
+    }
+}
+
+/// An expression whose value depends only on the number of the current set, from 1.
+fn by_set(number: ColId, sets: &[Set], value: impl Fn(&Set) -> Value, ty: Type) -> Expr {
+    let values = Expr::constant(Value::array(sets.iter().map(value)), ty.clone().array());
+    Expr::new(Kind::Element, vec![values, Expr::column(number, Type::Int8)], ty)
+}
+
+fn grouping_mask(call: &Expr, keys: &[Expr], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
+    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key == arg));
+    let positions =
+        positions.collect::<Option<Vec<_>>>().filter(|all| all.len() < 32).ok_or_else(|| {
+            error!(
+                GROUPING_ERROR,
+                "arguments to GROUPING must be grouping expressions of the associated query level"
+            )
+            .at(call.location)
+        })?;
+    let mask = |set: &Set| {
+        Value::Int(positions.iter().fold(0, |mask, at| mask << 1 | i64::from(!set.contains(at))))
+    };
+    Ok(match number {
+        Some(number) => by_set(number, sets, mask, Type::Int4),
+        None => Expr::constant(mask(&sets[0]), Type::Int4),
+    })
+}

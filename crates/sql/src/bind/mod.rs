@@ -1,0 +1,194 @@
+//! From a parse tree to a [`Logical`](crate::logical::Logical) query: names are resolved, types are
+//! chosen, and privileges are checked. Every clause is either bound or refused.
+
+mod call;
+mod coerce;
+mod expr;
+mod from;
+mod group;
+mod naming;
+mod operator;
+mod scope;
+mod select;
+mod set_op;
+mod stored;
+mod subquery;
+mod window;
+mod with;
+mod write;
+
+use std::sync::Arc;
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::Node;
+pub use scope::Place;
+use scope::{Item, Level};
+pub use select::Query;
+pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
+
+use crate::catalog::{Oid, Privileges, Relation, SearchPath};
+use crate::expr::ColId;
+use crate::logical::{Table, Write};
+use crate::{Context, Variables};
+
+/// Operator trees are dropped by recursion, and views and CTEs can make a short statement deep.
+const MAX_FROM_ITEMS: usize = 1000;
+/// `BETWEEN` and its like copy their operands, so nesting them multiplies an expression's size.
+const MAX_EXPRESSION_NODES: usize = 2_000_000;
+/// The protocol counts parameters in sixteen bits.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+pub struct Binder<'a> {
+    cx: &'a Context,
+    path: SearchPath,
+    /// Whose privileges on tables count; `None` for the statements that enforce foreign keys.
+    reader: Option<Oid>,
+    variables: Option<&'a dyn Variables>,
+    /// The enclosing queries, the innermost last.
+    levels: Vec<Level>,
+    /// Set where no subquery is allowed, to the name of that place.
+    forbids_subqueries: Option<&'static str>,
+    /// How many subqueries in expressions, and how many `WITH` queries, enclose this point.
+    nesting: with::Nesting,
+    from_items: usize,
+    nodes: usize,
+    volatile_calls: usize,
+    /// Inside a view or a stored expression, whose dependencies are its own.
+    in_stored_sql: bool,
+    pub found: Found,
+}
+
+/// What binding learns about a statement as a whole.
+#[derive(Default)]
+pub struct Found {
+    pub params: Vec<Option<Type>>,
+    /// By id. Subqueries and CTEs draw theirs from the same series as columns.
+    pub names: Vec<String>,
+    pub tables: Vec<Arc<Table>>,
+    pub locks: Vec<(Oid, LockMode)>,
+    pub uses: Vec<Oid>,
+    /// The writes in `WITH`, in order, each with its CTE's id.
+    pub writes: Vec<(usize, Write)>,
+    /// How the statement is named when a read-only transaction refuses it.
+    pub modifies: Option<&'static str>,
+    pub calls_routines: bool,
+    pub calls_stable_routines: bool,
+    /// Set if binding stopped at something that a lone expression cannot hold.
+    pub needs_plan: bool,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(
+        cx: &'a Context,
+        params: &[Option<Type>],
+        variables: Option<&'a dyn Variables>,
+    ) -> Binder<'a> {
+        let params = params.iter().map(|ty| ty.clone().filter(|ty| *ty != Type::Unknown)).collect();
+        Binder {
+            cx,
+            path: cx.path.clone(),
+            reader: Some(cx.path.role),
+            variables,
+            levels: Vec::new(),
+            forbids_subqueries: None,
+            nesting: with::Nesting::default(),
+            from_items: 0,
+            nodes: 0,
+            volatile_calls: 0,
+            in_stored_sql: false,
+            found: Found { params, ..Found::default() },
+        }
+    }
+
+    /// Checks no privileges.
+    pub fn trusted(mut self) -> Binder<'a> {
+        (self.reader, self.path) = (None, stored::path());
+        self
+    }
+
+    fn new_id(&mut self, name: &str) -> usize {
+        self.found.names.push(name.to_owned());
+        self.found.names.len() - 1
+    }
+
+    fn new_column(&mut self, name: &str) -> ColId {
+        ColId(self.new_id(name))
+    }
+
+    fn note_use(&mut self, oid: Oid) {
+        if !self.in_stored_sql && !self.found.uses.contains(&oid) {
+            self.found.uses.push(oid);
+        }
+    }
+
+    fn require(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+        self.reader.map_or(Ok(()), |role| self.cx.catalog.require(role, relation, needed))
+    }
+
+    fn note_lock(&mut self, oid: Oid, mode: LockMode) {
+        match self.found.locks.iter_mut().find(|(other, _)| *other == oid) {
+            Some((_, held)) => *held = mode.max(*held),
+            None => self.found.locks.push((oid, mode)),
+        }
+    }
+
+    fn count_nodes(&mut self, count: usize) -> Result<()> {
+        self.nodes += count;
+        if self.nodes > MAX_EXPRESSION_NODES {
+            bail!(STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
+        }
+        Ok(())
+    }
+
+    fn count_from_item(&mut self) -> Result<()> {
+        self.from_items += 1;
+        if self.from_items > MAX_FROM_ITEMS {
+            bail!(STATEMENT_TOO_COMPLEX, "a statement can read at most {MAX_FROM_ITEMS} relations");
+        }
+        Ok(())
+    }
+}
+
+impl Found {
+    pub fn param_types(&self) -> Result<Vec<Type>> {
+        let known = |(at, ty): (usize, &Option<Type>)| {
+            ty.clone().ok_or_else(|| {
+                error!(
+                    INDETERMINATE_DATATYPE,
+                    "could not determine data type of parameter ${}",
+                    at + 1
+                )
+            })
+        };
+        self.params.iter().enumerate().map(known).collect()
+    }
+}
+
+fn malformed() -> SqlError {
+    SqlError::internal("the parse tree lacks a part that the grammar requires")
+}
+
+fn inner(node: &Node) -> Result<&NodeEnum> {
+    node.node.as_ref().ok_or_else(malformed)
+}
+
+fn required<T>(part: &Option<T>) -> Result<&T> {
+    part.as_ref().ok_or_else(malformed)
+}
+
+/// The nodes of a list that the grammar fills with one kind.
+macro_rules! each {
+    ($list:expr, $kind:ident) => {
+        $list.iter().filter_map(|node| match &node.node {
+            Some(pg_query::NodeEnum::$kind(found)) => Some(found),
+            _ => None,
+        })
+    };
+}
+use each;
+
+fn strings(list: &[Node]) -> Vec<&str> {
+    each!(list, String).map(|string| string.sval.as_str()).collect()
+}

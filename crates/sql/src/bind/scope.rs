@@ -1,0 +1,270 @@
+//! What names mean at a point in a query.
+
+use ledgerline_value::{Field, Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{ColumnRef, WindowDef};
+
+use super::select::Locking;
+use super::with::NamedQuery;
+use super::{Binder, strings};
+use crate::expr::{ColId, Expr, Kind};
+
+/// A clause, and what may appear in it.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub(super) name: &'static str,
+    pub(super) aggregates: bool,
+    pub(super) windows: bool,
+    pub(super) sets: bool,
+}
+
+impl Place {
+    pub(super) const OUTPUT: Place =
+        Place { name: "SELECT", aggregates: true, windows: true, sets: true };
+
+    pub const fn plain(name: &'static str) -> Place {
+        Place { name, aggregates: false, windows: false, sets: false }
+    }
+}
+
+/// One `SELECT`, or one write.
+pub(super) struct Level {
+    pub items: Vec<Item>,
+    pub ctes: Vec<NamedQuery>,
+    pub windows: Vec<WindowDef>,
+    pub locking: Locking,
+    pub place: Place,
+    /// Columns with lower ids belong to enclosing queries.
+    pub first_id: usize,
+}
+
+/// Something in `FROM`.
+#[derive(Clone, Default)]
+pub(super) struct Item {
+    /// Empty for a join without an alias.
+    pub name: String,
+    /// Set if it may also be named with its schema.
+    pub schema: Option<String>,
+    pub columns: Vec<(String, Expr)>,
+    /// Inside a join, whose own item answers for unqualified names.
+    pub qualified_only: bool,
+    pub row_type: Option<Type>,
+    /// For a function that returns no row type, whose name is then its one value.
+    pub is_scalar: bool,
+    /// On the nullable side of an outer join: a column that is null when the whole row is.
+    pub presence: Option<ColId>,
+}
+
+impl Item {
+    pub fn new(name: &str, columns: Vec<(String, Expr)>) -> Item {
+        Item { name: name.to_owned(), columns, ..Item::default() }
+    }
+
+    fn column(&self, name: &str) -> Result<Option<Expr>> {
+        let mut found = self.columns.iter().filter(|(other, _)| other == name);
+        match (found.next(), found.next()) {
+            (_, Some(_)) => Err(ambiguous(name)),
+            (first, None) => Ok(first.map(|(_, expr)| expr.clone())),
+        }
+    }
+
+    fn whole_row(&self) -> Expr {
+        if self.is_scalar {
+            return self.columns[0].1.clone();
+        }
+        let field =
+            |(name, expr): &(String, Expr)| Field { name: name.clone(), ty: expr.ty.clone() };
+        let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
+        let ty = self.row_type.clone().unwrap_or_else(anonymous);
+        let Type::Composite(composite) = &ty else { unreachable!("a row type is composite") };
+        let values = self.columns.iter().map(|(_, expr)| expr.clone()).collect();
+        let row = Expr::new(Kind::Row(composite.fields.clone()), values, ty.clone());
+        let Some(presence) = self.presence else { return row };
+        Expr::new(
+            Kind::Case,
+            vec![Expr::column(presence, Type::Bool), row, Expr::null(ty.clone())],
+            ty,
+        )
+    }
+}
+
+fn ambiguous(name: &str) -> SqlError {
+    error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+}
+
+fn missing_table(name: &str) -> SqlError {
+    error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
+}
+
+pub(super) fn is_star(reference: &ColumnRef) -> bool {
+    matches!(
+        reference.fields.last().and_then(|field| field.node.as_ref()),
+        Some(NodeEnum::AStar(_))
+    )
+}
+
+/// One field of a record whose type is known.
+pub(super) fn field_of(record: &Expr, name: &str) -> Option<Expr> {
+    fields_of(record)?.find(|(other, _)| other == name).map(|(_, field)| field)
+}
+
+pub(super) fn fields_of(record: &Expr) -> Option<impl Iterator<Item = (String, Expr)>> {
+    let Type::Composite(ty) = &record.ty else { return None };
+    Some(ty.fields.iter().enumerate().map(move |(at, field)| {
+        let value = match record.kind {
+            Kind::Row(_) => record.args[at].clone(),
+            _ => Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone()),
+        };
+        (field.name.clone(), value)
+    }))
+}
+
+impl Binder<'_> {
+    /// Binds one query level. Its own names hide those of the enclosing ones.
+    pub fn in_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level {
+            items: Vec::new(),
+            ctes: Vec::new(),
+            windows: Vec::new(),
+            locking: Locking::default(),
+            place: Place::OUTPUT,
+            first_id: self.found.names.len(),
+        });
+        let result = crate::parse::with_stack(|| bind(self));
+        self.levels.pop();
+        result
+    }
+
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("binding happens inside a level")
+    }
+
+    /// Binds with these as the only items of the current level.
+    pub(super) fn seeing<T>(
+        &mut self,
+        items: &mut Vec<Item>,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        std::mem::swap(&mut self.level().items, items);
+        let result = bind(self);
+        std::mem::swap(&mut self.level().items, items);
+        result
+    }
+
+    pub fn in_place<T>(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.level().place, place);
+        let result = bind(self);
+        self.level().place = outer;
+        result
+    }
+
+    /// `qualifier` ends with the item's name, and may have its schema before that.
+    fn find_item(&self, qualifier: &[&str]) -> Option<&Item> {
+        let (name, schema) = qualifier.split_last()?;
+        let mut items = self.levels.iter().rev().flat_map(|level| &level.items);
+        items.find(|item| {
+            item.name == *name && schema.last().is_none_or(|s| item.schema.as_deref() == Some(s))
+        })
+    }
+
+    /// Looks only in the current level.
+    pub(super) fn has_local_column(&mut self, name: &str) -> bool {
+        let mut items = self.level().items.iter().filter(|item| !item.qualified_only);
+        items.any(|item| item.columns.iter().any(|(other, _)| other == name))
+    }
+
+    fn find_column(&self, qualifier: &[&str], name: &str) -> Result<Option<Expr>> {
+        if !qualifier.is_empty() {
+            return self.find_item(qualifier).map_or(Ok(None), |item| item.column(name));
+        }
+        for level in self.levels.iter().rev() {
+            let mut found = None;
+            for item in level.items.iter().filter(|item| !item.qualified_only) {
+                if let Some(column) = item.column(name)?
+                    && found.replace(column).is_some()
+                {
+                    return Err(ambiguous(name));
+                }
+            }
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(self.find_item(&[name]).map(Item::whole_row))
+    }
+
+    fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
+        let find = |label, name| {
+            let variable = self.variables?.find(label, name)?;
+            Some(Expr::new(Kind::Param(variable.slot), Vec::new(), variable.ty))
+        };
+        match *parts {
+            [name] => find(None, name),
+            [first, second] => find(None, first)
+                .and_then(|record| field_of(&record, second))
+                .or_else(|| find(Some(first), second)),
+            [label, record, field] => field_of(&find(Some(label), record)?, field),
+            _ => None,
+        }
+    }
+
+    pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
+        let parts = strings(&reference.fields);
+        if is_star(reference) {
+            let row =
+                self.find_item(&parts).map(Item::whole_row).or_else(|| self.find_variable(&parts));
+            return row.ok_or_else(|| missing_table(parts.last().unwrap_or(&"*")));
+        }
+        let (name, qualifier) = parts.split_last().ok_or_else(super::malformed)?;
+        let yields = self.variables.is_some_and(|variables| variables.yields_to_columns());
+        match (self.find_column(qualifier, name)?, self.find_variable(&parts)) {
+            (Some(_), Some(_)) if !yields => Err(ambiguous(&parts.join("."))
+                .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            (Some(found), _) | (None, Some(found)) => Ok(found),
+            (None, None) => Err(self.unknown_column(qualifier, name)),
+        }
+    }
+
+    fn unknown_column(&self, qualifier: &[&str], name: &str) -> SqlError {
+        let Some(table) = qualifier.last() else {
+            return error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
+        };
+        if self.find_item(qualifier).is_some() {
+            if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax") {
+                return SqlError::unsupported(format!("the system column \"{name}\""));
+            }
+            return error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
+        }
+        match self.find_variable(qualifier).map(|variable| variable.ty) {
+            Some(Type::Composite(_)) => {
+                error!(UNDEFINED_COLUMN, "record \"{table}\" has no field \"{name}\"")
+            }
+            Some(Type::Record) => {
+                error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "record \"{table}\" is not assigned yet")
+            }
+            _ => missing_table(table),
+        }
+    }
+
+    /// The columns that `*` or `name.*` stands for.
+    pub(super) fn expand_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
+        let parts = strings(&reference.fields);
+        let Some(name) = parts.last() else {
+            let items = &self.level().items;
+            if items.is_empty() {
+                bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+            }
+            let visible = items.iter().filter(|item| !item.qualified_only);
+            return Ok(visible.flat_map(|item| item.columns.iter().cloned()).collect());
+        };
+        if let Some(item) = self.find_item(&parts) {
+            return Ok(item.columns.clone());
+        }
+        let record = self.find_variable(&parts);
+        record
+            .as_ref()
+            .and_then(fields_of)
+            .map(Iterator::collect)
+            .ok_or_else(|| missing_table(name))
+    }
+}

@@ -1,0 +1,202 @@
+//! Binding the SQL that the catalog keeps: views, defaults, checks and index expressions.
+
+use ledgerline_value::key::Order;
+use ledgerline_value::{Coercion, Result, SqlError, Type};
+use pg_query::NodeEnum;
+use pg_query::protobuf::Node;
+
+use super::from::item_of;
+use super::select::LockRequest;
+use super::{Binder, Item, Place, malformed};
+use crate::Context;
+use crate::catalog::{
+    BOOTSTRAP_SUPERUSER, ColumnId, Index, KeySource, Relation, SearchPath, StoredSql, View,
+};
+use crate::expr::{ColId, Expr};
+use crate::logical::{BoundIndex, Branch};
+use crate::parse::{parse, parse_expression};
+
+/// Stored SQL names all but built-in objects with their schemas, and was allowed to when it was stored.
+pub(super) fn path() -> SearchPath {
+    SearchPath { role: BOOTSTRAP_SUPERUSER, schemas: Vec::new() }
+}
+
+impl Binder<'_> {
+    /// Binds SQL that can see nothing of the statement that uses it.
+    fn apart<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let saved = (
+            std::mem::take(&mut self.levels),
+            std::mem::replace(&mut self.path, path()),
+            self.variables.take(),
+            std::mem::replace(&mut self.in_stored_sql, true),
+        );
+        let result = self.in_level(bind);
+        (self.levels, self.path, self.variables, self.in_stored_sql) = saved;
+        result.map_err(|mut error| {
+            error.position = None;
+            error
+        })
+    }
+
+    pub(super) fn stored_expr(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+        self.apart(|binder| {
+            binder.level().items = items;
+            binder.expr_in(Place::plain("a stored expression"), &parse_expression(&stored.sql)?)
+        })
+    }
+
+    pub(super) fn view(
+        &mut self,
+        relation: &Relation,
+        view: &View,
+        lock: Option<LockRequest>,
+    ) -> Result<Branch> {
+        let reader = self.reader;
+        self.reader = reader.and(Some(relation.owner));
+        let branch = self.apart(|binder| {
+            let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
+            let mut query = binder.select_node(&Node { node: Some(node) }, lock)?;
+            if query.outputs.len() < relation.columns.len() {
+                return Err(SqlError::internal(format!(
+                    "view \"{}\" has lost columns",
+                    relation.name
+                )));
+            }
+            for ((_, output), column) in query.outputs.iter_mut().zip(&relation.columns) {
+                *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
+            }
+            Ok(binder.branch(query)?.0)
+        });
+        self.reader = reader;
+        branch
+    }
+
+    /// `ids` are those of the table's columns.
+    pub(super) fn index(
+        &mut self,
+        relation: &Relation,
+        index: &Index,
+        ids: &[ColId],
+    ) -> Result<BoundIndex> {
+        let items = || vec![item_of(relation, &relation.name, ids)];
+        let mut keys = Vec::new();
+        for key in &index.keys {
+            let value = match &key.source {
+                KeySource::Column(id) => Expr::column(ids[*id], key.ty.clone()),
+                KeySource::Expression(stored) => self.stored_expr(stored, items())?,
+            };
+            keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
+        }
+        let predicate = match &index.predicate {
+            Some(stored) => self.stored_condition(stored, items())?.into_conjuncts(),
+            None => Vec::new(),
+        };
+        Ok(BoundIndex {
+            name: index.name.clone(),
+            tree: index.tree,
+            primary: relation.table().is_some_and(|table| table.tree == index.tree),
+            unique: index.unique,
+            nulls_not_distinct: index.nulls_not_distinct,
+            keys,
+            predicate,
+        })
+    }
+
+    fn stored_condition(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+        let condition = self.stored_expr(stored, items)?;
+        self.coerce(condition, &Type::Bool, Coercion::Assignment)
+    }
+
+    /// What a column gets when a write gives it no value. A generated one is computed later.
+    pub(super) fn default(&mut self, relation: &Relation, id: ColumnId) -> Result<Expr> {
+        let column = &relation.columns[id];
+        match column.default.as_ref().filter(|_| !column.generated && !column.dropped) {
+            Some(stored) => {
+                let value = self.stored_expr(stored, Vec::new())?;
+                self.assign(value, column)
+            }
+            None => Ok(Expr::null(column.ty.clone())),
+        }
+    }
+
+    /// Numbers a table's columns by their places in its row. Must come before any other column.
+    fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
+        relation.columns.iter().map(|column| self.new_column(&column.name)).collect()
+    }
+
+    /// An expression that stands alone, over a table's row or over nothing.
+    pub fn lone_expr(
+        &mut self,
+        node: &Node,
+        table: Option<&Relation>,
+        place: &'static str,
+    ) -> Result<Expr> {
+        self.forbids_subqueries = Some(place);
+        self.in_level(|binder| {
+            if let Some(table) = table {
+                let ids = binder.row_columns(table);
+                binder.level().items = vec![binder.relation_item(table, &ids)];
+            } else if let Some(NodeEnum::ColumnRef(reference)) = &node.node
+                && super::scope::is_star(reference)
+            {
+                binder.found.needs_plan = true;
+                return Err(SqlError::unsupported(format!("* in {place}")));
+            }
+            binder.expr_in(Place::plain(place), node)
+        })
+    }
+}
+
+/// Binds over a table's row, for [`crate::plan::lower_over_table`].
+fn over_row<T>(
+    cx: &Context,
+    relation: &Relation,
+    bind: impl FnOnce(&mut Binder<'_>, Vec<ColId>) -> Result<T>,
+) -> Result<T> {
+    let mut binder = Binder::new(cx, &[], None);
+    binder.forbids_subqueries = Some("a stored expression");
+    let ids = binder.row_columns(relation);
+    bind(&mut binder, ids)
+}
+
+/// A `CHECK`.
+pub fn bind_stored(cx: &Context, relation: &Relation, stored: &StoredSql) -> Result<Expr> {
+    over_row(cx, relation, |binder, ids| {
+        binder.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
+    })
+}
+
+pub fn bind_generated(
+    cx: &Context,
+    relation: &Relation,
+    id: ColumnId,
+    stored: &StoredSql,
+) -> Result<Expr> {
+    over_row(cx, relation, |binder, ids| {
+        let value = binder.stored_expr(stored, vec![item_of(relation, &relation.name, &ids)])?;
+        binder.assign(value, &relation.columns[id])
+    })
+}
+
+pub fn bind_default(cx: &Context, relation: &Relation, id: ColumnId) -> Result<Expr> {
+    over_row(cx, relation, |binder, _| binder.default(relation, id))
+}
+
+pub fn bind_index(cx: &Context, relation: &Relation, index: &Index) -> Result<BoundIndex> {
+    over_row(cx, relation, |binder, ids| binder.index(relation, index, &ids))
+}
+
+/// Over the old row followed by the new.
+pub fn bind_trigger_condition(
+    cx: &Context,
+    relation: &Relation,
+    stored: &StoredSql,
+) -> Result<Expr> {
+    over_row(cx, relation, |binder, old| {
+        let new = binder.row_columns(relation);
+        binder.stored_condition(
+            stored,
+            vec![item_of(relation, "old", &old), item_of(relation, "new", &new)],
+        )
+    })
+}

@@ -1,0 +1,451 @@
+//! Binding `INSERT`, `UPDATE` and `DELETE`.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{LockMode, TreeId};
+use ledgerline_value::{Result, SqlError, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    InferClause, InsertStmt, Node, OnConflictAction, OnConflictClause, OverridingKind, RangeVar,
+    ResTarget, ReturningClause, SubLinkType,
+};
+
+use super::from::{aliased, item_of};
+use super::scope::fields_of;
+use super::{Binder, Place, each, inner, naming, required, subquery};
+use crate::Command;
+use crate::catalog::{Column, ColumnId, Identity, Privileges, Relation, RelationKind};
+use crate::expr::{ColumnSet, Expr, Kind};
+use crate::logical::{
+    Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
+};
+use crate::table::Target;
+
+/// `None` without `RETURNING`.
+type Returned = Option<Vec<(String, Expr)>>;
+
+fn is_default(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::SetToDefault(_)))
+}
+
+fn column_named(relation: &Relation, target: &ResTarget) -> Result<ColumnId> {
+    relation.column_id(&target.name).ok_or_else(|| {
+        error!(
+            UNDEFINED_COLUMN,
+            "column \"{}\" of relation \"{}\" does not exist", target.name, relation.name
+        )
+        .at(target.location)
+    })
+}
+
+fn generated_detail(column: &Column) -> String {
+    let what = if column.generated {
+        "a generated column"
+    } else {
+        "an identity column defined as GENERATED ALWAYS"
+    };
+    format!("Column \"{}\" is {what}.", column.name)
+}
+
+impl Binder<'_> {
+    pub fn write(&mut self, statement: &NodeEnum) -> Result<(Write, Returned)> {
+        self.in_level(|binder| match statement {
+            NodeEnum::InsertStmt(insert) => {
+                binder.with(insert.with_clause.as_ref())?;
+                let table = binder.written_table(required(&insert.relation)?, Command::Insert)?;
+                let action = binder.insert(insert, &table)?;
+                binder.finish_write(table, Command::Insert, action, &insert.returning_clause)
+            }
+            NodeEnum::UpdateStmt(update) => {
+                binder.with(update.with_clause.as_ref())?;
+                let table = binder.written_table(required(&update.relation)?, Command::Update)?;
+                let (source, recheck) =
+                    binder.victims(&table, &update.from_clause, &update.where_clause)?;
+                let assignments = Some(binder.assignments(&table, &update.target_list)?);
+                let action = Action::Change { source, recheck, assignments };
+                binder.finish_write(table, Command::Update, action, &update.returning_clause)
+            }
+            NodeEnum::DeleteStmt(delete) => {
+                binder.with(delete.with_clause.as_ref())?;
+                let table = binder.written_table(required(&delete.relation)?, Command::Delete)?;
+                let (source, recheck) =
+                    binder.victims(&table, &delete.using_clause, &delete.where_clause)?;
+                let action = Action::Change { source, recheck, assignments: None };
+                binder.finish_write(table, Command::Delete, action, &delete.returning_clause)
+            }
+            other => Err(SqlError::unsupported(naming::kind(other))),
+        })
+    }
+
+    /// Also makes the table the level's first item.
+    fn written_table(&mut self, name: &RangeVar, command: Command) -> Result<Arc<Table>> {
+        let relation = self.relation(name).map_err(|error| error.at(name.location))?;
+        let (word, privilege) = match command {
+            Command::Insert => ("INSERT", Privileges::INSERT),
+            Command::Update => ("UPDATE", Privileges::UPDATE),
+            _ => ("DELETE", Privileges::DELETE),
+        };
+        match relation.kind {
+            RelationKind::Table(_) => self.require(&relation, privilege)?,
+            RelationKind::Sequence(_) => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change sequence \"{}\"", relation.name)
+            }
+            RelationKind::View(_) => {
+                return Err(SqlError::unsupported(format!("{word} on a view")));
+            }
+            RelationKind::System => {
+                return Err(SqlError::unsupported(format!("{word} on a system table")));
+            }
+        }
+        self.found.modifies = Some(word);
+        let alias = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname);
+        let table = self.table(&relation, alias, LockMode::RowExclusive)?;
+        let item = aliased(self.relation_item(&relation, &table.columns), name.alias.as_ref())?;
+        self.level().items.push(item);
+        Ok(table)
+    }
+
+    fn write_target(
+        &mut self,
+        table: &Table,
+        event: Command,
+        assignments: Option<&Assignments>,
+    ) -> Result<Target> {
+        let assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
+        let target = Target::compile(self.cx, &table.relation, event, &assigned)?;
+        target.parents.iter().for_each(|key| self.note_lock(key.parent, LockMode::RowShare));
+        Ok(target)
+    }
+
+    fn finish_write(
+        &mut self,
+        table: Arc<Table>,
+        event: Command,
+        action: Action,
+        returning: &Option<ReturningClause>,
+    ) -> Result<(Write, Returned)> {
+        let mut returned = None;
+        if let Some(clause) = returning {
+            if !clause.options.is_empty() {
+                return Err(SqlError::unsupported("RETURNING WITH"));
+            }
+            let outputs = self.outputs(Place::plain("RETURNING"), &clause.exprs)?;
+            returned =
+                Some(self.settled(super::Query { logical: Logical::unit(), outputs })?.outputs);
+        }
+        let returning: Option<Vec<_>> =
+            returned.as_ref().map(|outputs| outputs.iter().map(|(_, expr)| expr.clone()).collect());
+        let (mut read, mut assigned) = (ColumnSet::read_by(returning.iter().flatten()), None);
+        if let Action::Change { recheck, assignments, .. } = &action {
+            assigned = assignments.as_ref();
+            read = read.and_read_by(
+                recheck.iter().chain(assignments.iter().flatten().map(|(_, value)| value)),
+            );
+        }
+        if table.columns.iter().any(|id| read.contains(*id)) {
+            self.require(&table.relation, Privileges::SELECT)?;
+        }
+        let target = self.write_target(&table, event, assigned)?;
+        Ok((Write { table, target, action, returning }, returned))
+    }
+
+    fn victims(
+        &mut self,
+        table: &Arc<Table>,
+        from: &[Node],
+        condition: &Option<Box<Node>>,
+    ) -> Result<(Logical, Vec<Expr>)> {
+        let joined = self.from(Logical::Scan(table.clone()), from)?;
+        if let Logical::Join { right, .. } = &joined
+            && table.columns.iter().any(|id| right.free().contains(*id))
+        {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "invalid reference to FROM-clause entry for table \"{}\"",
+                table.alias
+            );
+        }
+        let terms = self.condition(Place::plain("WHERE"), condition.as_deref())?;
+        Ok((subquery::filtered(joined, &terms), terms))
+    }
+
+    fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
+        let (relation, mut assignments, mut row) =
+            (&table.relation, Assignments::new(), Vec::new());
+        for target in each!(list, ResTarget) {
+            let id = column_named(relation, target)?;
+            let (column, node) = (&relation.columns[id], required(&target.val)?);
+            let value = match inner(node)? {
+                NodeEnum::MultiAssignRef(part) => {
+                    if part.colno == 1 {
+                        row = self.assigned_row(required(&part.source)?, part.ncolumns as usize)?;
+                    }
+                    row.get_mut(part.colno as usize - 1).and_then(Option::take)
+                }
+                _ => self.value_or_default(Place::plain("UPDATE"), node)?,
+            };
+            let earlier = assignments.iter().position(|(other, _)| *other == id);
+            let value = match value {
+                Some(_) if column.generated || column.identity == Some(Identity::Always) => {
+                    return Err(error!(
+                        GENERATED_ALWAYS,
+                        "column \"{}\" can only be updated to DEFAULT", column.name
+                    )
+                    .with_detail(generated_detail(column)));
+                }
+                value if !target.indirection.is_empty() => {
+                    let whole = earlier.map(|at| assignments.remove(at).1);
+                    let whole =
+                        whole.unwrap_or_else(|| Expr::column(table.columns[id], column.ty.clone()));
+                    self.set_element(whole, column, &target.indirection, value)?
+                }
+                _ if earlier.is_some() => {
+                    bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
+                }
+                Some(value) => self.assign(value, column)?,
+                None => self.default(relation, id)?,
+            };
+            assignments.push((id, value));
+        }
+        Ok(assignments)
+    }
+
+    fn value_or_default(&mut self, place: Place, node: &Node) -> Result<Option<Expr>> {
+        if is_default(node) { Ok(None) } else { self.expr_in(place, node).map(Some) }
+    }
+
+    /// A list of values, in which `None` is `DEFAULT`.
+    fn written_values(&mut self, place: Place, nodes: &[Node]) -> Result<Vec<Option<Expr>>> {
+        let mut values = Vec::new();
+        for node in nodes {
+            match self.in_place(place, |binder| binder.star(node))? {
+                Some(columns) => values.extend(columns.into_iter().map(|(_, value)| Some(value))),
+                None => values.push(self.value_or_default(place, node)?),
+            }
+        }
+        Ok(values)
+    }
+
+    /// The right side of `SET (a, b) = …`.
+    fn assigned_row(&mut self, source: &Node, width: usize) -> Result<Vec<Option<Expr>>> {
+        let values = match inner(source)? {
+            NodeEnum::RowExpr(row) => self.written_values(Place::plain("UPDATE"), &row.args)?,
+            NodeEnum::SubLink(link) if link.sub_link_type() == SubLinkType::ExprSublink => {
+                let row = self.row_subquery(link)?;
+                // Each column runs it again, and must get the same row.
+                if row.is_volatile() {
+                    return Err(SqlError::unsupported(
+                        "assigning several columns from a volatile subquery",
+                    ));
+                }
+                fields_of(&row).into_iter().flatten().map(|(_, field)| Some(field)).collect()
+            }
+            _ => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"
+            ),
+        };
+        if values.len() != width {
+            bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        Ok(values)
+    }
+
+    fn set_element(
+        &mut self,
+        array: Expr,
+        column: &Column,
+        path: &[Node],
+        value: Option<Expr>,
+    ) -> Result<Expr> {
+        let subscripts: Vec<_> =
+            each!(path, AIndices).filter(|indices| !indices.is_slice).collect();
+        let (Some(element), Some(value), true) =
+            (column.ty.element(), value, subscripts.len() == path.len())
+        else {
+            return Err(SqlError::unsupported(
+                "assigning to anything but a column or an array's element",
+            ));
+        };
+        let value =
+            self.assign(value, &Column::new(&column.name, element.clone(), column.typmod))?;
+        let mut args = vec![array, value];
+        for indices in subscripts {
+            args.push(self.array_subscript(required(&indices.uidx)?)?);
+        }
+        Ok(Expr::new(Kind::SetElement, args, column.ty.clone()))
+    }
+
+    fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<Action> {
+        let relation = &table.relation;
+        let mut columns = Vec::new();
+        for target in each!(insert.cols, ResTarget) {
+            let id = column_named(relation, target)?;
+            if !target.indirection.is_empty() {
+                return Err(SqlError::unsupported("inserting into part of a column"));
+            } else if columns.contains(&id) {
+                return Err(error!(
+                    DUPLICATE_COLUMN,
+                    "column \"{}\" specified more than once", target.name
+                )
+                .at(target.location));
+            }
+            columns.push(id);
+        }
+        if insert.cols.is_empty() {
+            columns.extend(relation.live_columns().map(|(id, _)| id));
+        }
+
+        let (source, given) =
+            self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
+        let width = given[0].len();
+        if given.iter().any(|row| row.len() != width) {
+            bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        } else if width > columns.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        } else if width < insert.cols.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        let (mut defaults, mut rows) = (vec![None; relation.columns.len()], Vec::new());
+        for values in given {
+            let mut row = vec![None; relation.columns.len()];
+            for (&id, value) in columns.iter().zip(values) {
+                let column = &relation.columns[id];
+                let Some(value) = value else { continue };
+                row[id] = self.inserted_value(value, column, insert.r#override())?;
+            }
+            let filled = row.into_iter().enumerate().map(|(id, value)| {
+                match value.or_else(|| defaults[id].clone()) {
+                    Some(value) => Ok(value),
+                    None => Ok(defaults[id].insert(self.default(relation, id)?).clone()),
+                }
+            });
+            rows.push(filled.collect::<Result<Vec<Expr>>>()?);
+        }
+        let on_conflict =
+            insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
+        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()? })
+    }
+
+    /// Rows of values over a source. Each row of a plain `VALUES` is converted by itself.
+    fn inserted(
+        &mut self,
+        source: &Option<Box<Node>>,
+    ) -> Result<(Logical, Vec<Vec<Option<Expr>>>)> {
+        let Some(source) = source else { return Ok((Logical::unit(), vec![Vec::new()])) };
+        if let NodeEnum::SelectStmt(select) = inner(source)?
+            && !select.values_lists.is_empty()
+            && select.sort_clause.is_empty()
+            && select.locking_clause.is_empty()
+            && (&select.limit_count, &select.limit_offset, &select.with_clause)
+                == (&None, &None, &None)
+        {
+            let rows = each!(select.values_lists, List)
+                .map(|list| self.written_values(Place::plain("VALUES"), &list.items));
+            return Ok((Logical::unit(), rows.collect::<Result<_>>()?));
+        }
+        let query = self.select_node(source, None)?;
+        Ok((query.logical, vec![query.outputs.into_iter().map(|(_, value)| Some(value)).collect()]))
+    }
+
+    /// `None` if the column takes its default after all.
+    fn inserted_value(
+        &mut self,
+        value: Expr,
+        column: &Column,
+        overriding: OverridingKind,
+    ) -> Result<Option<Expr>> {
+        let value = self.assign(value, column)?;
+        if column.identity.is_some() && overriding == OverridingKind::OverridingUserValue {
+            return Ok(None);
+        }
+        let guarded = column.identity == Some(Identity::Always)
+            && overriding != OverridingKind::OverridingSystemValue;
+        if column.generated || guarded {
+            let mut error = error!(
+                GENERATED_ALWAYS,
+                "cannot insert a non-DEFAULT value into column \"{}\"", column.name
+            );
+            error.hint = guarded.then(|| "Use OVERRIDING SYSTEM VALUE to override.".into());
+            return Err(error.with_detail(generated_detail(column)));
+        }
+        Ok(Some(value))
+    }
+
+    fn on_conflict(&mut self, clause: &OnConflictClause, table: &Arc<Table>) -> Result<OnConflict> {
+        let updates = clause.action() == OnConflictAction::OnconflictUpdate;
+        let arbiters = match &clause.infer {
+            Some(infer) => self.arbiters(infer, table)?,
+            None if updates => {
+                return Err(error!(
+                    SYNTAX_ERROR,
+                    "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+                )
+                .with_hint("For example, ON CONFLICT (column_name).")
+                .at(clause.location));
+            }
+            None => {
+                table.indexes.iter().filter(|index| index.unique).map(|index| index.tree).collect()
+            }
+        };
+        if !updates {
+            return Ok(OnConflict { arbiters, update: None });
+        }
+        let relation = &table.relation;
+        self.require(relation, Privileges::UPDATE.with(Privileges::SELECT))?;
+        let excluded: Vec<_> =
+            relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
+        self.level().items.push(item_of(relation, "excluded", &excluded));
+        let assignments = self.assignments(table, &clause.target_list)?;
+        let condition =
+            Expr::all_of(self.condition(Place::plain("WHERE"), clause.where_clause.as_deref())?);
+        self.level().items.pop();
+        let target = self.write_target(table, Command::Update, Some(&assignments))?;
+        Ok(OnConflict {
+            arbiters,
+            update: Some(ConflictUpdate { target, excluded, assignments, condition }),
+        })
+    }
+
+    fn arbiters(&mut self, infer: &InferClause, table: &Table) -> Result<Vec<TreeId>> {
+        let (relation, name) = (&table.relation, &infer.conname);
+        if !name.is_empty() {
+            let index =
+                relation.indexes().find(|index| index.name == *name && index.constraint.is_some());
+            return index.map(|index| vec![index.tree]).ok_or_else(|| {
+                error!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist", relation.name
+                )
+            });
+        }
+        let mut keys = Vec::new();
+        for element in each!(infer.index_elems, IndexElem) {
+            keys.push(match (&element.expr, relation.column_id(&element.name)) {
+                (Some(expr), _) => self.expr_in(Place::plain("index expressions"), expr)?,
+                (None, Some(id)) => {
+                    Expr::column(table.columns[id], relation.columns[id].ty.clone())
+                }
+                (None, None) => {
+                    bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name)
+                }
+            });
+        }
+        let terms =
+            self.condition(Place::plain("index predicates"), infer.where_clause.as_deref())?;
+        let fits = |index: &&BoundIndex| {
+            index.unique
+                && index.keys.iter().all(|(key, _)| keys.contains(key))
+                && keys.iter().all(|key| index.keys.iter().any(|(other, _)| other == key))
+                && index.predicate.iter().all(|term| terms.contains(term))
+        };
+        let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
+        if arbiters.is_empty() {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+        }
+        Ok(arbiters)
+    }
+}

@@ -1,0 +1,311 @@
+//! Grouping and aggregates.
+//!
+//! Input whose groups come together is streamed. Other input is hashed until memory is full; from
+//! then on the rows of new groups go to a sorter, and are streamed from there at the end. No group
+//! is in both places, so accumulators never have to be merged or written out.
+
+use ledgerline_value::{Accumulator, Body, Result, Value};
+
+use super::key_table::KeyTable;
+use super::memory::Budget;
+use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, Source, sort, spill};
+use crate::Rows;
+use crate::expr::AggregateCall;
+use crate::plan::{Aggregate, Grouping};
+use crate::rows::row_bytes;
+
+pub(super) fn open(plan: &Aggregate) -> Source<'_> {
+    let input = Reader::open(&plan.input);
+    match plan.strategy {
+        Grouping::Streaming => Source::of(Streaming::new(plan, input)),
+        Grouping::Hashed { sort_groups } => {
+            Source::of(Hashing { plan, input, sort_groups, output: None })
+        }
+    }
+}
+
+impl AggregateCall {
+    pub(super) fn start(&self) -> Accumulator {
+        match self.function.body {
+            Body::Aggregate(aggregate) => aggregate.start(),
+            _ => unreachable!("the binder makes these only of aggregates"),
+        }
+    }
+
+    /// Whether a row counts. `inputs` begins with this call's.
+    #[inline]
+    pub(super) fn takes(&self, inputs: &[Value]) -> bool {
+        (!self.filtered || inputs[self.width() - 1].is_true())
+            && !(self.function.strict && inputs[..self.arguments].iter().any(Value::is_null))
+    }
+}
+
+/// The groups that exist with no input, from `next` on.
+fn emit_empty_groups(
+    run: &Run<'_>,
+    plan: &Aggregate,
+    next: &mut usize,
+    out: &mut Rows,
+    want: usize,
+) -> Result<()> {
+    for keys in plan.always.iter().skip(*next).take(want) {
+        keys.iter().for_each(|key| out.push_value(key.clone()));
+        for call in &plan.calls {
+            out.push_value(call.start().finish(&run.cx.env)?);
+        }
+        out.end_row();
+        *next += 1;
+    }
+    Ok(())
+}
+
+struct Streaming<'p> {
+    plan: &'p Aggregate,
+    input: Reader<'p>,
+    had_input: bool,
+    empty_groups: usize,
+    keys: Vec<Value>,
+    states: Vec<State>,
+}
+
+enum State {
+    Running(Accumulator),
+    Sorting(Box<(Sorter, Vec<crate::plan::SlotOrder>)>),
+}
+
+impl<'p> Streaming<'p> {
+    fn new(plan: &'p Aggregate, input: Reader<'p>) -> Self {
+        Streaming { plan, input, had_input: false, empty_groups: 0, keys: vec![], states: vec![] }
+    }
+
+    fn start_group(&mut self, run: &Run<'_>) {
+        self.keys.clear();
+        self.keys.extend_from_slice(&self.input.row()[..self.plan.keys]);
+        self.states.extend(self.plan.calls.iter().map(|call| {
+            if !call.sorts() {
+                return State::Running(call.start());
+            }
+            let mut keys: Vec<_> = (call.arguments..).zip(call.order.iter().copied()).collect();
+            keys.extend(sort::ascending((0..call.arguments).filter(|_| call.distinct)));
+            State::Sorting(Box::new((Sorter::new(run.cx), keys)))
+        }));
+    }
+
+    /// Takes the batch's rows for as long as they are of this group. False if the group has ended.
+    fn accumulate(&mut self, run: &Run<'_>) -> Result<bool> {
+        while self.input.at < self.input.batch.len() {
+            let (keys, mut inputs) = self.input.row().split_at(self.plan.keys);
+            if *keys != self.keys {
+                return Ok(false);
+            }
+            for (call, state) in self.plan.calls.iter().zip(&mut self.states) {
+                match state {
+                    _ if !call.takes(inputs) => {}
+                    State::Running(state) => {
+                        state.update(&run.cx.env, &inputs[..call.arguments])?
+                    }
+                    State::Sorting(sorting) => {
+                        sorting.0.push_row(&inputs[..call.width()], &sorting.1);
+                    }
+                }
+                inputs = &inputs[call.width()..];
+            }
+            self.input.advance();
+        }
+        Ok(true)
+    }
+}
+
+async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) -> Result<Value> {
+    let (mut sorted, mut state) = (sorter.finish().await?, call.start());
+    let (mut previous, mut row) = (Vec::new(), Rows::default());
+    while let Some((key, payload)) = sorted.next()? {
+        if !(call.distinct && key == previous) {
+            key.clone_into(&mut previous);
+            row.clear();
+            spill::decode_row(payload, &mut row)?;
+            state.update(&run.cx.env, &row.last()[..call.arguments])?;
+        }
+        run.cx.spend(1).await?;
+    }
+    state.finish(&run.cx.env)
+}
+
+impl Operator for Streaming<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.len() < want && self.input.has_row(run, BATCH_ROWS).await? {
+            self.had_input = true;
+            self.start_group(run);
+            while self.accumulate(run)? && self.input.has_row(run, BATCH_ROWS).await? {
+                let mut held = 0;
+                for state in &mut self.states {
+                    match state {
+                        State::Sorting(sorting) => sorting.0.make_room().await?,
+                        State::Running(state) => held += state.heap_bytes(),
+                    }
+                }
+                Budget::new(run.cx).require(held)?;
+            }
+            self.keys.drain(..).for_each(|key| out.push_value(key));
+            for (call, state) in self.plan.calls.iter().zip(self.states.drain(..)) {
+                out.push_value(match state {
+                    State::Running(state) => state.finish(&run.cx.env)?,
+                    State::Sorting(sorting) => {
+                        Box::pin(finish_sorted(run, call, sorting.0)).await?
+                    }
+                });
+            }
+            out.end_row();
+        }
+        if !self.had_input {
+            emit_empty_groups(run, self.plan, &mut self.empty_groups, out, want)?;
+        }
+        Ok(())
+    }
+}
+
+struct Hashing<'p> {
+    plan: &'p Aggregate,
+    input: Reader<'p>,
+    sort_groups: bool,
+    output: Option<Source<'p>>,
+}
+
+/// The groups that fitted in memory.
+struct Groups<'p> {
+    plan: &'p Aggregate,
+    table: KeyTable,
+    /// One for each call of each group.
+    states: Vec<Accumulator>,
+    budget: Budget,
+    /// How many have been started and not yet given out.
+    held: usize,
+}
+
+impl<'p> Hashing<'p> {
+    async fn read_all(&mut self, run: &mut Run<'_>) -> Result<Source<'p>> {
+        let plan = self.plan;
+        if !self.input.has_row(run, BATCH_ROWS).await? {
+            return Ok(Source::of(Streaming::new(plan, Reader::ended())));
+        }
+        let (table, budget) = (KeyTable::default(), Budget::new(run.cx));
+        let mut groups = Groups { plan, table, states: Vec::new(), budget, held: 0 };
+        let (order, mut overflow) = (sort::ascending(0..plan.keys), None::<Sorter>);
+        while self.input.has_row(run, BATCH_ROWS).await? {
+            for row in self.input.batch.iter() {
+                let key = row[..plan.keys].iter();
+                let group = match &mut overflow {
+                    None => groups.table.add(key).0,
+                    Some(sorter) => {
+                        let Some(group) = groups.table.find(key) else {
+                            sorter.push_row(row, &order);
+                            continue;
+                        };
+                        group
+                    }
+                };
+                if !groups.accumulate(run, group, row)? && overflow.is_none() {
+                    overflow = Some(Sorter::new(run.cx));
+                }
+            }
+            self.input.at = self.input.batch.len();
+            if let Some(sorter) = &mut overflow {
+                sorter.make_room().await?;
+            }
+        }
+
+        let mut hashed = Source::of(groups);
+        if self.sort_groups {
+            hashed = sort::open(Reader::over(hashed), order, None);
+        }
+        let Some(sorter) = overflow else { return Ok(hashed) };
+        let streamed = Source::of(Streaming {
+            had_input: true,
+            ..Streaming::new(plan, sort::read(sorter).await?)
+        });
+        let keys = if self.sort_groups { plan.keys } else { 0 };
+        Ok(Source::of(Interleave { sides: [hashed, streamed].map(Reader::over), keys }))
+    }
+}
+
+impl Operator for Hashing<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let output = match &mut self.output {
+            Some(output) => output,
+            None => {
+                let output = Box::pin(self.read_all(run)).await?;
+                self.output.insert(output)
+            }
+        };
+        output.pull(run, out, want).await.map(drop)
+    }
+}
+
+impl Groups<'_> {
+    /// False if there is no room for more groups.
+    #[inline]
+    fn accumulate(&mut self, run: &Run<'_>, group: usize, row: &[Value]) -> Result<bool> {
+        let calls = &self.plan.calls;
+        let (keys, mut inputs) = row.split_at(self.plan.keys);
+        let (is_new, mut grown) = (group == self.held, 0);
+        if is_new {
+            self.held += 1;
+            self.states.extend(calls.iter().map(AggregateCall::start));
+            grown =
+                row_bytes(keys) + KeyTable::ENTRY_BYTES + calls.len() * size_of::<Accumulator>();
+        }
+        for (call, state) in calls.iter().zip(&mut self.states[group * calls.len()..]) {
+            if call.takes(inputs) {
+                let before = state.heap_bytes();
+                state.update(&run.cx.env, &inputs[..call.arguments])?;
+                grown += state.heap_bytes().saturating_sub(before);
+            }
+            inputs = &inputs[call.width()..];
+        }
+        if is_new {
+            return Ok(self.budget.admit(grown));
+        }
+        // The groups that are here must stay, however they grow.
+        if grown > 0 {
+            self.budget.require(grown)?;
+        }
+        Ok(true)
+    }
+}
+
+impl Operator for Groups<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let calls = self.plan.calls.len();
+        while out.len() < want && self.held > 0 {
+            let group = self.table.keys.len() - self.held;
+            self.held -= 1;
+            self.table.keys.take_row(group).for_each(|key| out.push_value(key));
+            for state in &self.states[group * calls..][..calls] {
+                out.push_value(state.finish(&run.cx.env)?);
+            }
+            out.end_row();
+        }
+        run.cx.spend(out.len()).await
+    }
+}
+
+/// Merges two sources that are in the order of their first `keys` columns.
+struct Interleave<'p> {
+    sides: [Reader<'p>; 2],
+    keys: usize,
+}
+
+impl Operator for Interleave<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let [a, b] = &mut self.sides;
+        while out.len() < want {
+            match (a.has_row(run, BATCH_ROWS).await?, b.has_row(run, BATCH_ROWS).await?) {
+                (false, false) => break,
+                (true, false) => out.push(a.take()),
+                (true, true) if a.row()[..self.keys] <= b.row()[..self.keys] => out.push(a.take()),
+                _ => out.push(b.take()),
+            }
+        }
+        Ok(())
+    }
+}

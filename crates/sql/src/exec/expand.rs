@@ -1,0 +1,134 @@
+//! Set-returning functions, in `FROM` and in a select list.
+
+use ledgerline_value::{Body, Result, Type, Value, bail};
+
+use super::eval::Args;
+use super::{Operator, Reader, Run};
+use crate::expr::{Expr, Kind};
+use crate::logical::SetCall;
+use crate::plan::Node;
+use crate::{Rows, routine};
+
+type Items = ledgerline_value::Rows;
+
+pub(super) struct Expand<'p> {
+    input: Reader<'p>,
+    calls: &'p [SetCall],
+    ordinality: bool,
+    /// Each call's set for the current input row; empty between rows.
+    sets: Vec<std::iter::Fuse<Items>>,
+    number: i64,
+}
+
+impl<'p> Expand<'p> {
+    pub fn new(input: &'p Node, calls: &'p [SetCall], ordinality: bool) -> Self {
+        Expand { input: Reader::open(input), calls, ordinality, sets: Vec::new(), number: 0 }
+    }
+
+    /// Adds a row of each set's next item. False if all have ended.
+    fn emit(&mut self, out: &mut Rows) -> Result<bool> {
+        self.input.row().iter().for_each(|value| out.push_value(value.clone()));
+        let mut any = false;
+        for (call, set) in self.calls.iter().zip(&mut self.sets) {
+            let item = set.next().transpose()?;
+            any |= item.is_some();
+            match (&call.fields, item.unwrap_or_default()) {
+                (None, item) => out.push_value(item),
+                (Some(fields), Value::Null) => {
+                    fields.iter().for_each(|_| out.push_value(Value::Null))
+                }
+                (Some(fields), item) => match item.as_record() {
+                    Some(record)
+                        if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
+                    {
+                        record.values.iter().for_each(|value| out.push_value(value.clone()));
+                    }
+                    _ => bail!(
+                        DATATYPE_MISMATCH,
+                        "function return row and query-specified return row do not match"
+                    ),
+                },
+            }
+        }
+        self.number += 1;
+        if self.ordinality {
+            out.push_value(Value::Int(self.number));
+        }
+        out.end_row();
+        if !any {
+            out.pop();
+        }
+        Ok(any)
+    }
+}
+
+impl Operator for Expand<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.len() < want {
+            if self.sets.is_empty() {
+                if !self.input.has_row(run, want - out.len()).await? {
+                    break;
+                }
+                for call in self.calls {
+                    self.sets.push(start(run, &call.call, self.input.row()).await?.fuse());
+                }
+                self.number = 0;
+            }
+            if !self.emit(out)? {
+                self.sets.clear();
+                self.input.advance();
+            }
+        }
+        run.cx.spend(out.len()).await
+    }
+}
+
+async fn start(run: &mut Run<'_>, call: &Expr, row: &[Value]) -> Result<Items> {
+    let all = |items: Vec<Value>| -> Items { Box::new(items.into_iter().map(Ok)) };
+    if !call.returns_set() {
+        return Ok(all(vec![run.eval(call, row).await?]));
+    }
+    let mut args = Args::new();
+    for arg in &call.args {
+        args.push(run.eval(arg, row).await?);
+    }
+    let has_null = args.iter().any(Value::is_null);
+    match &call.kind {
+        Kind::Call(function) if !(function.strict && has_null) => match function.body {
+            Body::Set(body) => body(&run.cx.env, &args),
+            _ => unreachable!("it returns a set"),
+        },
+        Kind::System(function) if !(function.strict && has_null) => {
+            let array = (function.body)(run.cx, &args).await?;
+            Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
+        }
+        Kind::Routine(function) => {
+            let (mut rows, caller) = (Rows::default(), run.pin_for(function)?);
+            let result = Box::pin(routine::call_set(run.cx, function, &mut args, &mut rows)).await;
+            run.cx.exec.pinned = caller;
+            result?;
+            let ty = call.ty.clone();
+            Ok(Box::new((0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()))))
+        }
+        _ => Ok(all(Vec::new())),
+    }
+}
+
+/// A user's function gives a row of a composite type as its columns.
+fn item(ty: &Type, mut columns: Vec<Value>) -> Result<Value> {
+    match (ty, &columns[..]) {
+        (Type::Composite(_) | Type::Record, [Value::Record(_)]) => Ok(columns.remove(0)),
+        (Type::Composite(ty), _) if ty.fields.len() == columns.len() => {
+            Ok(Value::record(ty.fields.clone(), columns))
+        }
+        (Type::Composite(_), [Value::Null]) => Ok(Value::Null),
+        (Type::Composite(_), _) => {
+            bail!(DATATYPE_MISMATCH, "structure of query does not match function result type")
+        }
+        (Type::Record, _) => bail!(
+            FEATURE_NOT_SUPPORTED,
+            "function returning record called in context that cannot accept type record"
+        ),
+        _ => Ok(columns.pop().unwrap_or_default()),
+    }
+}

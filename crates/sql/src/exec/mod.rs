@@ -1,0 +1,236 @@
+//! Running a plan.
+//!
+//! Operators are pulled for a batch of rows at a time, and keep no borrow of the [`Context`] between
+//! batches, so a portal is just an operator tree that nobody is pulling. The caller says how many rows
+//! it wants, and no operator that locks or calls functions works ahead of that.
+
+mod aggregate;
+mod eval;
+mod expand;
+mod join;
+mod key_table;
+mod lock;
+mod memory;
+mod pipe;
+mod scan;
+mod sort;
+mod sorter;
+mod spill;
+mod stored;
+mod window;
+mod write;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use ledgerline_engine::Snapshot;
+use ledgerline_value::{Result, Value};
+use rustc_hash::FxHashMap;
+pub use scan::read_one;
+pub use sorter::Sorter;
+pub use stored::{Spool, SpoolReader};
+pub use write::Scratch;
+
+use crate::plan::{Node, Op};
+use crate::{Context, Rows};
+
+/// Enough to spread the cost of a call thin, and few enough to stay in the processor's cache.
+pub const BATCH_ROWS: usize = 256;
+
+/// One execution of a statement, as it is lent to an operator.
+pub struct Run<'r> {
+    pub cx: &'r mut Context,
+    pub params: &'r [Value],
+    pub state: &'r mut RunState,
+}
+
+/// What an execution keeps apart from its operators. Costs nothing until it is used.
+#[derive(Default)]
+pub struct RunState {
+    /// `None` for an expression that is evaluated outside any statement.
+    pub snapshot: Option<Snapshot>,
+    /// By [`crate::expr::ColId`].
+    outer: Vec<Value>,
+    /// The answers of subqueries that read no outer column.
+    answers: Vec<(usize, eval::Answer)>,
+    stored: Vec<stored::Stored>,
+    /// For `EXPLAIN ANALYZE`, by the address of each node.
+    pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
+    /// Counts it in [`crate::context::ExecState::open_statements`].
+    pub open: Option<Arc<()>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Actual {
+    pub loops: u64,
+    pub rows: u64,
+    pub time: Duration,
+}
+
+impl<'r> Run<'r> {
+    #[inline]
+    pub fn new(cx: &'r mut Context, params: &'r [Value], state: &'r mut RunState) -> Run<'r> {
+        Run { cx, params, state }
+    }
+
+    pub fn snapshot(&self) -> &Snapshot {
+        self.state.snapshot()
+    }
+}
+
+impl RunState {
+    pub fn snapshot(&self) -> &Snapshot {
+        self.snapshot.as_ref().expect("only statements read tables")
+    }
+}
+
+trait Operator: Send {
+    /// Adds between one and `want` rows to `out`, which is empty; or none, from then on, at the end.
+    fn next(
+        &mut self,
+        run: &mut Run<'_>,
+        out: &mut Rows,
+        want: usize,
+    ) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// [`Operator`] as a trait object.
+trait ErasedOperator: Send {
+    fn next_boxed<'a>(
+        &'a mut self,
+        run: &'a mut Run<'_>,
+        out: &'a mut Rows,
+        want: usize,
+    ) -> BoxFuture<'a, Result<()>>;
+}
+
+impl<T: Operator> ErasedOperator for T {
+    fn next_boxed<'a>(
+        &'a mut self,
+        run: &'a mut Run<'_>,
+        out: &'a mut Rows,
+        want: usize,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.next(run, out, want))
+    }
+}
+
+/// A running operator. It does no work until it is first pulled.
+pub struct Source<'p> {
+    operator: Box<dyn ErasedOperator + 'p>,
+    /// Its key in [`RunState::actuals`].
+    node: usize,
+    started: bool,
+}
+
+impl<'p> Source<'p> {
+    pub fn open(node: &'p Node) -> Source<'p> {
+        let mut source = crate::parse::with_stack(|| match &node.op {
+            Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
+            Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
+            Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
+            Op::Cte(query) => Source::of(stored::CteRows::new(query)),
+            Op::WorkTable(id) => Source::of(stored::WorkTableRows::new(*id)),
+            Op::Filter(input, condition) => {
+                Source::of(pipe::Filter(Source::open(input), condition))
+            }
+            Op::Project(input, exprs) => Source::of(pipe::Project::new(input, exprs)),
+            Op::Expand { input, calls, ordinality } => {
+                Source::of(expand::Expand::new(input, calls, *ordinality))
+            }
+            Op::Join(join) => Source::of(join::Joining::new(join)),
+            Op::Aggregate(plan) => aggregate::open(plan),
+            Op::Window(plan) => Source::of(window::Windowing::new(plan)),
+            Op::Sort { input, keys, bound } => {
+                sort::open(Reader::open(input), keys.clone(), bound.as_deref())
+            }
+            Op::FirstOfRun(input, keys) => Source::of(pipe::FirstOfRun::new(input, keys)),
+            Op::Limit { input, bounds, ties } => Source::of(pipe::Limit::new(input, bounds, ties)),
+            Op::Append(branches) => Source::of(pipe::Append::new(branches)),
+            Op::Recursive { id, first, repeated, distinct } => {
+                Source::of(stored::Recursive::new(*id, first, repeated, *distinct))
+            }
+            Op::Lock { input, targets, recheck } => {
+                Source::of(lock::Locking::new(input, targets, recheck.as_ref()))
+            }
+        });
+        source.node = node.address();
+        source
+    }
+
+    fn of(operator: impl Operator + 'p) -> Source<'p> {
+        Source { operator: Box::new(operator), node: 0, started: false }
+    }
+
+    /// Replaces `out` with up to `want` rows; false at the end.
+    pub async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
+        out.clear();
+        let began = run.state.actuals.is_some().then(Instant::now);
+        let mut next = self.operator.next_boxed(run, out, want.min(BATCH_ROWS));
+        // Polls nest as deeply as the plan does.
+        std::future::poll_fn(|task| crate::parse::with_stack(|| next.as_mut().poll(task))).await?;
+        drop(next);
+        if let (Some(began), Some(actuals)) = (began, &mut run.state.actuals) {
+            let actual = actuals.entry(self.node).or_default();
+            actual.loops += u64::from(!std::mem::replace(&mut self.started, true));
+            actual.rows += out.len() as u64;
+            actual.time += began.elapsed();
+        }
+        Ok(!out.is_empty())
+    }
+}
+
+/// A source, read one row at a time.
+struct Reader<'p> {
+    source: Option<Source<'p>>,
+    batch: Rows,
+    at: usize,
+}
+
+impl<'p> Reader<'p> {
+    fn open(node: &'p Node) -> Reader<'p> {
+        Reader::over(Source::open(node))
+    }
+
+    fn over(source: Source<'p>) -> Reader<'p> {
+        Reader { source: Some(source), batch: Rows::default(), at: 0 }
+    }
+
+    fn ended() -> Reader<'p> {
+        Reader { source: None, batch: Rows::default(), at: 0 }
+    }
+
+    /// Whether there is a current row. Reads up to `want` ahead if it must read.
+    #[inline]
+    async fn has_row(&mut self, run: &mut Run<'_>, want: usize) -> Result<bool> {
+        if self.at < self.batch.len() {
+            return Ok(true);
+        }
+        self.at = 0;
+        if let Some(source) = &mut self.source
+            && !source.pull(run, &mut self.batch, want).await?
+        {
+            self.source = None;
+        }
+        run.cx.spend(self.batch.len()).await?;
+        Ok(!self.batch.is_empty())
+    }
+
+    #[inline]
+    fn row(&self) -> &[Value] {
+        self.batch.row(self.at)
+    }
+
+    #[inline]
+    fn advance(&mut self) {
+        self.at += 1;
+    }
+
+    /// Moves the current row out, and advances.
+    #[inline]
+    fn take(&mut self) -> impl Iterator<Item = Value> {
+        self.at += 1;
+        self.batch.take_row(self.at - 1)
+    }
+}

@@ -1,0 +1,221 @@
+//! The operators that hold no more than a batch.
+
+use ledgerline_value::{Result, Value, bail};
+
+use super::{BATCH_ROWS, Operator, Reader, Run, Source};
+use crate::catalog::Relation;
+use crate::expr::Expr;
+use crate::plan::{Bounds, Node};
+use crate::{Rows, system};
+
+pub(super) struct Values<'p>(pub std::slice::Iter<'p, Vec<Expr>>);
+
+impl Operator for Values<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        for row in self.0.by_ref().take(want) {
+            run.project(row, &[], out).await?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct SystemRows<'p> {
+    relation: &'p Relation,
+    rows: Option<std::vec::IntoIter<Vec<Value>>>,
+}
+
+impl<'p> SystemRows<'p> {
+    pub fn new(relation: &'p Relation) -> Self {
+        SystemRows { relation, rows: None }
+    }
+}
+
+impl Operator for SystemRows<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        if self.rows.is_none() {
+            self.rows = Some(system::rows(run.cx, self.relation).await?.into_iter());
+        }
+        for mut row in self.rows.iter_mut().flatten().take(want) {
+            row.resize(self.relation.columns.len(), Value::Null);
+            out.push(row);
+        }
+        run.cx.spend(out.len()).await
+    }
+}
+
+pub(super) struct Filter<'p>(pub Source<'p>, pub &'p Expr);
+
+impl Operator for Filter<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.is_empty() && self.0.pull(run, out, want).await? {
+            let mut kept = 0;
+            for at in 0..out.len() {
+                if run.truth(self.1, out.row(at)).await? == Some(true) {
+                    out.move_row(at, kept);
+                    kept += 1;
+                }
+            }
+            out.truncate(kept);
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Project<'p> {
+    input: Source<'p>,
+    exprs: &'p [Expr],
+    batch: Rows,
+}
+
+impl<'p> Project<'p> {
+    pub fn new(input: &'p Node, exprs: &'p [Expr]) -> Self {
+        Project { input: Source::open(input), exprs, batch: Rows::default() }
+    }
+}
+
+impl Operator for Project<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        self.input.pull(run, &mut self.batch, want).await?;
+        if self.exprs.iter().any(|expr| expr.waits) {
+            for at in 0..self.batch.len() {
+                run.project(self.exprs, self.batch.row(at), out).await?;
+                run.cx.breathe().await?;
+            }
+            return Ok(());
+        }
+        for row in self.batch.iter() {
+            let scope = run.scope(row);
+            for expr in self.exprs {
+                out.push_value(expr.eval(&scope)?);
+            }
+            out.end_row();
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn has_keys(row: &[Value], slots: &[usize], keys: &[Value]) -> bool {
+    slots.iter().zip(keys).all(|(&at, key)| row[at] == *key)
+}
+
+pub(super) fn keys_of(row: &[Value], slots: &[usize]) -> Vec<Value> {
+    slots.iter().map(|&at| row[at].clone()).collect()
+}
+
+pub(super) struct FirstOfRun<'p> {
+    input: Reader<'p>,
+    slots: &'p [usize],
+    last: Option<Vec<Value>>,
+}
+
+impl<'p> FirstOfRun<'p> {
+    pub fn new(input: &'p Node, slots: &'p [usize]) -> Self {
+        FirstOfRun { input: Reader::open(input), slots, last: None }
+    }
+}
+
+impl Operator for FirstOfRun<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.len() < want && self.input.has_row(run, BATCH_ROWS).await? {
+            let row = self.input.row();
+            if self.last.as_ref().is_some_and(|last| has_keys(row, self.slots, last)) {
+                self.input.advance();
+            } else {
+                self.last = Some(keys_of(row, self.slots));
+                out.push(self.input.take());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Bounds {
+    /// The offset and the count.
+    pub(super) async fn eval(&self, run: &mut Run<'_>) -> Result<(u64, Option<u64>)> {
+        let mut numbers = [None; 2];
+        for (number, expr) in numbers.iter_mut().zip([&self.offset, &self.count]) {
+            if let Some(expr) = expr {
+                *number = run.eval(expr, &[]).await?.as_int();
+            }
+        }
+        match numbers {
+            [Some(..0), _] => {
+                bail!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative")
+            }
+            [_, Some(..0)] => {
+                bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative")
+            }
+            [offset, count] => Ok((offset.unwrap_or(0) as u64, count.map(|count| count as u64))),
+        }
+    }
+}
+
+pub(super) struct Limit<'p> {
+    input: Source<'p>,
+    /// Until it has been evaluated.
+    bounds: Option<&'p Bounds>,
+    left: u64,
+    ties: &'p [usize],
+    /// The last row's sort keys, while rows that tie with it may follow.
+    last: Option<Vec<Value>>,
+}
+
+impl<'p> Limit<'p> {
+    pub fn new(input: &'p Node, bounds: &'p Bounds, ties: &'p [usize]) -> Self {
+        Limit { input: Source::open(input), bounds: Some(bounds), left: 0, ties, last: None }
+    }
+}
+
+impl Operator for Limit<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let at_most = |count: u64, limit: usize| count.min(limit as u64) as usize;
+        if let Some(bounds) = self.bounds.take() {
+            let (mut offset, count) = bounds.eval(run).await?;
+            self.left = count.unwrap_or(u64::MAX);
+            while offset > 0
+                && self.left > 0
+                && self.input.pull(run, out, at_most(offset, BATCH_ROWS)).await?
+            {
+                offset -= out.len() as u64;
+            }
+            out.clear();
+        }
+        if self.left > 0 {
+            self.input.pull(run, out, at_most(self.left, want)).await?;
+            self.left -= out.len() as u64;
+            if self.left == 0 && !self.ties.is_empty() {
+                self.last = Some(keys_of(out.last(), self.ties));
+            }
+        } else if let Some(last) = &self.last
+            && self.input.pull(run, out, 1).await?
+            && !has_keys(out.last(), self.ties, last)
+        {
+            out.clear();
+            self.last = None;
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Append<'p> {
+    rest: std::slice::Iter<'p, Node>,
+    current: Option<Source<'p>>,
+}
+
+impl<'p> Append<'p> {
+    pub fn new(branches: &'p [Node]) -> Self {
+        let mut rest = branches.iter();
+        Append { current: rest.next().map(Source::open), rest }
+    }
+}
+
+impl Operator for Append<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while let Some(current) = &mut self.current
+            && !current.pull(run, out, want).await?
+        {
+            self.current = self.rest.next().map(Source::open);
+        }
+        Ok(())
+    }
+}

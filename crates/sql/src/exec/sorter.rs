@@ -1,0 +1,304 @@
+//! A stable external sort of records by their key bytes. Sorting, grouping, joining and index builds
+//! all spill through this.
+//!
+//! A full buffer is sorted and written by another thread while the next one fills, so a large sort
+//! never holds up the tasks that share its thread.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, SqlError, Value, key};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::memory::Budget;
+use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
+use crate::Context;
+use crate::plan::SlotOrder;
+
+/// Sorting more records than this takes too long to do between two yields.
+const INLINE_RECORDS: usize = 4096;
+/// However short memory is, a run has this much: each one costs a block of memory in the merge.
+const LEAST_RUN_BYTES: usize = 4 * BLOCK_BYTES;
+const PREFIX_BYTES: usize = 12;
+
+/// A key's first bytes above a number that breaks ties, so that most comparisons are of integers.
+#[inline]
+fn tag(key: &[u8], number: usize) -> u128 {
+    let mut bytes = [0; 16];
+    let length = key.len().min(PREFIX_BYTES);
+    bytes[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(bytes) | number as u128
+}
+
+#[inline]
+fn number(tag: u128) -> usize {
+    tag as u32 as usize
+}
+
+#[derive(Default)]
+pub struct Buffer {
+    bytes: Vec<u8>,
+    /// Numbered by each record's offset.
+    tags: Vec<u128>,
+    has_long_keys: bool,
+}
+
+impl Buffer {
+    #[inline]
+    fn record(bytes: &[u8], tag: u128) -> Record {
+        Record::at(bytes, number(tag)).expect("a tag points at a record")
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], payload: &[u8]) {
+        self.has_long_keys |= key.len() > PREFIX_BYTES;
+        self.tags.push(tag(key, self.bytes.len()));
+        spill::append_record(&mut self.bytes, key, payload);
+    }
+
+    fn sort(&mut self) {
+        self.tags.sort_unstable();
+        if self.has_long_keys {
+            let key = |tag: &u128| Buffer::record(&self.bytes, *tag).key(&self.bytes);
+            for tied in self.tags.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
+                tied.sort_by(|a, b| key(a).cmp(key(b)));
+            }
+        }
+    }
+
+    fn write_sorted(mut self, file: &File, mut offset: u64) -> io::Result<Buffer> {
+        self.sort();
+        let mut block = Vec::with_capacity(4 * BLOCK_BYTES);
+        for (at, &tag) in self.tags.iter().enumerate() {
+            block.extend_from_slice(&self.bytes[number(tag)..Buffer::record(&self.bytes, tag).end]);
+            if block.len() >= 3 * BLOCK_BYTES || at + 1 == self.tags.len() {
+                file.write_all_at(&block, offset)?;
+                offset += block.len() as u64;
+                block.clear();
+            }
+        }
+        self.bytes.clear();
+        self.tags.clear();
+        Ok(self)
+    }
+}
+
+pub struct Sorter {
+    buffer: Buffer,
+    budget: Budget,
+    full: bool,
+    key: Vec<u8>,
+    payload: Vec<u8>,
+    /// How many of the first records are wanted, if few are; and a key that none of those reaches.
+    bound: Option<usize>,
+    cutoff: Option<Vec<u8>>,
+    file: Option<Arc<File>>,
+    runs: Vec<Range<u64>>,
+    writing: Option<JoinHandle<io::Result<Buffer>>>,
+}
+
+impl Sorter {
+    pub fn new(cx: &Context) -> Sorter {
+        Sorter {
+            buffer: Buffer::default(),
+            budget: Budget::new(cx),
+            full: false,
+            key: Vec::new(),
+            payload: Vec::new(),
+            bound: None,
+            cutoff: None,
+            file: None,
+            runs: Vec::new(),
+            writing: None,
+        }
+    }
+
+    /// Only the first `count` records will be read.
+    pub fn keep_only(&mut self, count: u64) {
+        self.bound =
+            usize::try_from(count).ok().filter(|count| (1..INLINE_RECORDS).contains(count));
+    }
+
+    #[inline]
+    pub fn push_row(&mut self, row: &[Value], keys: &[SlotOrder]) {
+        self.key.clear();
+        keys.iter().for_each(|&(at, order)| key::encode(&mut self.key, &row[at], order));
+        if self.cutoff.as_ref().is_some_and(|cutoff| self.key >= *cutoff) {
+            return;
+        }
+        spill::encode_row(row, &mut self.payload);
+        self.buffer.push(&self.key, &self.payload);
+        self.count(self.key.len() + self.payload.len());
+        if let Some(bound) = self.bound
+            && self.buffer.tags.len() > 2 * bound + 64
+        {
+            self.discard_after(bound);
+        }
+    }
+
+    pub fn push_bytes(&mut self, key: &[u8], payload: &[u8]) {
+        self.buffer.push(key, payload);
+        self.count(key.len() + payload.len());
+    }
+
+    /// Each byte counts twice, for the buffer that is being written meanwhile.
+    #[inline]
+    fn count(&mut self, bytes: usize) {
+        self.full = !self.budget.admit(2 * (bytes + size_of::<u128>()))
+            && self.buffer.bytes.len() >= LEAST_RUN_BYTES;
+    }
+
+    fn discard_after(&mut self, bound: usize) {
+        let mut all = std::mem::take(&mut self.buffer);
+        all.sort();
+        self.budget.reset();
+        for &tag in &all.tags[..bound] {
+            let record = Buffer::record(&all.bytes, tag);
+            self.push_bytes(record.key(&all.bytes), record.payload(&all.bytes));
+        }
+        self.cutoff =
+            Some(Buffer::record(&all.bytes, all.tags[bound - 1]).key(&all.bytes).to_vec());
+    }
+
+    /// Call after each push.
+    #[inline]
+    pub async fn make_room(&mut self) -> Result<()> {
+        if self.full { self.write_run().await } else { Ok(()) }
+    }
+
+    async fn write_run(&mut self) -> Result<()> {
+        let spare = self.written().await?;
+        let buffer = std::mem::replace(&mut self.buffer, spare);
+        let file = match &self.file {
+            Some(file) => file.clone(),
+            None => self.file.insert(spill::temporary_file()?).clone(),
+        };
+        let start = self.runs.last().map_or(0, |run| run.end);
+        self.runs.push(start..start + buffer.bytes.len() as u64);
+        self.writing = Some(spawn_blocking(move || buffer.write_sorted(&file, start)));
+        self.budget.reset();
+        self.full = false;
+        Ok(())
+    }
+
+    /// Waits for the run that is being written, and gives its emptied buffer.
+    async fn written(&mut self) -> Result<Buffer> {
+        match self.writing.take() {
+            Some(writing) => writing.await.map_err(stopped)?.map_err(io_error),
+            None => Ok(Buffer::default()),
+        }
+    }
+
+    pub async fn finish(mut self) -> Result<Sorted> {
+        let Some(file) = self.file.clone() else {
+            let inline = self.buffer.tags.len() <= INLINE_RECORDS;
+            let mut buffer = self.buffer;
+            let sort = move || {
+                buffer.sort();
+                buffer
+            };
+            let buffer =
+                if inline { sort() } else { spawn_blocking(sort).await.map_err(stopped)? };
+            return Ok(Sorted { order: Order::Memory { buffer, next: 0 }, _budget: self.budget });
+        };
+        self.write_run().await?;
+        self.written().await?;
+        self.budget.require(self.runs.len() * BLOCK_BYTES)?;
+        let runs = self.runs.into_iter().map(|run| RecordReader::new(file.clone(), run));
+        Ok(Sorted { order: Order::Merge(Merge::new(runs.collect())?), _budget: self.budget })
+    }
+}
+
+fn stopped(cause: tokio::task::JoinError) -> SqlError {
+    SqlError::internal(format!("a sort was stopped: {cause}"))
+}
+
+pub struct Sorted {
+    order: Order,
+    _budget: Budget,
+}
+
+enum Order {
+    Memory { buffer: Buffer, next: usize },
+    Merge(Merge),
+}
+
+impl Sorted {
+    /// The next key and payload.
+    #[inline]
+    pub fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        match &mut self.order {
+            Order::Memory { buffer, next } => Ok(buffer.tags.get(*next).map(|&tag| {
+                *next += 1;
+                let record = Buffer::record(&buffer.bytes, tag);
+                (record.key(&buffer.bytes), record.payload(&buffer.bytes))
+            })),
+            Order::Merge(merge) => Ok(merge.next()?.map(|run| (run.key(), run.payload()))),
+        }
+    }
+}
+
+struct Merge {
+    runs: Vec<RecordReader>,
+    /// A binary heap of each unfinished run's current key, numbered by run.
+    heap: Vec<u128>,
+    /// Whether the top of the heap has been given out.
+    started: bool,
+}
+
+impl Merge {
+    fn new(mut runs: Vec<RecordReader>) -> Result<Merge> {
+        let mut heap = Vec::new();
+        for (at, run) in runs.iter_mut().enumerate() {
+            if run.advance()? {
+                heap.push(tag(run.key(), at));
+            }
+        }
+        heap.sort_by_key(|&tag| (runs[number(tag)].key(), tag));
+        Ok(Merge { runs, heap, started: false })
+    }
+
+    #[inline]
+    fn precedes(&self, a: u128, b: u128) -> bool {
+        if a >> 32 != b >> 32 {
+            return a < b;
+        }
+        let key = |tag| self.runs[number(tag)].key();
+        if key(a).len() <= PREFIX_BYTES { a < b } else { (key(a), a) < (key(b), b) }
+    }
+
+    #[inline]
+    fn next(&mut self) -> Result<Option<&RecordReader>> {
+        if std::mem::replace(&mut self.started, true)
+            && let Some(&top) = self.heap.first()
+        {
+            let run = &mut self.runs[number(top)];
+            if run.advance()? {
+                self.heap[0] = tag(run.key(), number(top));
+            } else {
+                self.heap.swap_remove(0);
+            }
+            self.sift_down();
+        }
+        Ok(self.heap.first().map(|&top| &self.runs[number(top)]))
+    }
+
+    #[inline]
+    fn sift_down(&mut self) {
+        let mut at = 0;
+        while 2 * at + 1 < self.heap.len() {
+            let mut child = 2 * at + 1;
+            if let Some(&right) = self.heap.get(child + 1) {
+                child += usize::from(self.precedes(right, self.heap[child]));
+            }
+            if !self.precedes(self.heap[child], self.heap[at]) {
+                break;
+            }
+            self.heap.swap(at, child);
+            at = child;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Temporary files of records, each a key and a payload. The files have no names, so they are gone
+//! however the process ends.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, SqlError, Value, row, state};
+
+use crate::Rows;
+
+/// Large enough for sequential speed, and small enough that a transfer through the kernel's cache
+/// holds up no other task for long.
+pub const BLOCK_BYTES: usize = 64 << 10;
+/// Marks a length that does not fit in its one byte, and follows in four.
+const LONG: u8 = u8::MAX;
+
+pub fn temporary_file() -> Result<Arc<File>> {
+    tempfile::tempfile().map(Arc::new).map_err(io_error)
+}
+
+pub fn io_error(cause: io::Error) -> SqlError {
+    let full = cause.kind() == io::ErrorKind::StorageFull;
+    let code = if full { state::DISK_FULL } else { state::IO_ERROR };
+    SqlError::new(code, format!("could not use a temporary file: {cause}"))
+}
+
+#[inline]
+pub fn encode_row(row: &[Value], out: &mut Vec<u8>) {
+    out.clear();
+    row.iter().for_each(|value| row::encode_untyped(out, value));
+}
+
+#[inline]
+pub fn decode_row(mut payload: &[u8], out: &mut Rows) -> Result<()> {
+    while !payload.is_empty() {
+        out.push_value(row::decode_untyped(&mut payload)?);
+    }
+    out.end_row();
+    Ok(())
+}
+
+#[inline]
+pub fn append_record(out: &mut Vec<u8>, key: &[u8], payload: &[u8]) {
+    for length in [key.len(), payload.len()] {
+        if length < usize::from(LONG) {
+            out.push(length as u8);
+        } else {
+            out.push(LONG);
+            out.extend((length as u32).to_le_bytes());
+        }
+    }
+    out.extend_from_slice(key);
+    out.extend_from_slice(payload);
+}
+
+/// Where the parts of a record are in some bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Record {
+    key: usize,
+    payload: usize,
+    pub end: usize,
+}
+
+impl Record {
+    /// `None` if its lengths are cut off. Its `end` may lie beyond the bytes.
+    #[inline]
+    pub fn at(bytes: &[u8], mut at: usize) -> Option<Record> {
+        let mut length = || {
+            at += 1;
+            match *bytes.get(at - 1)? {
+                LONG => {
+                    at += 4;
+                    Some(u32::from_le_bytes(bytes.get(at - 4..at)?.try_into().ok()?) as usize)
+                }
+                short => Some(usize::from(short)),
+            }
+        };
+        let (key, payload) = (length()?, length()?);
+        Some(Record { key: at, payload: at + key, end: at + key + payload })
+    }
+
+    #[inline]
+    pub fn key(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.key..self.payload]
+    }
+
+    #[inline]
+    pub fn payload(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.payload..self.end]
+    }
+}
+
+/// Reads the records in one part of a file.
+pub struct RecordReader {
+    file: Arc<File>,
+    unread: Range<u64>,
+    block: Vec<u8>,
+    current: Record,
+}
+
+impl RecordReader {
+    pub fn new(file: Arc<File>, part: Range<u64>) -> RecordReader {
+        RecordReader { file, unread: part, block: Vec::new(), current: Record::default() }
+    }
+
+    /// False at the end.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool> {
+        loop {
+            match Record::at(&self.block, self.current.end) {
+                Some(record) if record.end <= self.block.len() => {
+                    self.current = record;
+                    return Ok(true);
+                }
+                _ if self.unread.is_empty() => return Ok(false),
+                _ => self.read_more()?,
+            }
+        }
+    }
+
+    fn read_more(&mut self) -> Result<()> {
+        self.block.drain(..std::mem::take(&mut self.current).end);
+        let kept = self.block.len();
+        let length = (self.unread.end - self.unread.start).min(BLOCK_BYTES.max(kept) as u64);
+        self.block.reserve_exact(length as usize);
+        self.block.resize(kept + length as usize, 0);
+        self.file.read_exact_at(&mut self.block[kept..], self.unread.start).map_err(io_error)?;
+        self.unread.start += length;
+        Ok(())
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        self.current.key(&self.block)
+    }
+
+    #[inline]
+    pub fn payload(&self) -> &[u8] {
+        self.current.payload(&self.block)
+    }
+}

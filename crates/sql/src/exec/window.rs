@@ -1,0 +1,329 @@
+//! Window functions. A partition is held in memory, unless no call looks beyond the current row's
+//! peers or back before them: then only those are.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use ledgerline_value::key::Order;
+use ledgerline_value::{Accumulator, Result, Value, bail, state};
+
+use super::memory::Budget;
+use super::pipe::{has_keys, keys_of};
+use super::{BATCH_ROWS, Operator, Reader, Run};
+use crate::Rows;
+use crate::expr::{AggregateCall, Expr};
+use crate::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use crate::plan::Window;
+use crate::rows::row_bytes;
+
+pub(super) struct Windowing<'p> {
+    plan: &'p Window,
+    input: Reader<'p>,
+    /// The keys of the current partition.
+    keys: Option<Vec<Value>>,
+    held: Held<'p>,
+    budget: Option<Budget>,
+    /// The next of the held rows to give, and its peer group.
+    at: usize,
+    group: usize,
+    running: Vec<Option<Running>>,
+}
+
+/// The rows of a partition that are in memory.
+struct Held<'p> {
+    order: &'p [(usize, Order)],
+    rows: Rows,
+    /// Where each group of peers starts, and the last one ends.
+    groups: Vec<usize>,
+    /// How many of the partition's rows and groups came before these.
+    rows_before: usize,
+    groups_before: usize,
+}
+
+/// An aggregate over some rows of the partition, which the next row's frame may extend.
+struct Running {
+    state: Accumulator,
+    covered: Range<usize>,
+}
+
+fn looks_only_at_peers(call: &WindowCall) -> bool {
+    use WindowFunction::*;
+    let frame = &call.frame;
+    match call.function {
+        RowNumber | Rank | DenseRank => true,
+        Aggregate(_) => {
+            (&frame.start, &frame.end, frame.exclude)
+                == (&FrameBound::Unbounded, &FrameBound::Current, Exclude::Nothing)
+        }
+        _ => false,
+    }
+}
+
+impl<'p> Windowing<'p> {
+    pub fn new(plan: &'p Window) -> Self {
+        let (rows, groups) = Default::default();
+        Windowing {
+            plan,
+            input: Reader::open(&plan.input),
+            keys: None,
+            held: Held { order: &plan.order, rows, groups, rows_before: 0, groups_before: 0 },
+            budget: None,
+            at: 0,
+            group: 0,
+            running: plan.calls.iter().map(|_| None).collect(),
+        }
+    }
+
+    /// Reads the next rows to hold. False at the end.
+    async fn load(&mut self, run: &mut Run<'_>) -> Result<bool> {
+        let Windowing { plan, input, held, .. } = self;
+        if !input.has_row(run, BATCH_ROWS).await? {
+            return Ok(false);
+        }
+        if self.keys.as_ref().is_some_and(|keys| has_keys(input.row(), &plan.partition, keys)) {
+            held.rows_before += held.rows.len();
+            held.groups_before += held.groups.len() - 1;
+        } else {
+            (held.rows_before, held.groups_before) = (0, 0);
+            self.running.fill_with(|| None);
+        }
+        let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
+        let budget = self.budget.get_or_insert_with(|| Budget::new(run.cx));
+        budget.reset();
+        held.rows.clear();
+        held.groups.clear();
+        (self.at, self.group) = (0, 0);
+
+        let piecemeal = plan.calls.iter().all(|(call, _)| looks_only_at_peers(call));
+        let counts_only =
+            plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber);
+        while input.has_row(run, BATCH_ROWS).await? && has_keys(input.row(), &plan.partition, keys)
+        {
+            let row = input.row();
+            if held.rows.is_empty()
+                || counts_only
+                || plan.order.iter().any(|&(at, _)| row[at] != held.rows.last()[at])
+            {
+                if piecemeal && held.rows.len() >= BATCH_ROWS {
+                    break;
+                }
+                held.groups.push(held.rows.len());
+            }
+            budget.require(row_bytes(row) + size_of::<usize>())?;
+            held.rows.push(input.take());
+        }
+        held.groups.push(held.rows.len());
+        Ok(true)
+    }
+}
+
+impl Operator for Windowing<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.len() < want && (self.at < self.held.rows.len() || self.load(run).await?) {
+            if self.at == self.held.groups[self.group + 1] {
+                self.group += 1;
+            }
+            self.held.rows.row(self.at).iter().for_each(|value| out.push_value(value.clone()));
+            let mut work = 1;
+            for ((call, offset), running) in self.plan.calls.iter().zip(&mut self.running) {
+                let (held, at, group) = (&self.held, self.at, self.group);
+                let place = Place { run, held, call, offset: *offset, at, group };
+                out.push_value(place.value(running, &mut work)?);
+            }
+            out.end_row();
+            self.at += 1;
+            run.cx.spend(work).await?;
+        }
+        Ok(())
+    }
+}
+
+/// One call, at one row.
+struct Place<'a, 'r> {
+    run: &'a Run<'r>,
+    held: &'a Held<'a>,
+    call: &'a WindowCall,
+    offset: usize,
+    at: usize,
+    group: usize,
+}
+
+impl Place<'_, '_> {
+    fn inputs(&self, row: usize) -> &[Value] {
+        &self.held.rows.row(row)[self.offset..]
+    }
+
+    fn peers(&self) -> Range<usize> {
+        self.held.groups[self.group]..self.held.groups[self.group + 1]
+    }
+
+    fn value(&self, running: &mut Option<Running>, work: &mut usize) -> Result<Value> {
+        use WindowFunction::*;
+        let (held, rows) = (self.held, self.held.rows.len());
+        let number = |count: usize| Value::Int(count as i64 + 1);
+        let argument =
+            |row: Option<usize>| row.map_or(Value::Null, |row| self.inputs(row)[0].clone());
+        let own = self.inputs(self.at);
+        Ok(match &self.call.function {
+            RowNumber => number(held.rows_before + self.at),
+            Rank => number(held.rows_before + self.peers().start),
+            DenseRank => number(held.groups_before + self.group),
+            PercentRank => (self.peers().start as f64 / (rows - 1).max(1) as f64).into(),
+            CumeDist => (self.peers().end as f64 / rows as f64).into(),
+            Ntile => match self.inputs(0)[0].as_int() {
+                None => Value::Null,
+                Some(..=0) => bail!(
+                    INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
+                    "argument of ntile must be greater than zero"
+                ),
+                Some(tiles) => {
+                    let (size, larger) = (rows / tiles as usize, rows % tiles as usize);
+                    match self.at.checked_sub(larger * (size + 1)) {
+                        Some(rest) => number(larger + rest / size),
+                        None => number(self.at / (size + 1)),
+                    }
+                }
+            },
+            Lag | Lead => {
+                let step = if self.call.arguments > 1 { own[1].as_int() } else { Some(1) };
+                let Some(step) = step else { return Ok(Value::Null) };
+                let row = self.at as i64 + if self.call.function == Lag { -step } else { step };
+                match usize::try_from(row).ok().filter(|row| *row < rows) {
+                    None if self.call.arguments > 2 => own[2].clone(),
+                    row => argument(row),
+                }
+            }
+            FirstValue => argument(self.members(self.frame()?).next()),
+            LastValue => argument(self.members(self.frame()?).next_back()),
+            NthValue => match own[1].as_int() {
+                None => Value::Null,
+                Some(..=0) => bail!(
+                    INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
+                    "argument of nth_value must be greater than zero"
+                ),
+                Some(nth) => argument(self.members(self.frame()?).nth(nth as usize - 1)),
+            },
+            Aggregate(call) => self.aggregate(call, running, work)?,
+        })
+    }
+
+    fn aggregate(
+        &self,
+        call: &AggregateCall,
+        running: &mut Option<Running>,
+        work: &mut usize,
+    ) -> Result<Value> {
+        let (frame, before) = (self.frame()?, self.held.rows_before);
+        // Rows that are no longer held are in the frame, since it then starts with the partition.
+        let whole = frame.start..before + frame.end;
+        let extends = |running: &Running| {
+            self.call.frame.exclude == Exclude::Nothing
+                && running.covered.start == whole.start
+                && running.covered.end <= whole.end
+        };
+        let Running { mut state, covered } = (running.take().filter(extends))
+            .unwrap_or_else(|| Running { state: call.start(), covered: whole.start..whole.start });
+        for row in self.members(covered.end - before..frame.end) {
+            if call.takes(self.inputs(row)) {
+                state.update(&self.run.cx.env, &self.inputs(row)[..call.arguments])?;
+            }
+            *work += 1;
+        }
+        running.insert(Running { state, covered: whole }).state.finish(&self.run.cx.env)
+    }
+
+    /// The rows of a range that the frame does not exclude.
+    fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
+        let (at, exclude) = (self.at, self.call.frame.exclude);
+        let gap = match exclude {
+            Exclude::Nothing => at..at,
+            Exclude::CurrentRow => at..at + 1,
+            Exclude::Group | Exclude::Ties => self.peers(),
+        };
+        let itself = (exclude == Exclude::Ties && range.contains(&at)).then_some(at);
+        (range.start..range.end.min(gap.start))
+            .chain(itself)
+            .chain(range.start.max(gap.end)..range.end)
+    }
+
+    fn frame(&self) -> Result<Range<usize>> {
+        let start = self.edge(&self.call.frame.start, false)?;
+        Ok(start..self.edge(&self.call.frame.end, true)?.max(start))
+    }
+
+    /// The frame's first row, or the first row after it.
+    fn edge(&self, bound: &FrameBound, is_end: bool) -> Result<usize> {
+        let (held, unit, past) = (self.held, self.call.frame.unit, usize::from(is_end));
+        let (preceding, distance, edge) = match bound {
+            FrameBound::Unbounded => return Ok(past * held.rows.len()),
+            FrameBound::Current if unit == FrameUnit::Rows => return Ok(self.at + past),
+            FrameBound::Current => return Ok(held.groups[self.group + past]),
+            FrameBound::Offset { preceding, distance, edge } => (*preceding, distance, edge),
+        };
+        let (distance, which) =
+            (distance.eval(&self.run.scope(&[]))?, if is_end { "ending" } else { "starting" });
+        if distance.is_null() {
+            bail!(NULL_VALUE_NOT_ALLOWED, "frame {which} offset must not be null");
+        }
+        if let Some(edge) = edge {
+            return self.range_edge(edge, distance, preceding, is_end);
+        }
+        let Some(distance @ 0..) = distance.as_int() else {
+            bail!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame {which} offset must not be negative");
+        };
+        let step = |from: usize, most: usize| match preceding {
+            true => (from + past).saturating_sub(distance as usize),
+            false => (from + past).saturating_add(distance as usize).min(most),
+        };
+        Ok(match unit {
+            FrameUnit::Groups => held.groups[step(self.group, held.groups.len() - 1)],
+            _ => step(self.at, held.rows.len()),
+        })
+    }
+
+    fn range_edge(
+        &self,
+        (edge, comparable): &(Expr, Expr),
+        distance: Value,
+        preceding: bool,
+        is_end: bool,
+    ) -> Result<usize> {
+        let (slot, order) = self.held.order[0];
+        let key = |row: usize| &self.held.rows.row(row)[slot];
+        if key(self.at).is_null() {
+            return Ok(self.held.groups[self.group + usize::from(is_end)]);
+        }
+        let eval =
+            |expr: &Expr, row| expr.eval(&self.run.scope(&[key(row).clone(), distance.clone()]));
+        // An edge that overflows is beyond every key.
+        let edge = match eval(edge, self.at) {
+            Err(error) if error.state == state::NUMERIC_VALUE_OUT_OF_RANGE => None,
+            other => Some(other?),
+        };
+        let place = |row: usize| -> Result<Ordering> {
+            let first = |is_first: bool| if is_first { Ordering::Less } else { Ordering::Greater };
+            Ok(match &edge {
+                _ if key(row).is_null() => first(order.nulls_first),
+                None => first(!preceding),
+                Some(edge) if order.descending => edge.cmp(&eval(comparable, row)?),
+                Some(edge) => eval(comparable, row)?.cmp(edge),
+            })
+        };
+        if place(self.at)? == if preceding { Ordering::Less } else { Ordering::Greater } {
+            bail!(
+                INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                "invalid preceding or following size in window function"
+            );
+        }
+        let (mut low, mut high) = (0, self.held.rows.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            match place(middle)? {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal if is_end => low = middle + 1,
+                _ => high = middle,
+            }
+        }
+        Ok(low)
+    }
+}

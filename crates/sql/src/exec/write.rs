@@ -1,0 +1,317 @@
+//! Running `INSERT`, `UPDATE` and `DELETE`.
+//!
+//! A row to change is found in the statement's snapshot, and then locked, which gives its newest
+//! version. If that differs, the statement's condition is tested again, as in PostgreSQL's READ
+//! COMMITTED; at the other levels the engine has refused the lock by then.
+
+use ledgerline_engine::{Isolation, Wait};
+use ledgerline_value::{Result, Value, error};
+
+use super::{BATCH_ROWS, Reader, Run, Spool};
+use crate::expr::{Expr, identical};
+use crate::logical::{Assignments, ConflictUpdate};
+use crate::plan::{Change, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
+use crate::table::{Conflict, Target, Writing};
+use crate::{EngineResult, Rows, engine_error};
+
+/// The buffers that a statement needs. A connection keeps them for its next one.
+#[derive(Default)]
+pub struct Scratch {
+    pub writing: Writing,
+    /// The row as it is, followed by the columns of `FROM`, `USING` or `excluded`.
+    old: Vec<Value>,
+    new: Vec<Value>,
+    pub rows: Rows,
+}
+
+impl Scratch {
+    /// Lets go of the values that it holds. False if it has grown too large to keep.
+    pub fn tidy(&mut self) -> bool {
+        const MOST_BYTES: usize = 4096;
+        self.old.clear();
+        self.new.clear();
+        self.rows.clear();
+        self.writing.buffer_bytes() <= MOST_BYTES
+    }
+}
+
+/// One run of a [`WritePlan`].
+struct Writer<'a> {
+    plan: &'a WritePlan,
+    scratch: &'a mut Scratch,
+    returned: Option<&'a mut Spool>,
+    count: u64,
+}
+
+impl WritePlan {
+    /// Writes the rows, and counts them. [`WritePlan::finish`] must follow.
+    pub async fn run(
+        &self,
+        run: &mut Run<'_>,
+        scratch: &mut Scratch,
+        returned: Option<&mut Spool>,
+    ) -> Result<u64> {
+        if self.has_statement_triggers() {
+            for target in [&self.target].into_iter().chain(self.upsert()) {
+                Box::pin(target.fire_for_statement(run, true)).await?;
+            }
+        }
+        scratch.new.resize(self.target.layout.width, Value::Null);
+        let mut writer = Writer { plan: self, scratch, returned, count: 0 };
+        match &self.action {
+            WriteAction::Insert(insert) => match &insert.source {
+                Some(source) => Box::pin(writer.insert_all(run, insert, source)).await?,
+                None => {
+                    for row in &insert.rows {
+                        writer.insert(run, insert, row, &[]).await?;
+                        run.cx.breathe().await?;
+                    }
+                }
+            },
+            WriteAction::Change(change) => match &change.victims {
+                Victims::One(key) => writer.change_one(run, change, key).await?,
+                Victims::Found { source, tested } => {
+                    Box::pin(writer.change_all(run, change, source, tested)).await?;
+                }
+            },
+        }
+        Ok(writer.count)
+    }
+
+    /// Checks foreign keys and fires `AFTER` triggers, once all the statement's writes are made.
+    #[inline]
+    pub async fn finish(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
+        if scratch.writing.is_settled() && !self.has_statement_triggers() {
+            return Ok(());
+        }
+        Box::pin(self.target.finish(run, &mut scratch.writing, self.upsert())).await
+    }
+
+    fn upsert(&self) -> Option<&Target> {
+        let WriteAction::Insert(insert) = &self.action else { return None };
+        insert.update.as_ref().map(|update| &update.target)
+    }
+
+    fn has_statement_triggers(&self) -> bool {
+        let has = |target: &Target| !target.per_statement.is_empty();
+        has(&self.target) || self.upsert().is_some_and(has)
+    }
+}
+
+impl Writer<'_> {
+    async fn insert_all(
+        &mut self,
+        run: &mut Run<'_>,
+        insert: &Insert,
+        source: &Node,
+    ) -> Result<()> {
+        let mut source = Reader::open(source);
+        let may_spill = insert.is_plain_load && run.cx.exec.open_statements() == 1;
+        while source.has_row(run, BATCH_ROWS).await? {
+            self.insert(run, insert, &insert.rows[0], source.row()).await?;
+            source.advance();
+            if may_spill {
+                self.plan.target.spill(run.cx).await?;
+            }
+            run.cx.breathe().await?;
+        }
+        Ok(())
+    }
+
+    async fn insert(
+        &mut self,
+        run: &mut Run<'_>,
+        insert: &Insert,
+        exprs: &[Expr],
+        input: &[Value],
+    ) -> Result<()> {
+        let target = &self.plan.target;
+        for (value, expr) in self.scratch.new.iter_mut().zip(exprs) {
+            *value = run.eval(expr, input).await?;
+        }
+        if !target.prepare(run, None, &mut self.scratch.new).await? {
+            return Ok(());
+        }
+        loop {
+            let Scratch { writing, new, .. } = self.scratch;
+            let Some(conflict) = target.insert(run, writing, new, &insert.arbiters).await? else {
+                return self.wrote(run, true).await;
+            };
+            if Box::pin(self.resolve(run, &conflict, insert.update.as_ref())).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `ON CONFLICT`. False if the other row went away before it could be locked.
+    async fn resolve(
+        &mut self,
+        run: &mut Run<'_>,
+        conflict: &Conflict,
+        update: Option<&ConflictUpdate>,
+    ) -> Result<bool> {
+        let (txn, snapshot) = (&mut run.cx.txn, run.state.snapshot());
+        let layout = &self.plan.target.layout;
+        let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key);
+        if !own && txn.isolation() != Isolation::ReadCommitted {
+            let seen = txn.get(snapshot, conflict.tree, &conflict.key).await.sql()?;
+            if seen.as_ref() != Some(&conflict.value) {
+                return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
+            }
+        }
+        let Some(ConflictUpdate { target, assignments, condition, .. }) = update else {
+            return Ok(true);
+        };
+        if own {
+            return Err(error!(
+                CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+            )
+            .with_hint(
+                "Ensure that no rows proposed for insertion within the same command have \
+                 duplicate constrained values.",
+            ));
+        }
+        let locked = txn.lock_row(layout.tree, &conflict.row_key, target.lock, Wait::Block);
+        let Some(value) = locked.await.sql()? else { return Ok(false) };
+        if conflict.tree != layout.tree {
+            let latest = txn.latest().sql()?;
+            let entry = txn.get(&latest, conflict.tree, &conflict.key).await.sql()?;
+            if entry.as_ref() != Some(&conflict.value) {
+                return Ok(false);
+            }
+        }
+        let Scratch { writing, old, new, .. } = self.scratch;
+        writing.key.clone_from(&conflict.row_key);
+        old.clear();
+        old.resize(layout.width, Value::Null);
+        layout.decode(&writing.key, &value, old)?;
+        old.extend_from_slice(new);
+        if run.passes(condition.as_ref(), old).await? {
+            self.update(run, target, assignments).await?;
+        }
+        Ok(true)
+    }
+
+    /// By its primary key. With no other condition, the lock itself is the only read.
+    async fn change_one(
+        &mut self,
+        run: &mut Run<'_>,
+        change: &Change,
+        key: &KeyRange,
+    ) -> Result<()> {
+        let target = &self.plan.target;
+        let (layout, Scratch { writing, old, .. }) = (&target.layout, &mut *self.scratch);
+        if !key.encode(run, &mut writing.key).await? {
+            return Ok(());
+        }
+        if self.plan.meets_own_writes
+            && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)
+        {
+            return Ok(());
+        }
+        old.resize(layout.width, Value::Null);
+        let mut seen = None;
+        if let Some(condition) = &change.recheck {
+            seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
+            let Some(value) = &seen else { return Ok(()) };
+            layout.decode(&writing.key, value, old)?;
+            if run.truth(condition, old).await? != Some(true) {
+                return Ok(());
+            }
+        }
+        let locked = run.cx.txn.lock_row(layout.tree, &writing.key, target.lock, Wait::Block);
+        let Some(value) = locked.await.sql()? else { return Ok(()) };
+        if seen.as_ref() != Some(&value) {
+            layout.decode(&writing.key, &value, old)?;
+            if !run.passes(change.recheck.as_ref(), old).await? {
+                return Ok(());
+            }
+        }
+        self.change(run, change).await
+    }
+
+    /// Each row of `source` is a row's key, its `tested` columns, and the other tables' columns.
+    async fn change_all(
+        &mut self,
+        run: &mut Run<'_>,
+        change: &Change,
+        source: &Node,
+        tested: &[usize],
+    ) -> Result<()> {
+        let target = &self.plan.target;
+        let (layout, mut source) = (&target.layout, Reader::open(source));
+        while source.has_row(run, BATCH_ROWS).await? {
+            source.advance();
+            run.cx.breathe().await?;
+            let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
+            let Value::Bytea(key) = &seen[0] else { continue };
+            // A join may find a row twice, and only the first finding counts.
+            if run.cx.txn.wrote_since(run.snapshot(), layout.tree, key) {
+                continue;
+            }
+            let locked = run.cx.txn.lock_row(layout.tree, key, target.lock, Wait::Block);
+            let Some(value) = locked.await.sql()? else { continue };
+            let Scratch { writing, old, .. } = self.scratch;
+            key[..].clone_into(&mut writing.key);
+            old.resize(layout.width, Value::Null);
+            layout.decode(key, &value, old)?;
+            old.extend_from_slice(others);
+            let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
+            if same || run.passes(change.recheck.as_ref(), old).await? {
+                self.change(run, change).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Updates or deletes the locked row in `old`.
+    async fn change(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
+        let target = &self.plan.target;
+        if let Some(assignments) = &change.assignments {
+            return self.update(run, target, assignments).await;
+        }
+        let Scratch { writing, old, .. } = self.scratch;
+        if target.delete(run, writing, &old[..target.layout.width]).await? {
+            self.wrote(run, false).await?;
+        }
+        Ok(())
+    }
+
+    async fn update(
+        &mut self,
+        run: &mut Run<'_>,
+        target: &Target,
+        assignments: &Assignments,
+    ) -> Result<()> {
+        let (width, Scratch { writing, old, new, .. }) = (target.layout.width, &mut *self.scratch);
+        new.clone_from_slice(&old[..width]);
+        for (id, expr) in assignments {
+            new[*id] = run.eval(expr, old).await?;
+        }
+        if !target.prepare(run, Some(&old[..width]), new).await? {
+            return Ok(());
+        }
+        if self.plan.meets_own_writes {
+            target.confirm_untouched(run, writing)?;
+        }
+        target.update(run, writing, &old[..width], new).await?;
+        if self.returned.is_some() {
+            old[..width].swap_with_slice(new);
+        }
+        self.wrote(run, false).await
+    }
+
+    /// Counts a row, which is in `new` if it was `inserted` and otherwise in `old`.
+    #[inline]
+    async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
+        self.count += 1;
+        if let (Some(exprs), Some(returned)) = (&self.plan.returning, &mut self.returned) {
+            let Scratch { old, new, rows, .. } = self.scratch;
+            rows.clear();
+            run.project(exprs, if inserted { new } else { old }, rows).await?;
+            returned.push(rows.last())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,399 @@
+//! What a query means, with no choice yet made of how to run it.
+//!
+//! Columns have statement-wide [`ColId`]s. An operator passes on all the columns of its input,
+//! unless it says otherwise; the planner drops those that nobody reads. A column that is read but
+//! made by no operator beneath belongs to an enclosing query.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use ledgerline_engine::{RowLock, TreeId};
+use ledgerline_value::key::Order;
+use ledgerline_value::{Builtin, Field};
+
+use crate::catalog::Relation;
+use crate::expr::{AggregateCall, ColId, ColumnSet, Expr};
+
+pub type SortKey = (ColId, Order);
+
+#[derive(Clone)]
+pub enum Logical {
+    Scan(Arc<Table>),
+    System {
+        relation: Arc<Relation>,
+        columns: Vec<ColId>,
+    },
+    Values {
+        rows: Vec<Vec<Expr>>,
+        columns: Vec<ColId>,
+    },
+    Cte {
+        cte: Arc<Cte>,
+        columns: Vec<ColId>,
+    },
+    /// The rows that the previous round of a [`Logical::Recursive`] made.
+    WorkTable {
+        id: usize,
+        columns: Vec<ColId>,
+    },
+    Filter {
+        input: Box<Logical>,
+        terms: Vec<Expr>,
+    },
+    Compute {
+        input: Box<Logical>,
+        exprs: Vec<(ColId, Expr)>,
+    },
+    /// Pairs each input row with the rows of set-returning calls, run in step.
+    Expand {
+        input: Box<Logical>,
+        calls: Vec<SetCall>,
+        ordinality: Option<ColId>,
+    },
+    Join {
+        kind: JoinKind,
+        left: Box<Logical>,
+        right: Box<Logical>,
+        on: Vec<Expr>,
+    },
+    /// Passes on only its keys.
+    Aggregate {
+        input: Box<Logical>,
+        keys: Vec<ColId>,
+        calls: Vec<(ColId, Expr)>,
+        /// The keys of the groups that exist even when there is no input.
+        always: Vec<Vec<ledgerline_value::Value>>,
+    },
+    Window {
+        input: Box<Logical>,
+        partition: Vec<ColId>,
+        order: Vec<SortKey>,
+        calls: Vec<(ColId, Expr)>,
+    },
+    Sort {
+        input: Box<Logical>,
+        keys: Vec<SortKey>,
+    },
+    /// Keeps the first of each run of rows with equal keys.
+    FirstOfRun {
+        input: Box<Logical>,
+        keys: Vec<ColId>,
+    },
+    Limit {
+        input: Box<Logical>,
+        count: Option<Expr>,
+        offset: Option<Expr>,
+        /// The sort keys, for `WITH TIES`.
+        ties: Vec<ColId>,
+    },
+    /// `UNION ALL`. Passes on nothing: each branch's columns become `columns`, by position.
+    Append {
+        branches: Vec<Branch>,
+        columns: Vec<ColId>,
+    },
+    Recursive {
+        id: usize,
+        /// The first term, and the one that is repeated.
+        branches: Box<[Branch; 2]>,
+        distinct: bool,
+        columns: Vec<ColId>,
+    },
+    Lock {
+        input: Box<Logical>,
+        targets: Vec<LockTarget>,
+        /// What a row must still satisfy if it changed before it could be locked.
+        recheck: Vec<Expr>,
+    },
+}
+
+/// One mention of a table.
+pub struct Table {
+    pub relation: Arc<Relation>,
+    pub alias: String,
+    /// By [`crate::catalog::ColumnId`].
+    pub columns: Vec<ColId>,
+    /// Holds the row's key in the table's tree, as a `bytea`.
+    pub key: ColId,
+    /// The primary key first, if there is one.
+    pub indexes: Vec<BoundIndex>,
+}
+
+#[derive(Clone)]
+pub struct BoundIndex {
+    pub name: String,
+    pub tree: TreeId,
+    pub primary: bool,
+    pub unique: bool,
+    pub nulls_not_distinct: bool,
+    pub keys: Vec<(Expr, Order)>,
+    pub predicate: Vec<Expr>,
+}
+
+#[derive(Clone)]
+pub struct Branch {
+    pub query: Logical,
+    pub columns: Vec<ColId>,
+}
+
+#[derive(Clone)]
+pub struct SetCall {
+    pub call: Expr,
+    pub columns: Vec<ColId>,
+    /// Whether each item is a record whose fields are the columns, and if so their types.
+    pub fields: Option<Arc<[Field]>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    Semi,
+    Anti,
+}
+
+#[derive(Clone)]
+pub struct LockTarget {
+    pub table: Arc<Table>,
+    pub mode: RowLock,
+    pub when_busy: WhenBusy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WhenBusy {
+    Wait,
+    Skip,
+    Fail,
+}
+
+pub struct Cte {
+    pub id: usize,
+    pub name: String,
+    /// `None` for a write, whose rows are stored before the main query starts.
+    pub body: Option<Branch>,
+    /// The columns of enclosing queries that it reads.
+    pub params: Vec<ColId>,
+    /// `Some(false)` runs it in place at each mention; `None` does so if there is only one.
+    pub materialized: Option<bool>,
+    pub mentions: AtomicUsize,
+}
+
+pub struct Subquery {
+    pub id: usize,
+    pub body: Branch,
+    pub test: SubqueryTest,
+    /// The columns of enclosing queries that it reads.
+    pub params: Vec<ColId>,
+    pub volatile: bool,
+}
+
+#[derive(Clone)]
+pub enum SubqueryTest {
+    Exists,
+    Scalar,
+    /// All the columns of its one row, as a record.
+    Row(Arc<[Field]>),
+    Array,
+    /// `op ANY` or `op ALL`. With several columns the operator is a plain comparison.
+    Quantified {
+        operator: &'static Builtin,
+        all: bool,
+    },
+}
+
+/// Its expression's `args` are the function's own, then the window's partition keys and sort keys,
+/// until the binder moves those to a [`Logical::Window`].
+#[derive(Clone, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub arguments: usize,
+    pub partition: usize,
+    pub order: Vec<Order>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(AggregateCall),
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameBound,
+    pub end: FrameBound,
+    pub exclude: Exclude,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum FrameBound {
+    Unbounded,
+    Current,
+    Offset {
+        preceding: bool,
+        distance: Expr,
+        /// For `RANGE`: over a row of the sort key and the distance, the key at the frame's edge,
+        /// and any sort key converted to compare with that.
+        edge: Option<Box<(Expr, Expr)>>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exclude {
+    Nothing,
+    CurrentRow,
+    Group,
+    Ties,
+}
+
+impl Logical {
+    /// One row with no columns.
+    pub fn unit() -> Logical {
+        Logical::Values { rows: vec![Vec::new()], columns: Vec::new() }
+    }
+
+    pub fn is_unit(&self) -> bool {
+        matches!(self, Logical::Values { rows, columns } if rows.len() == 1 && columns.is_empty())
+    }
+
+    pub fn filter(self, terms: Vec<Expr>) -> Logical {
+        if terms.is_empty() { self } else { Logical::Filter { input: Box::new(self), terms } }
+    }
+
+    pub fn compute(self, exprs: Vec<(ColId, Expr)>) -> Logical {
+        if exprs.is_empty() { self } else { Logical::Compute { input: Box::new(self), exprs } }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Logical, on: Vec<Expr>) -> Logical {
+        if kind == JoinKind::Inner && self.is_unit() {
+            return right.filter(on);
+        }
+        Logical::Join { kind, left: Box::new(self), right: Box::new(right), on }
+    }
+
+    pub fn inputs(&self) -> Vec<&Logical> {
+        use Logical::*;
+        match self {
+            Scan(_) | System { .. } | Values { .. } | Cte { .. } | WorkTable { .. } => Vec::new(),
+            Filter { input, .. }
+            | Compute { input, .. }
+            | Expand { input, .. }
+            | Aggregate { input, .. }
+            | Window { input, .. }
+            | Sort { input, .. }
+            | FirstOfRun { input, .. }
+            | Limit { input, .. }
+            | Lock { input, .. } => vec![input],
+            Join { left, right, .. } => vec![left, right],
+            Append { branches, .. } => branches.iter().map(|branch| &branch.query).collect(),
+            Recursive { branches, .. } => branches.iter().map(|branch| &branch.query).collect(),
+        }
+    }
+
+    /// Every column that is made here or beneath, whether or not it is passed on.
+    pub fn made(&self) -> ColumnSet {
+        self.made_and_read().0
+    }
+
+    /// The columns of enclosing queries that it reads.
+    pub fn free(&self) -> ColumnSet {
+        let (made, read) = self.made_and_read();
+        read.without(&made)
+    }
+
+    fn made_and_read(&self) -> (ColumnSet, ColumnSet) {
+        use Logical::*;
+        let (mut made, mut read) = (ColumnSet::default(), ColumnSet::default());
+        let mut pending = vec![self];
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            let mut reads = |expr: &Expr| expr.add_columns_to(&mut read);
+            match node {
+                Scan(table) => made.extend(table.columns.iter().copied().chain([table.key])),
+                Values { rows, columns } => {
+                    made.extend(columns.iter().copied());
+                    rows.iter().flatten().for_each(reads);
+                }
+                Cte { cte, columns } => {
+                    made.extend(columns.iter().copied());
+                    read.extend(cte.params.iter().copied());
+                }
+                System { columns, .. }
+                | WorkTable { columns, .. }
+                | Append { columns, .. }
+                | Recursive { columns, .. } => made.extend(columns.iter().copied()),
+                Filter { terms, .. } | Join { on: terms, .. } => terms.iter().for_each(reads),
+                Compute { exprs, .. }
+                | Aggregate { calls: exprs, .. }
+                | Window { calls: exprs, .. } => {
+                    made.extend(exprs.iter().map(|(id, _)| *id));
+                    exprs.iter().for_each(|(_, expr)| reads(expr));
+                }
+                Expand { calls, ordinality, .. } => {
+                    made.extend(calls.iter().flat_map(|call| &call.columns).copied());
+                    made.extend(*ordinality);
+                    calls.iter().for_each(|call| reads(&call.call));
+                }
+                Limit { count, offset, .. } => count.iter().chain(offset).for_each(reads),
+                Sort { .. } | FirstOfRun { .. } | Lock { .. } => {}
+            }
+        }
+        (made, read)
+    }
+}
+
+/// An `INSERT`, `UPDATE` or `DELETE`.
+pub struct Write {
+    pub table: Arc<Table>,
+    pub target: crate::table::Target,
+    pub action: Action,
+    /// Over the table's columns, and those of `FROM` or `USING`.
+    pub returning: Option<Vec<Expr>>,
+}
+
+pub enum Action {
+    /// Each row has one expression for each of the table's columns, over a row of `source`.
+    Insert { source: Logical, rows: Vec<Vec<Expr>>, on_conflict: Option<OnConflict> },
+    Change {
+        /// The table, joined to `FROM` or `USING`, and filtered.
+        source: Logical,
+        /// The same filter, for a row that changed before it could be locked.
+        recheck: Vec<Expr>,
+        /// `None` deletes the row.
+        assignments: Option<Assignments>,
+    },
+}
+
+pub type Assignments = Vec<(crate::catalog::ColumnId, Expr)>;
+
+pub struct OnConflict {
+    /// The trees of the unique indexes whose conflicts it takes.
+    pub arbiters: Vec<TreeId>,
+    pub update: Option<ConflictUpdate>,
+}
+
+pub struct ConflictUpdate {
+    pub target: crate::table::Target,
+    /// The columns of the proposed row.
+    pub excluded: Vec<ColId>,
+    pub assignments: Assignments,
+    pub condition: Option<Expr>,
+}

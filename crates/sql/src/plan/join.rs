@@ -1,0 +1,332 @@
+//! Ordering joins, and preparing the ways in which each may run.
+
+use ledgerline_engine::TreeId;
+use ledgerline_value::key::Order;
+use ledgerline_value::{Comparison, Result};
+
+use super::access::rejects_null;
+use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, passed_on};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+use crate::logical::{JoinKind, Logical, SortKey};
+
+/// One side of a join.
+struct Side<'q> {
+    query: &'q Logical,
+    made: ColumnSet,
+    /// The columns that it reads from its neighbours, or from further out.
+    free: ColumnSet,
+    /// The conditions on it alone.
+    filters: Vec<Expr>,
+}
+
+impl<'q> Side<'q> {
+    fn new(query: &'q Logical) -> Side<'q> {
+        Side { query, made: query.made(), free: query.free(), filters: Vec::new() }
+    }
+
+    fn need(&self, columns: &ColumnSet) -> Need {
+        Need { filters: self.filters.clone(), ..Need::columns(columns.clone()) }
+    }
+}
+
+/// A side to join to all that came before it.
+struct Step<'q> {
+    kind: JoinKind,
+    right: Side<'q>,
+    on: Vec<Expr>,
+}
+
+fn take_if(terms: &mut Vec<Expr>, test: impl Fn(&ColumnSet) -> bool) -> Vec<Expr> {
+    terms.extract_if(.., |term| !term.is_volatile() && test(&term.columns())).collect()
+}
+
+/// A term, read as an equality of an expression of each side.
+fn as_keys<'e>(
+    term: &'e Expr,
+    left: &ColumnSet,
+    right: &ColumnSet,
+) -> Option<(&'e Expr, &'e Expr)> {
+    let (Kind::Compare(Comparison::Eq), [a, b]) = (&term.kind, &term.args[..]) else { return None };
+    let only = |expr: &Expr, own, other| {
+        expr.columns().intersects(own) && !expr.columns().intersects(other)
+    };
+    let fits = |(a, b): &(&Expr, &Expr)| only(a, left, right) && only(b, right, left);
+    [(a, b), (b, a)].into_iter().find(fits).filter(|_| !term.is_volatile())
+}
+
+/// The order that a merge on these keys needs; none unless they are plain columns.
+fn merge_order<'e>(keys: impl Iterator<Item = &'e Expr>) -> Vec<SortKey> {
+    keys.map(|key| Some((key.as_column()?, Order::ASC))).collect::<Option<_>>().unwrap_or_default()
+}
+
+fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Expr>) {
+    match query {
+        Logical::Join { kind: JoinKind::Inner, left, right, on }
+            if !on.iter().any(Expr::is_volatile) =>
+        {
+            crate::parse::with_stack(|| flatten(left, sides, terms));
+            flatten(right, sides, terms);
+            terms.extend(on.iter().cloned());
+        }
+        _ => sides.push(Side::new(query)),
+    }
+}
+
+fn add_trees(node: &Node, trees: &mut Vec<TreeId>) {
+    let mut pending = vec![node];
+    while let Some(node) = pending.pop() {
+        if let Op::Scan(scan) = &node.op
+            && !trees.contains(&scan.decoder.table)
+        {
+            trees.push(scan.decoder.table);
+        }
+        pending.extend(node.inputs());
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_join(
+        &mut self,
+        mut kind: JoinKind,
+        left: &Logical,
+        right: &Logical,
+        on: &[Expr],
+        mut need: Need,
+    ) -> Result<Node> {
+        let (mut above, mut on) = (std::mem::take(&mut need.filters), on.to_vec());
+        let (mut first, mut second) = (Side::new(left), Side::new(right));
+        let of_right = |expr: &Expr| expr.as_column().is_some_and(|id| second.made.contains(id));
+        if kind == JoinKind::Left && above.iter().any(|filter| rejects_null(filter, &of_right)) {
+            kind = JoinKind::Inner;
+        }
+        let (first, steps) = if kind == JoinKind::Inner {
+            let (mut sides, mut terms) = (Vec::new(), Vec::new());
+            flatten(left, &mut sides, &mut terms);
+            flatten(right, &mut sides, &mut terms);
+            above.splice(0..0, on);
+            terms.extend(take_if(&mut above, |_| true));
+            self.order_joins(sides, terms, &need)?
+        } else {
+            if kind != JoinKind::Full {
+                first.filters = take_if(&mut above, |read| !read.intersects(&second.made));
+                second.filters = take_if(&mut on, |read| !read.intersects(&first.made));
+            }
+            (first, vec![Step { kind, right: second, on }])
+        };
+        need.columns = need.columns.and_read_by(&above);
+        let node = self.chain(first, steps, &need)?;
+        self.filter(node, &above)
+    }
+
+    /// Starts from the side with the fewest rows, and always adds the one that multiplies them least.
+    fn order_joins<'q>(
+        &mut self,
+        mut sides: Vec<Side<'q>>,
+        mut terms: Vec<Expr>,
+        need: &Need,
+    ) -> Result<(Side<'q>, Vec<Step<'q>>)> {
+        let all = sides.iter().fold(ColumnSet::default(), |all, side| all.union(&side.made));
+        for side in &mut sides {
+            let others = all.without(&side.made);
+            side.filters = take_if(&mut terms, |read| {
+                read.intersects(&side.made) && !read.intersects(&others)
+            });
+        }
+        let (mut later, mut steps) = (all, Vec::new());
+        while !sides.is_empty() {
+            let joins = |side: &Side<'_>| {
+                let unknown = later.without(&side.made);
+                move |read: &ColumnSet| !read.intersects(&unknown)
+            };
+            let on = |side: &Side<'_>| -> Vec<Expr> {
+                terms.iter().filter(|term| joins(side)(&term.columns())).cloned().collect()
+            };
+            let mut ready: Vec<_> =
+                (0..sides.len()).filter(|&at| !sides[at].free.intersects(&later)).collect();
+            if !steps.is_empty() && ready.iter().any(|&at| !on(&sides[at]).is_empty()) {
+                ready.retain(|&at| !on(&sides[at]).is_empty());
+            }
+            let mut best = (ready[0], f64::MAX);
+            for &at in ready.iter().filter(|_| ready.len() > 1) {
+                if self.effort < MAX_EFFORT {
+                    let score =
+                        self.score(&sides[at], on(&sides[at]), steps.is_empty().then_some(need))?;
+                    best = if score < best.1 { (at, score) } else { best };
+                }
+            }
+            let right = sides.remove(best.0);
+            let on = take_if(&mut terms, joins(&right));
+            later = later.without(&right.made);
+            steps.push(Step { kind: JoinKind::Inner, right, on });
+        }
+        let Step { right: mut first, on, .. } = steps.remove(0);
+        first.filters.extend(on);
+        Ok((first, steps))
+    }
+
+    /// `start` is what the whole join is needed for, if this side would be its first.
+    fn score(&mut self, side: &Side<'_>, on: Vec<Expr>, start: Option<&Need>) -> Result<f64> {
+        let mut need = side.need(&side.made);
+        need.filters.extend(on);
+        let Some(start) = start else {
+            return self.plan(side.query, need).map(|node| node.rows + node.cost * 1e-3);
+        };
+        let sorts = start.insists && !start.order.is_empty();
+        if sorts && start.order.iter().all(|(id, _)| side.made.contains(*id)) {
+            need = Need { order: start.order.clone(), insists: true, limit: start.limit, ..need };
+            let node = self.plan(side.query, need)?;
+            return Ok(match node.ordered {
+                true => node.rows.min(start.limit.unwrap_or(f64::MAX) * SORT_COST),
+                false => node.rows * 1.5,
+            });
+        }
+        Ok(self.plan(side.query, need)?.rows * if sorts { 1.5 } else { 1.0 })
+    }
+
+    fn chain(&mut self, first: Side<'_>, steps: Vec<Step<'_>>, need: &Need) -> Result<Node> {
+        // What must come out of each step, the last first.
+        let mut needed = vec![need.columns.clone()];
+        for step in steps.iter().rev() {
+            needed.push(needed[needed.len() - 1].and_read_by(&step.on).union(&step.right.free));
+        }
+        let can_lead = !need.order.is_empty()
+            && steps[0].kind != JoinKind::Full
+            && need.order.iter().all(|(id, _)| first.made.contains(*id));
+        let mut left_need = first.need(&needed.pop().unwrap_or_default());
+        if can_lead {
+            left_need = Need {
+                order: need.order.clone(),
+                insists: need.insists,
+                limit: need.limit,
+                ..left_need
+            };
+        } else {
+            let keys = steps[0]
+                .on
+                .iter()
+                .filter_map(|term| as_keys(term, &first.made, &steps[0].right.made));
+            left_need.order = merge_order(keys.map(|keys| keys.0));
+        }
+        let order = left_need.order.clone();
+        let (mut node, mut made) = (self.plan(first.query, left_need)?, first.made);
+        for step in &steps {
+            let order = if node.ordered { &order[..] } else { &[] };
+            let keep_order = can_lead && need.insists && node.ordered;
+            node =
+                self.join(node, &made, order, keep_order, step, &needed.pop().unwrap_or_default())?;
+            made = made.union(&step.right.made);
+        }
+        node.ordered &= can_lead;
+        Ok(node)
+    }
+
+    /// `order` is the one that `left` is in; the result is `ordered` if it still is.
+    fn join(
+        &mut self,
+        mut left: Node,
+        left_made: &ColumnSet,
+        order: &[SortKey],
+        keep_order: bool,
+        Step { kind, right, on }: &Step<'_>,
+        needed: &ColumnSet,
+    ) -> Result<Node> {
+        let (keys, residual): (Vec<_>, Vec<_>) =
+            on.iter().partition(|term| as_keys(term, left_made, &right.made).is_some());
+        let keys: Vec<_> =
+            keys.iter().filter_map(|term| as_keys(term, left_made, &right.made)).collect();
+        let must_look_up =
+            right.free.intersects(left_made) || (left.rows <= 1.0 && *kind != JoinKind::Full);
+        let right_order = merge_order(keys.iter().map(|keys| keys.1));
+        let left_order = merge_order(keys.iter().map(|keys| keys.0));
+        let left_sorted = !left_order.is_empty() && order.starts_with(&left_order);
+
+        let (mut whole, mut columns) = (None, needed.clone());
+        if !must_look_up {
+            columns = columns.and_read_by(on);
+            let order = if left_sorted { right_order.clone() } else { Vec::new() };
+            whole = Some(self.plan(right.query, Need { order, ..right.need(&columns) })?);
+        }
+        let right_sorted = left_sorted
+            && !right_order.is_empty()
+            && whole.as_ref().is_some_and(|node| node.ordered);
+        let mut part = None;
+        if must_look_up || (*kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT) {
+            let mut need = right.need(&columns);
+            need.filters.extend(on.iter().cloned());
+            self.depth += usize::from(must_look_up);
+            part = Some(self.plan(right.query, need)?);
+            self.depth -= usize::from(must_look_up);
+            part =
+                part.filter(|part| whole.as_ref().is_none_or(|whole| part.cost * 4.0 < whole.cost));
+        }
+        if keep_order && part.is_some() && !right_sorted {
+            whole = None;
+        }
+
+        let each = part.as_ref().map(|part| part.rows);
+        let each = each.or(whole.as_ref().filter(|_| keys.is_empty()).map(|whole| whole.rows));
+        let rows = left.rows * each.unwrap_or(1.5).max(1.0);
+        let looking_up = part.as_ref().map_or(f64::MAX, |part| left.rows * part.cost);
+        let in_bulk =
+            whole.as_ref().map_or(f64::MAX, |whole| whole.cost + 2.0 * (whole.rows + left.rows));
+        let cost = left.cost + looking_up.min(in_bulk);
+        let ordered = left.ordered && *kind != JoinKind::Full && (whole.is_none() || right_sorted);
+
+        let mut bulk = None;
+        if let Some(whole) = whole {
+            let (left_keys, added) = self.as_columns(keys.iter().map(|keys| keys.0));
+            if !added.is_empty() {
+                let all = left.layout.iter().copied().collect();
+                left = self.reshape(left, &all, added)?;
+            }
+            let (right_keys, added) = self.as_columns(keys.iter().map(|keys| keys.1));
+            let kept = whole.layout.iter().copied().filter(|id| columns.contains(*id));
+            let outputs: Vec<_> = kept.map(passed_on).chain(added).collect();
+            part = part.map(|part| self.project(part, outputs.clone())).transpose()?;
+            let (right, mut trees) = (self.project(whole, outputs)?, Vec::new());
+            add_trees(&right, &mut trees);
+            let residual: Vec<_> = residual.into_iter().cloned().collect();
+            bulk = Some(Bulk {
+                left_keys: left.slots(&left_keys),
+                right_keys: right.slots(&right_keys),
+                left_sorted,
+                right_sorted,
+                residual: self
+                    .lower_condition(&residual, &[&left.layout[..], &right.layout].concat())?,
+                right,
+                trees,
+            });
+        }
+        let lookup = part.map(|node| {
+            let read = right.free.and_read_by(on);
+            let params =
+                left.layout.iter().copied().enumerate().filter(|(_, id)| read.contains(*id));
+            Lookup { right: node, params: params.collect() }
+        });
+        let rights =
+            bulk.iter().map(|bulk| &bulk.right).chain(lookup.iter().map(|lookup| &lookup.right));
+        let right_layout = rights.map(|right| right.layout.clone()).next().unwrap_or_default();
+        let mut layout = left.layout.clone();
+        if !matches!(kind, JoinKind::Semi | JoinKind::Anti) {
+            layout.extend(&right_layout);
+        }
+        let join = Join { kind: *kind, left, right_width: right_layout.len(), lookup, bulk };
+        Ok(Node { op: Op::Join(Box::new(join)), layout, rows, cost, ordered })
+    }
+
+    /// A column for each expression, and those that must be computed.
+    fn as_columns<'e>(
+        &mut self,
+        exprs: impl Iterator<Item = &'e Expr>,
+    ) -> (Vec<ColId>, Vec<(ColId, Expr)>) {
+        let mut added = Vec::new();
+        let ids = exprs.map(|expr| {
+            expr.as_column().unwrap_or_else(|| {
+                let id = ColId(self.fresh_id());
+                added.push((id, expr.clone()));
+                id
+            })
+        });
+        (ids.collect(), added)
+    }
+}

@@ -1,0 +1,163 @@
+//! Planning `INSERT`, `UPDATE` and `DELETE`.
+
+use ledgerline_engine::TreeId;
+use ledgerline_value::Result;
+
+use super::{KeyRange, KeyTerm, Need, Node, Planner, passed_on};
+use crate::catalog::ColumnId;
+use crate::expr::{ColId, ColumnSet, Expr};
+use crate::logical::{Action, Assignments, ConflictUpdate, Logical, Table, Write};
+use crate::table::Target;
+
+/// Except in [`Insert::rows`], expressions are over the table's row, followed by the other tables'
+/// columns or by the proposed row.
+pub struct WritePlan {
+    pub target: Target,
+    pub action: WriteAction,
+    pub returning: Option<Vec<Expr>>,
+    /// Whether a function, a trigger or another part of the statement may write the same rows.
+    pub meets_own_writes: bool,
+}
+
+impl WritePlan {
+    /// Whether it scans, rather than only reading single keys.
+    pub fn reads_in_bulk(&self) -> bool {
+        match &self.action {
+            WriteAction::Insert(insert) => insert.source.is_some(),
+            WriteAction::Change(change) => matches!(change.victims, Victims::Found { .. }),
+        }
+    }
+}
+
+pub enum WriteAction {
+    Insert(Box<Insert>),
+    Change(Box<Change>),
+}
+
+pub struct Insert {
+    /// `None` for `VALUES`.
+    pub source: Option<Node>,
+    /// Each has all of the table's columns. With a source there is one, over the source's row.
+    pub rows: Vec<Vec<Expr>>,
+    pub arbiters: Vec<TreeId>,
+    pub update: Option<ConflictUpdate>,
+    /// Whether nothing in the statement can read the table.
+    pub is_plain_load: bool,
+}
+
+pub struct Change {
+    pub victims: Victims,
+    pub recheck: Option<Expr>,
+    /// `None` deletes.
+    pub assignments: Option<Assignments>,
+}
+
+pub enum Victims {
+    /// The whole primary key. [`Change::recheck`] is then the rest of the condition.
+    One(KeyRange),
+    Found {
+        source: Node,
+        /// The table's columns that the condition reads.
+        tested: Vec<ColumnId>,
+    },
+}
+
+impl Planner<'_> {
+    /// `alone` says that the statement mentions the table only once, and `has_others` that it has
+    /// another write or calls a user's function.
+    pub fn plan_write(&mut self, write: Write, alone: bool, has_others: bool) -> Result<WritePlan> {
+        let Write { table, target, action, returning } = write;
+        let mut layout = table.columns.clone();
+        let mut meets_own_writes = has_others || !target.before_row.is_empty();
+        let action = match action {
+            Action::Insert { source, rows, on_conflict } => {
+                let source = match source.is_unit() {
+                    true => None,
+                    false => Some(self.plan(&source, Need::columns(ColumnSet::read_by(&rows[0])))?),
+                };
+                let input = source.as_ref().map_or(&[][..], |source| &source.layout);
+                let rows =
+                    rows.iter().map(|row| self.lower_all(row, input)).collect::<Result<_>>()?;
+                let (arbiters, mut update) =
+                    on_conflict.map(|on| (on.arbiters, on.update)).unwrap_or_default();
+                if let Some(update) = &mut update {
+                    let both = [&layout[..], &update.excluded].concat();
+                    self.lower_assignments(&mut update.assignments, &both)?;
+                    update.condition = self.lower_condition(update.condition.as_slice(), &both)?;
+                    meets_own_writes |= !update.target.before_row.is_empty();
+                }
+                let is_plain_load = alone && arbiters.is_empty() && !meets_own_writes;
+                WriteAction::Insert(Box::new(Insert {
+                    source,
+                    rows,
+                    arbiters,
+                    update,
+                    is_plain_load,
+                }))
+            }
+            Action::Change { source, mut recheck, mut assignments } => {
+                let victims = match self.by_key(&table, &source)? {
+                    Some((key, rest)) => {
+                        recheck = rest;
+                        Victims::One(key)
+                    }
+                    None => {
+                        let values = assignments.iter().flatten().map(|(_, value)| value);
+                        let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
+                        self.find_victims(&table, &source, &recheck, &later, &mut layout)?
+                    }
+                };
+                if let Some(assignments) = &mut assignments {
+                    self.lower_assignments(assignments, &layout)?;
+                }
+                let recheck = self.lower_condition(&recheck, &layout)?;
+                WriteAction::Change(Box::new(Change { victims, recheck, assignments }))
+            }
+        };
+        let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
+        Ok(WritePlan { target, action, returning, meets_own_writes })
+    }
+
+    fn lower_assignments(&mut self, assignments: &mut Assignments, layout: &[ColId]) -> Result<()> {
+        for (_, value) in assignments {
+            *value = self.lower(value, layout)?;
+        }
+        Ok(())
+    }
+
+    /// The key and the rest of the condition, if that fixes the whole primary key.
+    fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
+        let Logical::Filter { input, terms } = source else { return Ok(None) };
+        if !matches!(**input, Logical::Scan(_)) {
+            return Ok(None);
+        }
+        let access = self.choose_access(table, &Need { filters: terms.clone(), ..Need::default() });
+        let one = access.index.is_some_and(|index| index.primary)
+            && access.range.exact
+            && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));
+        Ok(if one { Some((self.lower_range(access.range)?, access.rest)) } else { None })
+    }
+
+    /// Adds to `layout` the other tables' columns that the condition or `later` reads.
+    fn find_victims(
+        &mut self,
+        table: &Table,
+        source: &Logical,
+        condition: &[Expr],
+        later: &ColumnSet,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Victims> {
+        let read = ColumnSet::read_by(condition);
+        let tested: Vec<_> = (0..layout.len()).filter(|&at| read.contains(layout[at])).collect();
+        let others = read.union(later).without(&layout.iter().copied().collect());
+        let columns: Vec<_> = [table.key]
+            .into_iter()
+            .chain(tested.iter().map(|&at| layout[at]))
+            .chain(others.iter())
+            .collect();
+        layout.extend(others.iter());
+        let node = self.plan(source, Need::columns(columns.iter().copied().collect()))?;
+        let source = self.project(node, columns.into_iter().map(passed_on).collect())?;
+        Ok(Victims::Found { source, tested })
+    }
+}

@@ -1,0 +1,202 @@
+//! Compiling a statement once, so that it can be run many times.
+
+mod explain;
+mod run;
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, Type};
+use pg_query::NodeEnum;
+use pg_query::protobuf::TypeName;
+pub(crate) use run::execute_on_latest;
+pub use run::{Outcome, Portal, execute};
+
+use crate::Context;
+use crate::bind::{Binder, Found};
+use crate::catalog::{Oid, SearchPath};
+use crate::expr::Expr;
+use crate::logical::{Branch, Write};
+use crate::plan::{Node, Planner, WritePlan};
+
+/// The names that a function's body can use beside columns.
+pub trait Variables: Sync {
+    /// `label` is the block or function name that qualified it, if any. A name that is both a
+    /// variable and a column is ambiguous, unless [`Variables::yields_to_columns`].
+    fn find(&self, label: Option<&str>, name: &str) -> Option<Variable>;
+    /// True for SQL functions, and under `#variable_conflict use_column`.
+    fn yields_to_columns(&self) -> bool {
+        false
+    }
+}
+
+/// The binder takes `variable.field` and `variable.*` apart itself, so a record's type must be
+/// the `Type::Composite` of its present shape, and its value a `Value::Record` or null.
+#[derive(Clone, Debug)]
+pub struct Variable {
+    /// Its index in the parameters that the plan is run with, so a function can pass its frame.
+    pub slot: usize,
+    pub ty: Type,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ResultColumn {
+    pub name: String,
+    pub ty: Type,
+    pub typmod: i32,
+    /// The table and `attnum` that it comes straight from, or zeros.
+    pub origin: (Oid, i16),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Merge,
+    Explain,
+}
+
+/// Immutable, and so fit to be shared by all sessions for which it [`Plan::is_current`].
+pub struct Plan {
+    pub command: Command,
+    pub param_types: Vec<Type>,
+    /// `None` for a write without `RETURNING`.
+    pub columns: Option<Vec<ResultColumn>>,
+    /// The relations, functions and types that it names.
+    pub uses: Vec<Oid>,
+    generation: u64,
+    path: SearchPath,
+    locks: Vec<(Oid, LockMode)>,
+    needs_snapshot: bool,
+    /// How the statement is named when a read-only transaction refuses it.
+    modifies: Option<&'static str>,
+    /// The writes in `WITH`, which run first, each with its CTE's id.
+    writes: Vec<(usize, WritePlan)>,
+    body: Body,
+    explain: Option<explain::Request>,
+}
+
+enum Bound {
+    Query(Branch),
+    Write(Box<Write>),
+}
+
+enum Body {
+    Query(Node),
+    Write(Box<WritePlan>),
+}
+
+impl Plan {
+    /// Whether [`compile`] takes this kind of statement.
+    pub fn accepts(node: &NodeEnum) -> bool {
+        match node {
+            NodeEnum::SelectStmt(select) => select.into_clause.is_none(),
+            NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_)
+            | NodeEnum::MergeStmt(_)
+            | NodeEnum::ExplainStmt(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it was compiled against this catalog, role and search path.
+    #[inline]
+    pub fn is_current(&self, cx: &Context) -> bool {
+        self.generation == cx.catalog.generation() && self.path == cx.path
+    }
+}
+
+/// Parameters given as `None`, or beyond those given, have their types inferred.
+pub fn compile(
+    cx: &Context,
+    node: &NodeEnum,
+    params: &[Option<Type>],
+    variables: Option<&dyn Variables>,
+) -> Result<Plan> {
+    let binder = Binder::new(cx, params, variables);
+    match node {
+        NodeEnum::ExplainStmt(statement) => explain::compile(cx, binder, statement),
+        node => Ok(compile_with(cx, binder, node)?.0),
+    }
+}
+
+/// The same, but checks no privileges.
+pub(crate) fn compile_trusted(
+    cx: &Context,
+    node: &NodeEnum,
+    params: &[Option<Type>],
+) -> Result<Plan> {
+    Ok(compile_with(cx, Binder::new(cx, params, None).trusted(), node)?.0)
+}
+
+/// Also gives the name of each column id.
+fn compile_with(
+    cx: &Context,
+    mut binder: Binder<'_>,
+    node: &NodeEnum,
+) -> Result<(Plan, Vec<String>)> {
+    let (bound, outputs) = match node {
+        NodeEnum::SelectStmt(select) => {
+            let query = binder.select(select)?;
+            let (branch, outputs) = binder.branch(query)?;
+            (Bound::Query(branch), Some(outputs))
+        }
+        statement => {
+            let (write, outputs) = binder.write(statement)?;
+            (Bound::Write(Box::new(write)), outputs)
+        }
+    };
+    let mut found = binder.found;
+    let param_types = found.param_types()?;
+    let columns =
+        outputs.map(|all| all.into_iter().map(|output| describe(&found, output)).collect());
+
+    let mut planner = Planner::new(cx, found.names.len());
+    let side_writes = std::mem::take(&mut found.writes);
+    let has_others = found.calls_routines || !side_writes.is_empty();
+    let plan_write = |planner: &mut Planner<'_>, write: Write| {
+        let mentions =
+            found.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
+        let alone = mentions.count() == 1;
+        planner.plan_write(write, alone, has_others)
+    };
+    let mut writes = Vec::new();
+    for (id, write) in side_writes {
+        writes.push((id, plan_write(&mut planner, write)?));
+    }
+    let (command, body) = match bound {
+        Bound::Query(query) => (Command::Select, Body::Query(planner.plan_branch(&query)?)),
+        Bound::Write(write) => {
+            (write.target.event, Body::Write(Box::new(plan_write(&mut planner, *write)?)))
+        }
+    };
+    let plan = Plan {
+        command,
+        param_types,
+        columns,
+        uses: found.uses,
+        generation: cx.catalog.generation(),
+        path: cx.path.clone(),
+        needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
+        locks: found.locks,
+        modifies: found.modifies,
+        writes,
+        body,
+        explain: None,
+    };
+    Ok((plan, found.names))
+}
+
+fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
+    let origin = found.tables.iter().find_map(|table| {
+        let at = table.columns.iter().position(|id| Some(*id) == expr.as_column())?;
+        (table.relation.columns[at].ty == expr.ty).then_some((table.relation.oid, at as i16 + 1))
+    });
+    ResultColumn { name, ty: expr.ty, typmod: expr.typmod, origin: origin.unwrap_or_default() }
+}
+
+/// The type and modifier that a name means.
+pub fn resolve_type(cx: &Context, name: &TypeName) -> Result<(Type, i32)> {
+    cx.catalog.resolve_type(&cx.path, name)
+}

@@ -1,0 +1,291 @@
+//! Running a compiled statement.
+//!
+//! A write with no `RETURNING`, a `SELECT` without `FROM` and a read of one key are run in place, in
+//! buffers that the connection keeps. Only other queries build a tree of operators.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
+use ledgerline_value::{Result, Value, bail};
+
+use super::{Body, Plan};
+use crate::exec::{self, BATCH_ROWS, Run, RunState, Source, Spool, SpoolReader};
+use crate::plan::{Node, Op, WritePlan};
+use crate::{Context, EngineResult, Rows};
+
+pub enum Outcome {
+    /// With the number of rows returned or written.
+    Done(u64),
+    More(Portal),
+    /// Nothing ran: `cx.catalog` has moved on. Compile the statement again.
+    Stale,
+}
+
+/// Locks the plan's tables, takes the statement's snapshot, and runs it. `out` is cleared, and
+/// gets at most `max_rows`, and at most one batch. Writes always run to their end in this call.
+pub async fn execute(
+    cx: &mut Context,
+    plan: &Arc<Plan>,
+    params: &[Value],
+    out: &mut Rows,
+    max_rows: usize,
+) -> Result<Outcome> {
+    out.clear();
+    let mut state = RunState::default();
+    if !plan.admit(cx, &mut state).await? {
+        return Ok(Outcome::Stale);
+    }
+    if plan.writes.is_empty() && plan.explain.is_none() {
+        let run = &mut Run::new(cx, params, &mut state);
+        match &plan.body {
+            Body::Write(write) if write.returning.is_none() => {
+                return write_in_place(run, write).await.map(Outcome::Done);
+            }
+            Body::Query(node) if max_rows > 1 && read_in_place(run, node, out).await? => {
+                return Ok(Outcome::Done(out.len() as u64));
+            }
+            _ => {}
+        }
+    }
+    open_portal(cx, plan, params, state, out, max_rows).await
+}
+
+/// Runs a statement that enforces a foreign key, on the newest committed rows. `None` if it is stale.
+pub(crate) fn execute_on_latest<'a>(
+    cx: &'a mut Context,
+    plan: &'a Plan,
+    params: &'a [Value],
+) -> BoxFuture<'a, Result<Option<u64>>> {
+    /// A cascade through a table that refers to itself nests once for each row of a chain.
+    const MAX_NESTED_STATEMENTS: usize = 1000;
+    let mut future = Box::pin(async move {
+        let mut state = RunState::default();
+        state.open = Some(cx.exec.open_statement());
+        if cx.exec.open_statements() > MAX_NESTED_STATEMENTS {
+            return Err(crate::parse::too_deep());
+        }
+        if !plan.admit(cx, &mut state).await? {
+            return Ok(None);
+        }
+        state.snapshot = Some(cx.txn.latest().sql()?);
+        plan.run_to_end(&mut Run::new(cx, params, &mut state), None).await.map(Some)
+    });
+    Box::pin(std::future::poll_fn(move |task| {
+        crate::parse::with_stack(|| future.as_mut().poll(task))
+    }))
+}
+
+impl Plan {
+    /// Takes its locks, and then its snapshot. False if the catalog in that is not the plan's.
+    async fn admit(&self, cx: &mut Context, state: &mut RunState) -> Result<bool> {
+        if let Some(name) = self.modifies {
+            if cx.exec.pinned.is_some() {
+                bail!(FEATURE_NOT_SUPPORTED, "{name} is not allowed in a non-volatile function");
+            }
+            if cx.exec.read_only || cx.txn.check_writable().is_err() {
+                bail!(
+                    READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute {name} in a read-only transaction"
+                );
+            }
+        }
+        for &(oid, mode) in &self.locks {
+            cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
+        }
+        if self.needs_snapshot {
+            state.snapshot = cx.exec.pinned.clone();
+            while state.snapshot.is_none() {
+                state.snapshot = Some(cx.txn.statement().sql()?)
+                    .filter(|snapshot| cx.catalog.is_current(snapshot));
+                if state.snapshot.is_none() {
+                    Box::pin(cx.refresh_catalog()).await?;
+                }
+            }
+        }
+        if self.modifies.is_some() && cx.txn.isolation() != Isolation::ReadCommitted {
+            for (oid, _) in self.locks.iter().filter(|(_, mode)| *mode != LockMode::AccessShare) {
+                Box::pin(cx.catalog.confirm_unaltered(&mut cx.txn, *oid)).await?;
+            }
+        }
+        Ok(self.is_current(cx))
+    }
+
+    /// Makes all of the statement's writes, and only then checks their foreign keys and fires their
+    /// `AFTER` triggers.
+    pub(super) async fn run_to_end(
+        &self,
+        run: &mut Run<'_>,
+        mut result: Option<&mut Spool>,
+    ) -> Result<u64> {
+        let mut unfinished = Vec::new();
+        for (id, write) in &self.writes {
+            let (mut scratch, mut returned) = (run.cx.exec.take_scratch(), Spool::new(run.cx));
+            write.run(run, &mut scratch, Some(&mut returned)).await?;
+            run.state.store(*id, Vec::new(), returned.finish()?);
+            unfinished.push((write, scratch));
+        }
+        let mut count = 0;
+        match &self.body {
+            Body::Write(write) => {
+                let mut scratch = run.cx.exec.take_scratch();
+                count = write.run(run, &mut scratch, result).await?;
+                unfinished.push((write, scratch));
+            }
+            Body::Query(node) => {
+                let (mut source, mut batch) = (Source::open(node), Rows::default());
+                while source.pull(run, &mut batch, BATCH_ROWS).await? {
+                    count += batch.len() as u64;
+                    if let Some(result) = &mut result {
+                        batch.iter().try_for_each(|row| result.push(row))?;
+                    }
+                    run.cx.spend(batch.len()).await?;
+                }
+            }
+        }
+        for (write, mut scratch) in unfinished {
+            write.finish(run, &mut scratch).await?;
+            run.cx.exec.return_scratch(scratch);
+        }
+        Ok(count)
+    }
+}
+
+async fn write_in_place(run: &mut Run<'_>, write: &WritePlan) -> Result<u64> {
+    if write.reads_in_bulk() {
+        run.state.open = Some(run.cx.exec.open_statement());
+    }
+    let mut scratch = run.cx.exec.take_scratch();
+    let count = write.run(run, &mut scratch, None).await?;
+    write.finish(run, &mut scratch).await?;
+    run.cx.exec.return_scratch(scratch);
+    Ok(count)
+}
+
+/// False, having done nothing, unless the query is of a shape that gives at most one row.
+async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result<bool> {
+    let (op, outputs) = match &node.op {
+        Op::Project(input, outputs) => (&input.op, Some(outputs)),
+        op => (op, None),
+    };
+    match (op, outputs) {
+        (Op::Values(rows), None) if rows.len() == 1 => run.project(&rows[0], &[], out).await?,
+        (Op::Scan(scan), _) if scan.is_one_key() => {
+            let mut scratch = run.cx.exec.take_scratch();
+            let (key, found) = (&mut scratch.writing.key, &mut scratch.rows);
+            exec::read_one(run, scan, key, if outputs.is_some() { &mut *found } else { &mut *out })
+                .await?;
+            if let Some(outputs) = outputs.filter(|_| !found.is_empty()) {
+                run.project(outputs, found.last(), out).await?;
+            }
+            run.cx.exec.return_scratch(scratch);
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+fn open_portal<'a>(
+    cx: &'a mut Context,
+    plan: &'a Arc<Plan>,
+    params: &'a [Value],
+    mut state: RunState,
+    out: &'a mut Rows,
+    max_rows: usize,
+) -> BoxFuture<'a, Result<Outcome>> {
+    Box::pin(async move {
+        state.open = Some(cx.exec.open_statement());
+        let rows = if matches!(plan.body, Body::Query(_))
+            && plan.writes.is_empty()
+            && plan.explain.is_none()
+        {
+            let operators = Operators::new(plan.clone(), |plan| match &plan.body {
+                Body::Query(node) => Source::open(node),
+                Body::Write(_) => unreachable!("it is a query"),
+            });
+            Remaining::Computed(operators)
+        } else {
+            let (mut result, run) = (Spool::new(cx), &mut Run::new(cx, params, &mut state));
+            match &plan.explain {
+                Some(request) => Box::pin(request.answer(plan, run, &mut result)).await?,
+                None => drop(Box::pin(plan.run_to_end(run, Some(&mut result))).await?),
+            }
+            state = RunState::default();
+            Remaining::Stored(SpoolReader::new(result.finish()?))
+        };
+        let mut open = Open { rows, state, count: 0, batch: Rows::default() };
+        Ok(match open.fetch(cx, params, out, max_rows).await? {
+            Some(count) => Outcome::Done(count),
+            None => Outcome::More(Portal(Box::new((open, params.to_vec())))),
+        })
+    })
+}
+
+self_cell::self_cell!(
+    /// A plan, and the operators that borrow from it.
+    struct Operators {
+        owner: Arc<Plan>,
+        #[not_covariant]
+        dependent: Source,
+    }
+);
+
+enum Remaining {
+    Computed(Operators),
+    Stored(SpoolReader),
+}
+
+struct Open {
+    rows: Remaining,
+    state: RunState,
+    count: u64,
+    batch: Rows,
+}
+
+/// A suspended statement. It must be dropped when its transaction ends, or after an error.
+pub struct Portal(Box<(Open, Vec<Value>)>);
+
+impl Portal {
+    /// Clears `out` and fills it as [`execute`] does. Gives the statement's count at the end.
+    pub async fn fetch(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Rows,
+        max_rows: usize,
+    ) -> Result<Option<u64>> {
+        let (open, params) = &mut *self.0;
+        open.fetch(cx, params, out, max_rows).await
+    }
+}
+
+impl Open {
+    async fn fetch(
+        &mut self,
+        cx: &mut Context,
+        params: &[Value],
+        out: &mut Rows,
+        max_rows: usize,
+    ) -> Result<Option<u64>> {
+        out.clear();
+        let want = max_rows.clamp(1, BATCH_ROWS);
+        match &mut self.rows {
+            Remaining::Stored(reader) => reader.read(out, want)?,
+            Remaining::Computed(operators) => {
+                let (run, batch) = (&mut Run::new(cx, params, &mut self.state), &mut self.batch);
+                while out.len() < want {
+                    let (run, rest) = (&mut *run, want - out.len());
+                    let pull = operators.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {
+                        Box::pin(source.pull(run, batch, rest))
+                    });
+                    if !pull.await? {
+                        break;
+                    }
+                    out.append(batch);
+                }
+            }
+        }
+        cx.spend(out.len()).await?;
+        self.count += out.len() as u64;
+        Ok((out.len() < want).then_some(self.count))
+    }
+}

@@ -1,0 +1,197 @@
+//! Reading and writing whole tables, for `COPY` and DDL.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
+use ledgerline_value::{Result, Value, apply_typmod};
+
+use super::target::IndexRule;
+use super::write::Entry;
+use super::{Layout, Target, Writing, foreign_key, violation};
+use crate::catalog::{ColumnId, ForeignKey, Index, Relation};
+use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
+use crate::expr::Expr;
+use crate::plan::lower_over_table;
+use crate::{Command, Context, EngineResult, Rows, bind};
+
+/// Inserts rows as `INSERT` does. The caller holds the table's lock and has checked privileges.
+/// The relation need not be in the catalog.
+pub struct TableWriter {
+    target: Target,
+    given: Vec<ColumnId>,
+    defaults: Vec<(ColumnId, Expr)>,
+    writing: Writing,
+    row: Vec<Value>,
+    state: RunState,
+}
+
+impl TableWriter {
+    /// Rows will give `columns`; the others take their defaults.
+    pub async fn new(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<Self> {
+        let mut writer = TableWriter::compile(cx, table, columns)?;
+        for key in &writer.target.parents {
+            let name = LockName::Object(key.parent.into());
+            cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
+        }
+        writer.target.fire_for_statement(&mut Run::new(cx, &[], &mut writer.state), true).await?;
+        Ok(writer)
+    }
+
+    /// For rewriting a table: the same, but with no triggers and no foreign key checks.
+    pub async fn for_rewrite(
+        cx: &mut Context,
+        table: &Relation,
+        columns: &[ColumnId],
+    ) -> Result<Self> {
+        let mut bare = table.clone();
+        if let Some(table) = bare.table_mut() {
+            table.triggers.clear();
+            table.foreign_keys.clear();
+        }
+        TableWriter::compile(cx, &bare, columns)
+    }
+
+    fn compile(cx: &Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {
+        let mut defaults = Vec::new();
+        for (id, _) in table.live_columns().filter(|(id, _)| !columns.contains(id)) {
+            defaults.push((id, lower_over_table(cx, &bind::bind_default(cx, table, id)?)));
+        }
+        Ok(TableWriter {
+            target: Target::compile(cx, &Arc::new(table.clone()), Command::Insert, &[])?,
+            given: columns.to_vec(),
+            defaults,
+            writing: Writing::default(),
+            row: vec![Value::Null; table.columns.len()],
+            state: RunState::default(),
+        })
+    }
+
+    /// Takes values of the columns' types, and applies their modifiers. False if a trigger
+    /// skipped the row.
+    pub async fn insert(&mut self, cx: &mut Context, values: &[Value]) -> Result<bool> {
+        let TableWriter { target, row, .. } = self;
+        let run = &mut Run::new(cx, &[], &mut self.state);
+        for (&id, value) in self.given.iter().zip(values) {
+            let column = &target.relation.columns[id];
+            row[id] = apply_typmod(value.clone(), &column.ty, column.typmod, false)?;
+        }
+        for (id, default) in &self.defaults {
+            row[*id] = run.eval(default, &[]).await?;
+        }
+        if !target.prepare(run, None, row).await? {
+            return Ok(false);
+        }
+        target.insert(run, &mut self.writing, row, &[]).await?;
+        if cx.exec.open_statements() == 0 {
+            target.spill(cx).await?;
+        }
+        cx.breathe().await?;
+        Ok(true)
+    }
+
+    /// Checks foreign keys and fires `AFTER` triggers.
+    pub async fn finish(mut self, cx: &mut Context) -> Result<()> {
+        self.target.finish(&mut Run::new(cx, &[], &mut self.state), &mut self.writing, None).await
+    }
+}
+
+impl Target {
+    /// Lets a load into a new table go to unpublished pages. No open statement may be reading it.
+    pub async fn spill(&self, cx: &mut Context) -> Result<()> {
+        cx.txn.spill(self.layout.tree).await.sql()?;
+        for index in &self.indexes {
+            cx.txn.spill(index.tree).await.sql()?;
+        }
+        Ok(())
+    }
+}
+
+/// Reads the newest version of all of a table, for DDL that holds its lock.
+pub struct TableReader {
+    layout: Layout,
+    cursor: Cursor,
+    key: Vec<u8>,
+    row: Vec<Value>,
+}
+
+impl TableReader {
+    pub fn new(cx: &mut Context, table: &Relation) -> Result<TableReader> {
+        let (layout, snapshot) = (Layout::of(table)?, cx.txn.latest().sql()?);
+        let all = Bound::Unbounded;
+        let cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
+        Ok(TableReader { row: vec![Value::Null; layout.width], key: Vec::new(), layout, cursor })
+    }
+
+    /// Clears `out` and fills it with a batch; false at the end.
+    pub async fn next(&mut self, cx: &mut Context, out: &mut Rows) -> Result<bool> {
+        out.clear();
+        while out.len() < BATCH_ROWS && self.advance(cx).await? {
+            out.push(self.row.iter_mut().map(std::mem::take));
+        }
+        Ok(!out.is_empty())
+    }
+
+    async fn advance(&mut self, cx: &mut Context) -> Result<bool> {
+        cx.spend(1).await?;
+        let Some((key, value)) = self.cursor.next(&mut cx.txn).await.sql()? else {
+            return Ok(false);
+        };
+        self.layout.decode(key, value, &mut self.row)?;
+        key.clone_into(&mut self.key);
+        Ok(true)
+    }
+}
+
+/// Fills a new index's empty tree from the table, and checks that it is unique if it must be.
+/// Entries are sorted first, so that each page of the tree is written once.
+pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> Result<()> {
+    let rule = IndexRule::compile(cx, table, index)?;
+    let mut reader = TableReader::new(cx, table)?;
+    let (mut state, mut sorter, mut key) = (RunState::default(), Sorter::new(cx), Vec::new());
+    let run = &mut Run::new(cx, &[], &mut state);
+    while reader.advance(run.cx).await? {
+        match rule.entry(run, &reader.row, &reader.key, &mut key).await? {
+            Entry::Absent => {}
+            Entry::Unique => sorter.push_bytes(&key, &reader.key),
+            Entry::Plain => sorter.push_bytes(&key, &[]),
+        }
+        sorter.make_room().await?;
+    }
+
+    let (mut sorted, mut previous) = (sorter.finish().await?, Vec::new());
+    while let Some((key, row_key)) = sorted.next()? {
+        if key == previous {
+            let snapshot = run.cx.txn.latest().sql()?;
+            let value = run.cx.txn.get(&snapshot, reader.layout.tree, row_key).await.sql()?;
+            reader.layout.decode(row_key, &value.unwrap_or_default(), &mut reader.row)?;
+            let values = rule.values(run, &reader.row).await?;
+            return Err(violation::not_unique(run.cx, table, index, &values));
+        }
+        key.clone_into(&mut previous);
+        run.cx.txn.write_unlocked(index.tree, key, Some(row_key)).await.sql()?;
+        run.cx.txn.spill(index.tree).await.sql()?;
+        run.cx.breathe().await?;
+    }
+    Ok(())
+}
+
+/// Checks the rows that `child` has against a new foreign key. The caller's locks keep writers out
+/// of both tables.
+pub async fn validate_foreign_key(
+    cx: &mut Context,
+    child: &Relation,
+    parent: &Relation,
+    key: &ForeignKey,
+) -> Result<()> {
+    let (mut reader, snapshot) = (TableReader::new(cx, child)?, cx.txn.latest().sql()?);
+    while reader.advance(cx).await? {
+        let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
+        let (tree, bytes) = foreign_key::locate_parent(cx, [child, parent], key, &values, true)?;
+        if cx.txn.get(&snapshot, tree, &bytes).await.sql()?.is_none() {
+            return Err(violation::no_parent(cx, [child, parent], key, &values));
+        }
+        cx.breathe().await?;
+    }
+    Ok(())
+}

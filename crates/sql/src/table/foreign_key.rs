@@ -1,0 +1,284 @@
+//! Foreign keys.
+//!
+//! A child holds `KEY SHARE` on its parent's key, which updates of the parent's other columns do not
+//! conflict with. Whoever removes that key must wait for those locks, and then looks for children in
+//! the newest state of the table. So one of the two always sees the other.
+//!
+//! What cannot be settled at once becomes an [`Obligation`]. It names key values and not rows, and is
+//! tested against the tables as they are by then, so one that a rollback made needless is harmless.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{RowLock, Wait};
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value, bail};
+use rustc_hash::FxHashMap;
+
+use super::violation;
+use crate::catalog::{ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
+use crate::statement::{Plan, compile_trusted, execute_on_latest};
+use crate::{Context, EngineResult, parse};
+
+#[derive(Clone)]
+pub struct Obligation {
+    child: Oid,
+    constraint: Oid,
+    /// In the order of [`ForeignKey::columns`].
+    values: Vec<Value>,
+    cause: Cause,
+}
+
+#[derive(Clone)]
+enum Cause {
+    ChildWritten,
+    ParentDeleted,
+    ParentUpdated(Vec<Value>),
+}
+
+/// One connection's foreign key state.
+#[derive(Default)]
+pub struct ForeignKeys {
+    deferred: Vec<Obligation>,
+    /// `SET CONSTRAINTS`, oldest first: a constraint, or all, and whether it is deferred.
+    timing: Vec<(Option<Oid>, bool)>,
+    /// The statements that act on children, by their text.
+    plans: FxHashMap<String, Arc<Plan>>,
+}
+
+/// More cached statements than this are left over from tables that no longer exist.
+const MAX_PLANS: usize = 256;
+
+impl ForeignKeys {
+    pub fn end_transaction(&mut self) {
+        self.deferred = Vec::new();
+        self.timing.clear();
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    fn defers(&self, key: &ForeignKey) -> bool {
+        let set = self.timing.iter().rfind(|(which, _)| which.is_none_or(|oid| oid == key.oid));
+        key.deferrable && set.map_or(key.initially_deferred, |(_, deferred)| *deferred)
+    }
+}
+
+fn pick(row: &[Value], columns: &[ColumnId]) -> Vec<Value> {
+    columns.iter().map(|&id| row[id].clone()).collect()
+}
+
+impl Obligation {
+    /// For a parent row that lost its key; `new` is `None` if it was deleted.
+    pub fn to_children(key: &ForeignKey, old: &[Value], new: Option<&[Value]>) -> Option<Self> {
+        let values = pick(old, &key.parent_columns);
+        let cause = match new {
+            Some(new) => Cause::ParentUpdated(pick(new, &key.parent_columns)),
+            None => Cause::ParentDeleted,
+        };
+        let referable = !values.iter().any(Value::is_null);
+        referable.then_some(Obligation { child: key.child, constraint: key.oid, values, cause })
+    }
+}
+
+/// The values by which a child row refers to a parent, unless a null exempts it.
+pub fn reference(
+    cx: &Context,
+    child: &Relation,
+    key: &ForeignKey,
+    row: &[Value],
+) -> Result<Option<Vec<Value>>> {
+    match key.columns.iter().filter(|&&id| row[id].is_null()).count() {
+        0 => Ok(Some(pick(row, &key.columns))),
+        nulls if key.match_full && nulls < key.columns.len() => {
+            Err(violation::partly_null(cx, child, key))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Locks a new child row's parent. If there is none yet, the statement may still make one.
+pub async fn find_parent(
+    cx: &mut Context,
+    child: &Relation,
+    key: &ForeignKey,
+    row: &[Value],
+) -> Result<Option<Obligation>> {
+    let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
+    let waits = cx.exec.foreign_keys.defers(key);
+    if !waits && lock_parent(cx, child, key, &values, true).await? {
+        return Ok(None);
+    }
+    let cause = Cause::ChildWritten;
+    Ok(Some(Obligation { child: key.child, constraint: key.oid, values, cause }))
+}
+
+/// The tree and the key at which a parent with these values would be.
+pub fn locate_parent(
+    cx: &Context,
+    [child, parent]: [&Relation; 2],
+    key: &ForeignKey,
+    values: &[Value],
+    in_child_types: bool,
+) -> Result<(ledgerline_engine::TreeId, Vec<u8>)> {
+    let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
+    let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
+    let mut bytes = Vec::new();
+    for part in &index.keys {
+        let at = key.parent_columns.iter().position(|&id| Some(id) == part.column());
+        let at = at.ok_or_else(broken)?;
+        let (from, mut value) = (&child.columns[key.columns[at]].ty, values[at].clone());
+        if in_child_types && *from != part.ty && !(from.is_integer() && part.ty.is_integer()) {
+            let cast = Cast::find(from, &part.ty, Coercion::Assignment).ok_or_else(broken)?;
+            value = cast.apply(&cx.env, value)?;
+        }
+        let order = Order { descending: part.descending, nulls_first: part.nulls_first };
+        key::encode(&mut bytes, &value, order);
+    }
+    Ok((index.tree, bytes))
+}
+
+async fn lock_parent(
+    cx: &mut Context,
+    child: &Relation,
+    key: &ForeignKey,
+    values: &[Value],
+    in_child_types: bool,
+) -> Result<bool> {
+    let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
+    let (tree, bytes) = locate_parent(cx, [child, parent], key, values, in_child_types)?;
+    Ok(cx.txn.lock_row(tree, &bytes, RowLock::KeyShare, Wait::Block).await.sql()?.is_some())
+}
+
+/// Meets an obligation, or if `may_defer` and its constraint is deferred, keeps it for the commit.
+pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> Result<()> {
+    cx.breathe().await?;
+    let Some(child) = cx.catalog.relation(obligation.child).cloned() else { return Ok(()) };
+    let mut keys = child.table().into_iter().flat_map(|table| &table.foreign_keys);
+    let Some(key) = keys.find(|key| key.oid == obligation.constraint) else { return Ok(()) };
+    let Some(parent) = cx.catalog.relation(key.parent).cloned() else { return Ok(()) };
+    let tables = [&*child, &*parent];
+    let (action, from_child) = match obligation.cause {
+        Cause::ChildWritten => (ReferentialAction::NoAction, true),
+        Cause::ParentDeleted => (key.on_delete, false),
+        Cause::ParentUpdated(_) => (key.on_update, false),
+    };
+    if action == ReferentialAction::NoAction && may_defer && cx.exec.foreign_keys.defers(key) {
+        cx.exec.foreign_keys.deferred.push(obligation);
+        return Ok(());
+    }
+
+    let values = &obligation.values;
+    let (owner, columns) =
+        if from_child { (&child, &key.columns) } else { (&parent, &key.parent_columns) };
+    let types: Vec<Type> = columns.iter().map(|&id| owner.columns[id].ty.clone()).collect();
+    let names: Vec<_> =
+        key.columns.iter().map(|&id| quote_ident(&child.columns[id].name)).collect();
+    let each = |separator: &str, term: &dyn Fn(usize) -> String| {
+        let terms = names.iter().enumerate().map(|(at, name)| format!("{name} = {}", term(at + 1)));
+        terms.collect::<Vec<_>>().join(separator)
+    };
+    let schema = quote_ident(cx.catalog.schema_name(child.schema));
+    let table = format!("{schema}.{}", quote_ident(&child.name));
+    let matching = each(" AND ", &|number| format!("${number}"));
+    let update = |set: String| format!("UPDATE {table} SET {set} WHERE {matching}");
+
+    let mut params = values.clone();
+    let change = match (action, &obligation.cause) {
+        (ReferentialAction::Cascade, Cause::ParentUpdated(new)) => {
+            params.extend(new.iter().cloned());
+            Some(update(each(", ", &|number| format!("${}", number + new.len()))))
+        }
+        (ReferentialAction::Cascade, _) => Some(format!("DELETE FROM {table} WHERE {matching}")),
+        (ReferentialAction::SetNull, _) => Some(update(each(", ", &|_| "NULL".into()))),
+        (ReferentialAction::SetDefault, _) => Some(update(each(", ", &|_| "DEFAULT".into()))),
+        _ => None,
+    };
+    if let Some(sql) = change {
+        run(cx, sql, &types, &params).await?;
+        // A default may be the very key that is gone.
+        if action != ReferentialAction::SetDefault {
+            return Ok(());
+        }
+    }
+
+    if action != ReferentialAction::Restrict
+        && lock_parent(cx, &child, key, values, from_child).await?
+    {
+        return Ok(());
+    }
+    let sql = format!("SELECT FROM {table} WHERE {matching} LIMIT 1 FOR KEY SHARE");
+    match run(cx, sql, &types, values).await? {
+        0 => Ok(()),
+        _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
+        _ => Err(violation::still_referenced(cx, tables, key, values)),
+    }
+}
+
+/// `params` are of `types`, once or twice over.
+async fn run(cx: &mut Context, sql: String, types: &[Type], params: &[Value]) -> Result<u64> {
+    let types = || types.iter().cycle().take(params.len());
+    loop {
+        let cached = (cx.exec.foreign_keys.plans.get(&sql))
+            .filter(|plan| plan.is_current(cx) && plan.param_types.iter().eq(types()));
+        let plan = match cached {
+            Some(plan) => plan.clone(),
+            None => {
+                let types: Vec<_> = types().cloned().map(Some).collect();
+                let plan = Arc::new(compile_trusted(cx, &parse::parse(&sql)?[0].node, &types)?);
+                if cx.exec.foreign_keys.plans.len() >= MAX_PLANS {
+                    cx.exec.foreign_keys.plans.clear();
+                }
+                cx.exec.foreign_keys.plans.insert(sql.clone(), plan.clone());
+                plan
+            }
+        };
+        if let Some(count) = execute_on_latest(cx, &plan, params).await? {
+            return Ok(count);
+        }
+    }
+}
+
+impl Context {
+    /// Checks the foreign keys that were put off. Call before committing.
+    pub async fn check_deferred(&mut self) -> Result<()> {
+        if self.exec.foreign_keys.has_deferred() {
+            Box::pin(self.meet_deferred(false)).await?;
+        }
+        Ok(())
+    }
+
+    /// `SET CONSTRAINTS`; no names means `ALL`.
+    pub async fn set_constraints(&mut self, names: &[&str], deferred: bool) -> Result<()> {
+        let mut chosen = if names.is_empty() { vec![None] } else { Vec::new() };
+        for name in names {
+            let tables = self.catalog.relations().filter_map(|relation| relation.table());
+            let keys = tables.flat_map(|table| &table.foreign_keys);
+            let found: Vec<_> = keys.filter(|key| key.name == *name).collect();
+            if found.is_empty() {
+                bail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
+            }
+            if deferred && found.iter().any(|key| !key.deferrable) {
+                bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
+            }
+            chosen.extend(found.iter().map(|key| Some(key.oid)));
+        }
+        let timing = &mut self.exec.foreign_keys.timing;
+        timing.retain(|(which, _)| !chosen.contains(which));
+        timing.extend(chosen.into_iter().map(|which| (which, deferred)));
+        self.meet_deferred(true).await
+    }
+
+    /// Forgets none of them, since a rollback to a savepoint can bring back a violation that was
+    /// mended after it.
+    async fn meet_deferred(&mut self, may_defer: bool) -> Result<()> {
+        let count = self.exec.foreign_keys.deferred.len();
+        for at in 0..count {
+            let obligation = self.exec.foreign_keys.deferred[at].clone();
+            meet(self, obligation, may_defer).await?;
+            self.exec.foreign_keys.deferred.truncate(count);
+        }
+        Ok(())
+    }
+}

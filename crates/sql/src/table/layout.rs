@@ -1,0 +1,177 @@
+//! How a row becomes a key and a value.
+//!
+//! The key is the primary key's columns, or a row id. The value is every other column in order,
+//! and any key column that its key encoding does not give back exactly (`1.0` and `1.00` share one).
+//! Nulls at the end are left off, which is also why a column can be added without a rewrite.
+//!
+//! An index entry's key is the index's columns. If those are unique, its value is the row's key;
+//! if not, the row's key is appended to make them so, and the value is empty.
+
+use ledgerline_engine::TreeId;
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Result, SqlError, Type, Value, row};
+
+use crate::Rows;
+use crate::catalog::{ColumnId, Relation};
+
+pub struct Layout {
+    pub tree: TreeId,
+    pub width: usize,
+    /// Empty if rows are keyed by id.
+    pub key: Vec<ColumnId>,
+    /// What the key gives back, in order; `None` for a part that it does not.
+    from_key: Vec<Option<(ColumnId, Type)>>,
+    /// What the value holds, in order; the type is `None` for a dropped column.
+    from_value: Vec<(ColumnId, Option<Type>)>,
+}
+
+impl Layout {
+    pub fn of(relation: &Relation) -> Result<Layout> {
+        let table = relation.table().ok_or_else(|| SqlError::internal("not a table"))?;
+        let key = table.primary_key.as_ref().and_then(|key| key.key_columns()).unwrap_or_default();
+        let exact = |id: ColumnId| key::is_exact(&relation.columns[id].ty);
+        let from_key =
+            key.iter().map(|&id| exact(id).then(|| (id, relation.columns[id].ty.clone())));
+        let from_value = (relation.columns.iter().enumerate())
+            .filter(|(id, _)| !(key.contains(id) && exact(*id)))
+            .map(|(id, column)| (id, (!column.dropped).then(|| column.ty.clone())));
+        Ok(Layout {
+            tree: table.tree,
+            width: relation.columns.len(),
+            from_key: from_key.collect(),
+            from_value: from_value.collect(),
+            key,
+        })
+    }
+
+    #[inline]
+    pub fn encode_key(&self, row: &[Value], out: &mut Vec<u8>) {
+        out.clear();
+        self.key.iter().for_each(|&id| key::encode(out, &row[id], Order::ASC));
+    }
+
+    #[inline]
+    pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) {
+        out.clear();
+        let stored = self.from_value.iter().rposition(|(id, _)| !row[*id].is_null());
+        for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1)] {
+            row::encode(out, &row[*id]);
+        }
+    }
+
+    /// Sets every live column of `row`.
+    #[inline]
+    pub fn decode(&self, mut key: &[u8], mut value: &[u8], row: &mut [Value]) -> Result<()> {
+        for part in &self.from_key {
+            match part {
+                Some((id, ty)) => row[*id] = key::decode(&mut key, ty, Order::ASC)?,
+                None => key::skip(&mut key, Order::ASC)?,
+            }
+        }
+        for (id, ty) in &self.from_value {
+            match ty {
+                _ if value.is_empty() => row[*id] = Value::Null,
+                Some(ty) => row[*id] = row::decode(&mut value, ty)?,
+                None => drop(row::skip(&mut value)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// A decoder for some columns, and the order in which it gives them. `index` has the column,
+    /// if any, and the order of each key of the secondary index that is being read.
+    pub fn decoder(
+        &self,
+        wanted: &dyn Fn(ColumnId) -> bool,
+        index: Option<&[(Option<ColumnId>, Order)]>,
+        with_key: bool,
+    ) -> (Decoder, Vec<ColumnId>) {
+        let mut given = Vec::new();
+        let mut take = |column: Option<(ColumnId, &Type)>| {
+            let (id, ty) = column.filter(|(id, _)| wanted(*id) && !given.contains(id))?;
+            given.push(id);
+            Some(ty.clone())
+        };
+        let exact_type = |column: Option<ColumnId>| {
+            let (id, ty) = self.from_value.iter().find(|(id, _)| Some(*id) == column)?;
+            Some((*id, ty.as_ref().filter(|ty| key::is_exact(ty))?))
+        };
+        let index = index.map(|keys| {
+            keys.iter().map(|&(column, order)| (take(exact_type(column)), order)).collect()
+        });
+        let mut key: Vec<_> = self
+            .from_key
+            .iter()
+            .map(|part| take(part.as_ref().map(|(id, ty)| (*id, ty))))
+            .collect();
+        let mut value: Vec<_> =
+            self.from_value.iter().map(|(id, ty)| take(ty.as_ref().map(|ty| (*id, ty)))).collect();
+        for steps in [&mut key, &mut value] {
+            steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        }
+        (Decoder { table: self.tree, index, key, value, with_key }, given)
+    }
+}
+
+/// Takes the columns that a scan needs out of stored rows. A step is `None` to pass one over.
+pub struct Decoder {
+    pub table: TreeId,
+    index: Option<Vec<(Option<Type>, Order)>>,
+    key: Vec<Option<Type>>,
+    value: Vec<Option<Type>>,
+    /// Whether the row's key follows its columns.
+    with_key: bool,
+}
+
+impl Decoder {
+    pub fn reads_index(&self) -> bool {
+        self.index.is_some()
+    }
+
+    /// If not, an index alone can answer the scan.
+    pub fn needs_value(&self) -> bool {
+        !self.value.is_empty()
+    }
+
+    /// Starts a row from an index entry, and gives the row's key.
+    #[inline]
+    pub fn entry<'a>(
+        &self,
+        mut key: &'a [u8],
+        value: &'a [u8],
+        out: &mut Rows,
+    ) -> Result<&'a [u8]> {
+        for (ty, order) in self.index.iter().flatten() {
+            match ty {
+                Some(ty) => out.push_value(key::decode(&mut key, ty, *order)?),
+                None => key::skip(&mut key, *order)?,
+            }
+        }
+        Ok(if value.is_empty() { key } else { value })
+    }
+
+    /// Completes a row.
+    #[inline]
+    pub fn row(&self, whole_key: &[u8], mut value: &[u8], out: &mut Rows) -> Result<()> {
+        let mut key = whole_key;
+        for ty in &self.key {
+            match ty {
+                Some(ty) => out.push_value(key::decode(&mut key, ty, Order::ASC)?),
+                None => key::skip(&mut key, Order::ASC)?,
+            }
+        }
+        for ty in &self.value {
+            match ty {
+                Some(_) if value.is_empty() => out.push_value(Value::Null),
+                Some(ty) => out.push_value(row::decode(&mut value, ty)?),
+                None if value.is_empty() => {}
+                None => drop(row::skip(&mut value)?),
+            }
+        }
+        if self.with_key {
+            out.push_value(Value::Bytea(whole_key.into()));
+        }
+        out.end_row();
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! A table's rules, compiled for one kind of write.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{RowLock, TreeId};
+use ledgerline_value::key::Order;
+use ledgerline_value::{Result, Volatility};
+
+use super::Layout;
+use crate::bind::{bind_index, bind_stored, bind_trigger_condition};
+use crate::catalog::{ColumnId, ForeignKey, Index, Relation, StoredSql, Trigger};
+use crate::expr::Expr;
+use crate::plan::lower_over_table;
+use crate::{Command, Context};
+
+/// Holds only what that write can affect: an update of one column skips the checks, indexes and
+/// foreign keys of the others. Expressions are over the table's row.
+pub struct Target {
+    pub relation: Arc<Relation>,
+    pub layout: Layout,
+    pub event: Command,
+    pub generated: Vec<(ColumnId, Expr)>,
+    pub not_null: Vec<ColumnId>,
+    pub checks: Vec<(String, Expr)>,
+    pub indexes: Vec<IndexRule>,
+    pub parents: Vec<ForeignKey>,
+    pub children: Vec<ForeignKey>,
+    pub before_row: Vec<TriggerRule>,
+    pub after_row: Vec<TriggerRule>,
+    pub per_statement: Vec<TriggerRule>,
+    /// Whether an update may change the row's key.
+    pub moves_rows: bool,
+    /// What to take on a row before changing it.
+    pub lock: RowLock,
+}
+
+/// A secondary index.
+pub struct IndexRule {
+    pub name: String,
+    pub tree: TreeId,
+    pub unique: bool,
+    pub nulls_not_distinct: bool,
+    pub keys: Vec<(Expr, Order)>,
+    pub predicate: Option<Expr>,
+}
+
+pub struct TriggerRule {
+    pub trigger: Trigger,
+    /// Over the old row followed by the new.
+    pub condition: Option<Expr>,
+}
+
+impl Target {
+    /// `assigned` is what an update's `SET` names.
+    pub fn compile(
+        cx: &Context,
+        relation: &Arc<Relation>,
+        event: Command,
+        assigned: &[ColumnId],
+    ) -> Result<Target> {
+        let layout = Layout::of(relation)?;
+        let table = relation.table().expect("it has a layout");
+        let lower = |stored: &StoredSql| -> Result<Expr> {
+            Ok(lower_over_table(cx, &bind_stored(cx, relation, stored)?))
+        };
+
+        let (mut before_row, mut after_row, mut per_statement) = (vec![], vec![], vec![]);
+        for trigger in table.triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
+            let condition = (trigger.when.as_ref())
+                .map(|when| bind_trigger_condition(cx, relation, when))
+                .transpose()?;
+            let list = match (trigger.for_each_row, trigger.before) {
+                (true, true) => &mut before_row,
+                (true, false) => &mut after_row,
+                (false, _) => &mut per_statement,
+            };
+            let condition = condition.map(|condition| lower_over_table(cx, &condition));
+            list.push(TriggerRule { trigger: trigger.clone(), condition });
+        }
+
+        let touches = |id: ColumnId| {
+            event != Command::Update
+                || !before_row.is_empty()
+                || assigned.contains(&id)
+                || relation.columns[id].generated
+        };
+        let touches_any = |ids: &[ColumnId]| ids.iter().any(|&id| touches(id));
+        let (mut generated, mut not_null, mut checks) = (vec![], vec![], vec![]);
+        let mut parents = Vec::new();
+        if event != Command::Delete {
+            for (id, column) in relation.live_columns() {
+                if let Some(stored) = column.default.as_ref().filter(|_| column.generated) {
+                    let value = crate::bind::bind_generated(cx, relation, id, stored)?;
+                    generated.push((id, lower_over_table(cx, &value)));
+                }
+                if (column.not_null || layout.key.contains(&id)) && touches(id) {
+                    not_null.push(id);
+                }
+            }
+            for check in &table.checks {
+                let condition = lower(&check.expression)?;
+                let still_holds = event == Command::Update
+                    && check.validated
+                    && condition.volatility() == Volatility::Immutable
+                    && !condition.waits
+                    && !touches_any(&check.expression.columns);
+                if !still_holds {
+                    checks.push((check.name.clone(), condition));
+                }
+            }
+            parents.extend(table.foreign_keys.iter().filter(|k| touches_any(&k.columns)).cloned());
+        }
+        let mut children = Vec::new();
+        if event != Command::Insert {
+            let all = cx.catalog.references_to(relation.oid).into_iter();
+            children.extend(all.filter(|key| touches_any(&key.parent_columns)).cloned());
+        }
+
+        let moves_rows = touches_any(&layout.key);
+        let mut indexes = Vec::new();
+        for index in &table.indexes {
+            let affected = (0..layout.width).any(|id| touches(id) && index.reads(id));
+            if event != Command::Update || moves_rows || affected {
+                indexes.push(IndexRule::compile(cx, relation, index)?);
+            }
+        }
+        Ok(Target {
+            relation: relation.clone(),
+            layout,
+            event,
+            generated,
+            not_null,
+            checks,
+            indexes,
+            parents,
+            children,
+            before_row,
+            after_row,
+            per_statement,
+            moves_rows,
+            // A change of key takes the stronger lock when it deletes the old one.
+            lock: if event == Command::Delete { RowLock::Update } else { RowLock::NoKeyUpdate },
+        })
+    }
+}
+
+fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
+    let columns = &trigger.update_columns;
+    trigger.enabled
+        && match event {
+            Command::Insert => trigger.on_insert,
+            Command::Delete => trigger.on_delete,
+            _ => {
+                trigger.on_update
+                    && (columns.is_empty() || columns.iter().any(|id| assigned.contains(id)))
+            }
+        }
+}
+
+impl IndexRule {
+    pub fn compile(cx: &Context, relation: &Relation, index: &Index) -> Result<IndexRule> {
+        let bound = bind_index(cx, relation, index)?;
+        let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(cx, key), *order));
+        Ok(IndexRule {
+            name: bound.name,
+            tree: bound.tree,
+            unique: bound.unique,
+            nulls_not_distinct: bound.nulls_not_distinct,
+            keys: keys.collect(),
+            predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(cx, &all)),
+        })
+    }
+}

@@ -1,0 +1,428 @@
+//! Writing one row: its triggers, constraints, indexes and foreign keys, in PostgreSQL's order.
+
+use futures::future::BoxFuture;
+use ledgerline_engine::{Blob, TreeId};
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Result, SqlError, Value};
+
+use super::foreign_key::{self, Obligation};
+use super::target::{IndexRule, TriggerRule};
+use super::{Target, violation};
+use crate::exec::Run;
+use crate::expr::identical;
+use crate::{EngineResult, routine};
+
+/// The engine's counter from which all tables without a primary key draw their rows' keys. It is
+/// beyond the OIDs, which name the counters of sequences.
+const ROW_IDS: u64 = 1 << 32;
+
+/// What one statement's writes to one table carry from row to row. Connections pool these, so that
+/// the buffers are allocated once.
+#[derive(Default)]
+pub struct Writing {
+    /// The key of the row to update or delete, and after an insert, that of the new row.
+    pub key: Vec<u8>,
+    moved_key: Vec<u8>,
+    value: Vec<u8>,
+    old_entry: Vec<u8>,
+    new_entry: Vec<u8>,
+    obligations: Vec<Obligation>,
+    events: Vec<AfterEvent>,
+}
+
+struct AfterEvent {
+    event: crate::Command,
+    /// A position in that event's [`Target::after_row`].
+    trigger: usize,
+    old: Option<Vec<Value>>,
+    new: Option<Vec<Value>>,
+}
+
+/// The row that stood in the way of an insert.
+pub struct Conflict {
+    pub row_key: Vec<u8>,
+    /// The unique index, its key, and what that held.
+    pub tree: TreeId,
+    pub key: Vec<u8>,
+    pub value: Blob,
+}
+
+/// How a row appears in one index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Entry {
+    Absent,
+    /// The value is the row's key. The entry's own lock is what keeps it unique.
+    Unique,
+    /// The row's key ends the entry's, so the row's lock guards it.
+    Plain,
+}
+
+impl Writing {
+    /// Whether nothing is left for [`Target::finish`].
+    pub fn is_settled(&self) -> bool {
+        self.obligations.is_empty() && self.events.is_empty()
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        self.value.capacity()
+            + self.obligations.capacity() * size_of::<Obligation>()
+            + self.events.capacity() * size_of::<AfterEvent>()
+    }
+}
+
+impl Target {
+    /// Runs `BEFORE` triggers, computes generated columns and checks constraints. False if a
+    /// trigger skipped the row.
+    pub async fn prepare(
+        &self,
+        run: &mut Run<'_>,
+        old: Option<&[Value]>,
+        new: &mut [Value],
+    ) -> Result<bool> {
+        if !self.before_row.is_empty()
+            && !Box::pin(self.fire_before(run, old, Some(&mut *new))).await?
+        {
+            return Ok(false);
+        }
+        for (id, value) in &self.generated {
+            new[*id] = run.eval(value, new).await?;
+        }
+        if let Some(&id) = self.not_null.iter().find(|&&id| new[id].is_null()) {
+            return Err(violation::not_null(run.cx, &self.relation, id, new));
+        }
+        for (name, condition) in &self.checks {
+            if run.truth(condition, new).await? == Some(false) {
+                return Err(violation::check(run.cx, &self.relation, name, new));
+            }
+        }
+        Ok(true)
+    }
+
+    /// Stores a prepared row. If one of the `arbiters` already has its key, stores nothing.
+    pub async fn insert(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        row: &[Value],
+        arbiters: &[TreeId],
+    ) -> Result<Option<Box<Conflict>>> {
+        let tree = self.layout.tree;
+        self.layout.encode_value(row, &mut writing.value);
+        if self.layout.key.is_empty() {
+            let step =
+                |last: Option<ledgerline_engine::Counter>| Some(last.map_or(1, |c| c.last + 1));
+            let id = run.cx.txn.next_counter(ROW_IDS, step).await.sql()?;
+            writing.key.clear();
+            key::encode(&mut writing.key, &id.into(), Order::ASC);
+        } else {
+            self.layout.encode_key(row, &mut writing.key);
+        }
+
+        let mut undo = None;
+        if arbiters.iter().any(|arbiter| *arbiter != tree) {
+            let savepoint = *undo.insert(run.cx.txn.savepoint());
+            if let Some(conflict) = Box::pin(self.claim(run, writing, row, arbiters)).await? {
+                run.cx.txn.rollback_to(savepoint);
+                return Ok(Some(conflict));
+            }
+        }
+        if let Some(value) = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()? {
+            if !arbiters.contains(&tree) {
+                return Err(violation::duplicate_row(run.cx, &self.relation, row));
+            }
+            if let Some(savepoint) = undo {
+                run.cx.txn.rollback_to(savepoint);
+            }
+            let key = writing.key.clone();
+            return Ok(Some(Box::new(Conflict { row_key: key.clone(), tree, key, value })));
+        }
+        if self.has_dependents() {
+            Box::pin(self.propagate(run, writing, None, Some(row), arbiters)).await?;
+        }
+        Ok(None)
+    }
+
+    /// Enters a row in those arbiters that are secondary indexes.
+    async fn claim(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        row: &[Value],
+        arbiters: &[TreeId],
+    ) -> Result<Option<Box<Conflict>>> {
+        let Writing { key: row_key, new_entry: key, .. } = writing;
+        for index in self.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
+            let entry = index.entry(run, row, row_key, key).await?;
+            if let Some(value) = index.add(run, entry, key, row_key).await? {
+                let (row_key, key) = (value.to_vec(), key.clone());
+                return Ok(Some(Box::new(Conflict { row_key, tree: index.tree, key, value })));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Replaces the locked row at `writing.key` with a prepared one.
+    pub async fn update(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        old: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
+        let tree = self.layout.tree;
+        self.layout.encode_value(new, &mut writing.value);
+        writing.moved_key.clear();
+        if self.moves_rows && self.layout.key.iter().any(|&id| old[id] != new[id]) {
+            self.layout.encode_key(new, &mut writing.moved_key);
+            Box::pin(self.relocate(run, writing, new)).await?;
+        } else {
+            run.cx.txn.put(tree, &writing.key, &writing.value).await.sql()?;
+        }
+        if self.has_dependents() {
+            Box::pin(self.propagate(run, writing, Some(old), Some(new), &[])).await?;
+        }
+        Ok(())
+    }
+
+    async fn relocate(&self, run: &mut Run<'_>, writing: &Writing, new: &[Value]) -> Result<()> {
+        let (txn, tree) = (&mut run.cx.txn, self.layout.tree);
+        txn.delete(tree, &writing.key).await.sql()?;
+        match txn.insert(tree, &writing.moved_key, &writing.value).await.sql()? {
+            Some(_) => Err(violation::duplicate_row(run.cx, &self.relation, new)),
+            None => Ok(()),
+        }
+    }
+
+    /// Deletes the locked row at `writing.key`. False if a trigger skipped it.
+    pub async fn delete(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        old: &[Value],
+    ) -> Result<bool> {
+        if !self.before_row.is_empty() {
+            if !Box::pin(self.fire_before(run, Some(old), None)).await? {
+                return Ok(false);
+            }
+            self.confirm_untouched(run, writing)?;
+        }
+        run.cx.txn.delete(self.layout.tree, &writing.key).await.sql()?;
+        if self.has_dependents() {
+            Box::pin(self.propagate(run, writing, Some(old), None, &[])).await?;
+        }
+        Ok(true)
+    }
+
+    /// Fails if a function or trigger wrote the row that the statement is about to change. Going
+    /// on would lose that write, and leave the indexes with entries for it.
+    pub fn confirm_untouched(&self, run: &Run<'_>, writing: &Writing) -> Result<()> {
+        if run.cx.txn.wrote_since(run.snapshot(), self.layout.tree, &writing.key) {
+            return Err(violation::changed_by_trigger(self.event));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn has_dependents(&self) -> bool {
+        self.indexes.len() + self.parents.len() + self.children.len() + self.after_row.len() > 0
+    }
+
+    /// Brings the indexes that are not `done` in line with a change, and notes what must follow it.
+    async fn propagate(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+        done: &[TreeId],
+    ) -> Result<()> {
+        let Writing { key: old_key, moved_key, old_entry, new_entry, obligations, events, .. } =
+            writing;
+        let moved = old.is_some() && new.is_some() && !moved_key.is_empty();
+        let new_key = if moved { &*moved_key } else { &*old_key };
+        for index in self.indexes.iter().filter(|index| !done.contains(&index.tree)) {
+            let (mut was, mut is) = (Entry::Absent, Entry::Absent);
+            if let Some(old) = old {
+                was = index.entry(run, old, old_key, old_entry).await?;
+            }
+            if let Some(new) = new {
+                is = index.entry(run, new, new_key, new_entry).await?;
+            }
+            if was == is && old_entry == new_entry && !moved {
+                continue;
+            }
+            index.remove(run, was, old_entry).await?;
+            if index.add(run, is, new_entry, new_key).await?.is_some() {
+                let key = index.values(run, new.unwrap_or_default()).await?;
+                return Err(violation::duplicate(run.cx, &self.relation, &index.name, &key));
+            }
+        }
+
+        let changed = |columns: &[usize]| match (old, new) {
+            (Some(old), Some(new)) => columns.iter().any(|&id| !identical(&old[id], &new[id])),
+            _ => true,
+        };
+        if let Some(old) = old {
+            for key in self.children.iter().filter(|key| changed(&key.parent_columns)) {
+                obligations.extend(Obligation::to_children(key, old, new));
+            }
+        }
+        if let Some(new) = new {
+            for key in self.parents.iter().filter(|key| changed(&key.columns)) {
+                obligations
+                    .extend(foreign_key::find_parent(run.cx, &self.relation, key, new).await?);
+            }
+        }
+        for (trigger, rule) in self.after_row.iter().enumerate() {
+            if self.applies(run, rule, old, new).await? {
+                let (old, new) = (old.map(<[_]>::to_vec), new.map(<[_]>::to_vec));
+                events.push(AfterEvent { event: self.event, trigger, old, new });
+            }
+        }
+        Ok(())
+    }
+
+    async fn applies(
+        &self,
+        run: &mut Run<'_>,
+        rule: &TriggerRule,
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Result<bool> {
+        let Some(condition) = &rule.condition else { return Ok(true) };
+        let nulls = vec![Value::Null; self.layout.width];
+        let both = [old.unwrap_or(&nulls), new.unwrap_or(&nulls)].concat();
+        Ok(run.truth(condition, &both).await? == Some(true))
+    }
+
+    async fn fire_before(
+        &self,
+        run: &mut Run<'_>,
+        old: Option<&[Value]>,
+        mut new: Option<&mut [Value]>,
+    ) -> Result<bool> {
+        for rule in &self.before_row {
+            if !self.applies(run, rule, old, new.as_deref()).await? {
+                continue;
+            }
+            let Some(result) = self.fire(run, rule, old, new.as_deref()).await? else {
+                return Ok(false);
+            };
+            if let Some(new) = new.as_deref_mut() {
+                if result.len() != new.len() {
+                    return Err(SqlError::internal("a trigger returned a row of another table"));
+                }
+                for (id, column) in self.relation.live_columns() {
+                    let value = result[id].clone();
+                    new[id] =
+                        ledgerline_value::apply_typmod(value, &column.ty, column.typmod, false)?;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn fire<'a>(
+        &'a self,
+        run: &'a mut Run<'_>,
+        rule: &'a TriggerRule,
+        old: Option<&'a [Value]>,
+        new: Option<&'a [Value]>,
+    ) -> BoxFuture<'a, Result<Option<Vec<Value>>>> {
+        Box::pin(routine::fire_trigger(run.cx, &self.relation, &rule.trigger, self.event, old, new))
+    }
+
+    pub async fn fire_for_statement(&self, run: &mut Run<'_>, before: bool) -> Result<()> {
+        for rule in self.per_statement.iter().filter(|rule| rule.trigger.before == before) {
+            if self.applies(run, rule, None, None).await? {
+                self.fire(run, rule, None, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What follows a statement's last row: foreign keys, then `AFTER` triggers. `upsert` is the
+    /// target through which an insert has updated rows.
+    pub async fn finish(
+        &self,
+        run: &mut Run<'_>,
+        writing: &mut Writing,
+        upsert: Option<&Target>,
+    ) -> Result<()> {
+        for obligation in writing.obligations.drain(..) {
+            foreign_key::meet(run.cx, obligation, true).await?;
+        }
+        for AfterEvent { event, trigger, old, new } in writing.events.drain(..) {
+            let target = upsert.filter(|_| event != self.event).unwrap_or(self);
+            target.fire(run, &target.after_row[trigger], old.as_deref(), new.as_deref()).await?;
+            run.cx.breathe().await?;
+        }
+        for target in upsert.into_iter().chain([self]) {
+            target.fire_for_statement(run, false).await?;
+        }
+        Ok(())
+    }
+}
+
+impl IndexRule {
+    /// Leaves the entry's key in `out`.
+    pub(super) async fn entry(
+        &self,
+        run: &mut Run<'_>,
+        row: &[Value],
+        row_key: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<Entry> {
+        out.clear();
+        if let Some(predicate) = &self.predicate
+            && run.truth(predicate, row).await? != Some(true)
+        {
+            return Ok(Entry::Absent);
+        }
+        let mut unique = self.unique;
+        for (expr, order) in &self.keys {
+            let value = run.eval(expr, row).await?;
+            unique &= self.nulls_not_distinct || !value.is_null();
+            key::encode(out, &value, *order);
+        }
+        if unique {
+            return Ok(Entry::Unique);
+        }
+        out.extend_from_slice(row_key);
+        Ok(Entry::Plain)
+    }
+
+    pub(super) async fn values(&self, run: &mut Run<'_>, row: &[Value]) -> Result<Vec<Value>> {
+        let mut values = Vec::new();
+        for (expr, _) in &self.keys {
+            values.push(run.eval(expr, row).await?);
+        }
+        Ok(values)
+    }
+
+    /// Gives the key of the row that already has this entry, if one does.
+    pub(super) async fn add(
+        &self,
+        run: &mut Run<'_>,
+        entry: Entry,
+        key: &[u8],
+        row_key: &[u8],
+    ) -> Result<Option<Blob>> {
+        let txn = &mut run.cx.txn;
+        match entry {
+            Entry::Absent => Ok(None),
+            Entry::Unique => txn.insert(self.tree, key, row_key).await.sql(),
+            Entry::Plain => {
+                txn.write_unlocked(self.tree, key, Some(&[])).await.sql().map(|()| None)
+            }
+        }
+    }
+
+    async fn remove(&self, run: &mut Run<'_>, entry: Entry, key: &[u8]) -> Result<()> {
+        match entry {
+            Entry::Absent => Ok(()),
+            Entry::Unique => run.cx.txn.delete(self.tree, key).await.sql(),
+            Entry::Plain => run.cx.txn.write_unlocked(self.tree, key, None).await.sql(),
+        }
+    }
+}
