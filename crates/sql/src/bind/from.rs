@@ -169,7 +169,7 @@ impl Binder<'_> {
 
     pub(super) fn relation_item(&self, relation: &Relation, ids: &[ColId]) -> Item {
         let schema = Some(self.cx.catalog.schema_name(relation.schema).to_owned());
-        Item { schema, ..item_of(relation, &relation.name, ids) }
+        Item { schema, oid: Some(relation.oid), ..item_of(relation, &relation.name, ids) }
     }
 
     /// A new mention of a table.
@@ -182,7 +182,10 @@ impl Binder<'_> {
         self.note_lock(relation.oid, mode);
         let columns: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
-        let indexes = relation.indexes().map(|index| self.index(relation, index, &columns));
+        let indexes = relation
+            .indexes()
+            .filter(|index| index.valid)
+            .map(|index| self.index(relation, index, &columns));
         let indexes = indexes.collect::<Result<_>>()?;
         let key = self.new_column("row key");
         let table = Arc::new(Table {

@@ -7,6 +7,7 @@ use pg_query::protobuf::{ColumnRef, WindowDef};
 use super::select::Locking;
 use super::with::NamedQuery;
 use super::{Binder, strings};
+use crate::catalog::Oid;
 use crate::expr::{ColId, Expr, Kind};
 
 /// A clause, and what may appear in it.
@@ -51,6 +52,8 @@ pub(super) struct Item {
     pub row_type: Option<Type>,
     /// For a function that returns no row type, whose name is then its one value.
     pub is_scalar: bool,
+    /// Its `tableoid`, if it is a relation.
+    pub oid: Option<Oid>,
     /// On the nullable side of an outer join: a column that is null when the whole row is.
     pub presence: Option<ColId>,
 }
@@ -64,6 +67,9 @@ impl Item {
         let mut found = self.columns.iter().filter(|(other, _)| other == name);
         match (found.next(), found.next()) {
             (_, Some(_)) => Err(ambiguous(name)),
+            (None, None) if name == "tableoid" => {
+                Ok(self.oid.map(|oid| self.unless_absent(Expr::constant(oid, Type::Oid))))
+            }
             (first, None) => Ok(first.map(|(_, expr)| expr.clone())),
         }
     }
@@ -78,13 +84,14 @@ impl Item {
         let ty = self.row_type.clone().unwrap_or_else(anonymous);
         let Type::Composite(composite) = &ty else { unreachable!("a row type is composite") };
         let values = self.columns.iter().map(|(_, expr)| expr.clone()).collect();
-        let row = Expr::new(Kind::Row(composite.fields.clone()), values, ty.clone());
-        let Some(presence) = self.presence else { return row };
-        Expr::new(
-            Kind::Case,
-            vec![Expr::column(presence, Type::Bool), row, Expr::null(ty.clone())],
-            ty,
-        )
+        self.unless_absent(Expr::new(Kind::Row(composite.fields.clone()), values, ty.clone()))
+    }
+
+    /// Null where an outer join found no row for this item.
+    fn unless_absent(&self, value: Expr) -> Expr {
+        let (Some(presence), ty) = (self.presence, value.ty.clone()) else { return value };
+        let present = Expr::column(presence, Type::Bool);
+        Expr::new(Kind::Case, vec![present, value, Expr::null(ty.clone())], ty)
     }
 }
 
