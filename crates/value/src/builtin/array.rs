@@ -50,7 +50,9 @@ pub(super) fn register(r: &mut Registry) {
             (Some(all), Some(from)) => {
                 Ok(all.into_iter().find(|&position| position >= from).into())
             }
-            (Some(_), None) if !a.array(0)?.items().is_empty() => {
+            (Some(all), None)
+                if !all.is_empty() || !(a[1].is_null() || a.array(0)?.items().is_empty()) =>
+            {
                 bail!(NULL_VALUE_NOT_ALLOWED, "initial position must not be null")
             }
             _ => Ok(Value::Null),

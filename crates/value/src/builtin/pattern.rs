@@ -111,12 +111,12 @@ fn like_escape(pattern: &str, escape: Option<char>) -> String {
 /// An escaped `"` starts or ends the part that `substring` returns.
 fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
     let mut out = String::from("^(?:");
-    let (mut chars, mut in_class, mut markers) =
-        (pattern.chars(), false, ["){1,1}?(", "){1,1}(?:"].into_iter());
+    let (mut chars, mut brackets, mut markers) =
+        (pattern.chars(), 0, ["){1,1}?(", "){1,1}(?:"].into_iter());
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => match chars.next() {
-                Some('"') if !in_class => out.push_str(markers.next().ok_or_else(|| {
+                Some('"') if brackets == 0 => out.push_str(markers.next().ok_or_else(|| {
                     error!(
                         INVALID_USE_OF_ESCAPE_CHARACTER,
                         "a pattern may have only two escape-double-quote separators"
@@ -125,8 +125,10 @@ fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
                 next => out.extend(next.into_iter().flat_map(|next| ['\\', next])),
             },
             '\\' => out.push_str("\\\\"),
-            _ if in_class || c == '[' => {
-                in_class = c != ']';
+            _ if brackets > 0 || c == '[' => {
+                // A bracket that comes first in a class is one of its members.
+                let closes = c == ']' && !out.ends_with('[') && !out.ends_with("[^");
+                brackets += i32::from(c == '[') - i32::from(closes);
                 out.push(c);
             }
             // What comes before the returned part takes as little as it can.
