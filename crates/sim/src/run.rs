@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::select;
-use ledgerline_simhost::Rng;
+use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,7 @@ async fn phases(chaos: &Chaos) {
     world.demand_progress().await;
 
     say("HEALED entirely");
+    world.sim.set_scheduling(Scheduling::default());
     absent.iter().for_each(|node| chaos.let_up(node));
     world.demand_progress().await;
     world.workloads.stop();

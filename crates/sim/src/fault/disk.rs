@@ -19,7 +19,8 @@ pub async fn slow(mut strike: Strike<'_>) {
 }
 
 pub async fn fill(mut strike: Strike<'_>) {
-    strike.afflict(|disk| disk.full = true).await;
+    let copy_on_write = strike.rng.chance(0.5);
+    strike.afflict(|disk| (disk.full, disk.copy_on_write) = (true, copy_on_write)).await;
 }
 
 pub async fn fail_fsync(mut strike: Strike<'_>) {

@@ -53,6 +53,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::pause,
     process::kill_holder,
     process::pause_holder,
+    process::raise_false_alarm,
     process::stop_zone,
     process::stop_several,
     process::cut_all_power,

@@ -88,7 +88,7 @@ pub async fn obscure_metadata_writes(mut strike: Strike<'_>) {
     *strike.world.write_fault.lock() = None;
 }
 
-async fn cut_off(strike: Strike<'_>, side: Vec<Node>) {
+pub async fn cut_off(strike: Strike<'_>, side: Vec<Node>) {
     let rest: Vec<Node> =
         strike.world.all().into_iter().filter(|node| !side.contains(node)).collect();
     partition(strike, &side, &rest).await;

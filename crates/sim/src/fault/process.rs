@@ -1,7 +1,10 @@
 //! Processes and machines that stop.
 
-use super::Strike;
+use std::time::Duration;
+
+use super::{LONGEST_BURST, MOMENT_PATIENCE, Strike, network};
 use crate::cluster::{Kind, Node};
+use crate::events::Moment;
 
 pub async fn kill(mut strike: Strike<'_>) {
     let node = strike.victim();
@@ -26,6 +29,26 @@ pub async fn pause(mut strike: Strike<'_>) {
 pub async fn pause_holder(mut strike: Strike<'_>) {
     let node = strike.holder();
     freeze(strike, &[node]).await;
+}
+
+/// The holder wakes just as a replica decides to replace it, and so is fenced while hard at work.
+pub async fn raise_false_alarm(mut strike: Strike<'_>) {
+    let (holder, world) = (strike.holder(), strike.world);
+    strike.announce(&holder);
+    holder.pause();
+    let claim = world.sim.timeout(MOMENT_PATIENCE, world.events.next(Moment::Claims)).await;
+    holder.resume();
+    let Some(Ok(claimant)) = claim else { return };
+    let (claimant, delay) = (world.node(claimant), strike.rng.any_scale(Duration::from_secs(1)));
+    claimant.pause();
+    world.sim.sleep(delay).await;
+    world.workloads.burst(world.sim.now() + 3 * LONGEST_BURST);
+    world.sim.sleep(LONGEST_BURST).await;
+    claimant.resume();
+    if strike.rng.chance(0.5) {
+        world.sim.sleep(strike.rng.any_scale(LONGEST_BURST)).await;
+        network::cut_off(strike, vec![holder]).await;
+    }
 }
 
 /// A zone, and perhaps one more node, and perhaps the holder.

@@ -22,6 +22,8 @@ pub struct DiskConditions {
     pub sync_latency: Range<Duration>,
     /// Files can neither be made nor grow.
     pub full: bool,
+    /// As on Btrfs and ZFS, an overwrite needs room too.
+    pub copy_on_write: bool,
     /// While this is set, every sync of a file fails.
     pub failed_sync: Option<FailedSync>,
 }
@@ -42,6 +44,7 @@ impl Default for DiskConditions {
             latency: Duration::from_micros(5)..Duration::from_micros(60),
             sync_latency: Duration::from_micros(200)..Duration::from_millis(2),
             full: false,
+            copy_on_write: false,
             failed_sync: None,
         }
     }

@@ -132,7 +132,8 @@ impl File for Handle {
     fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
         self.mount.call(move |state| {
             let mut inode = self.inode.lock();
-            if state.conditions.full && offset + bytes.len() as u64 > inode.cached.size {
+            let grows = offset + bytes.len() as u64 > inode.cached.size;
+            if state.conditions.full && (grows || state.conditions.copy_on_write) {
                 // A write that finds the disk full may already have stored a part.
                 let stored = if state.rng.chance(0.2) { state.rng.below(bytes.len()) } else { 0 };
                 inode.write(offset, &bytes[..stored]);

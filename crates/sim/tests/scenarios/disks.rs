@@ -1,0 +1,176 @@
+//! Disks that are empty, old, torn, damaged, full or failing (P6, R9).
+
+use std::cell::Cell;
+
+use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_sim::cluster::Above;
+use ledgerline_sim::events::Moment;
+use ledgerline_sim::plan::Load;
+use ledgerline_simhost::{DiskConditions, FailedSync};
+use ledgerline_volume::status::Reason;
+
+use crate::stage::{MILLISECOND, SECOND, play, play_times, six_nodes};
+
+#[test]
+fn recovery_that_reaches_only_a_bad_disk_and_two_copies_that_missed_commits_waits() {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Disk {
+        Empty,
+        OlderThanItsMark,
+        WithinItsMarksAge,
+    }
+    for disk in [Disk::Empty, Disk::OlderThanItsMark, Disk::WithinItsMarksAge] {
+        play(six_nodes, async |stage| {
+            let (bad, away) = (stage.named("a1"), stage.nodes("a2 b1 b2"));
+            let old = if disk == Disk::Empty { Default::default() } else { bad.drive().image() };
+            let acknowledged = stage.commit_without(&stage.nodes("c1 c2")).await;
+            if disk == Disk::OlderThanItsMark {
+                stage.wait(2 * SECOND).await;
+            }
+            stage.writer().unwrap().kill();
+            bad.power_off();
+            bad.drive().restore(&old);
+            stage.boot(&bad);
+            // The good copies fall silent once a replica has decided to claim.
+            stage.events.next(Moment::Claims).await.unwrap();
+            away.iter().for_each(|node| node.pause());
+            stage.stop_steering();
+
+            stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+            let doubtful = stage.blockage().unwrap().reason == Reason::DoubtfulDisks;
+            assert!(!doubtful || disk == Disk::WithinItsMarksAge);
+            away.iter().for_each(|node| node.resume());
+            stage.heal_and_audit().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_rolled_back_node_cannot_grow_past_its_mark_before_it_is_checked() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let (disk, old) = (stage.disk_of(&node), node.drive().image());
+        // With no new mark recorded, only the live writer knows what the node acknowledged.
+        let (id, writer, meta) =
+            (node.id(), stage.writer().unwrap().id(), stage.named("meta").id());
+        stage.sim.net().cut(writer, meta);
+        stage.commit_many(2).await;
+        node.power_off();
+        node.drive().restore(&old);
+        stage.boot(&node);
+        stage.lose(move |sent| sent.from == id && sent.to == writer);
+        stage.longest_commit(800 * MILLISECOND).await;
+        stage.stop_steering();
+        stage.until("the disk is condemned", || stage.disk_of(&node) != disk).await;
+        stage.sim.net().mend(writer, meta);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn power_lost_everywhere_under_load_costs_no_commit_and_no_vote() {
+    let torn = Cell::new(0);
+    play_times(
+        12,
+        |plan| plan.load = Load::Transactions { connections: 4 },
+        async |stage| {
+            stage.workloads.burst(stage.sim.now() + SECOND);
+            stage.wait(200 * MILLISECOND).await;
+            stage.power_off(&stage.all());
+            stage.restart(&stage.all());
+            stage.demand_progress().await;
+            stage.workloads.stop();
+            stage.demand_six_copies().await;
+            stage.demand_all_data().await;
+            assert_eq!(stage.counter("storage_condemned"), 0);
+            torn.set(torn.get() + stage.counter("storage_torn_tails"));
+        },
+    );
+    assert!(torn.get() > 0, "no journal was torn");
+}
+
+#[test]
+fn a_journal_damaged_in_the_middle_is_not_taken_for_a_torn_one() {
+    play(
+        |plan| plan.limits.flush_age = 600 * SECOND,
+        async |stage| {
+            let node = stage.named("a1");
+            let disk = stage.disk_of(&node);
+            stage.commit().await;
+            stage.wait(10 * MILLISECOND).await;
+            let image = node.drive().image();
+            let journal = image.names().find(|name| name.ends_with("journal")).unwrap();
+            let last_byte =
+                image.read(journal).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+            stage.commit().await;
+            stage.wait(10 * MILLISECOND).await;
+            stage.power_off(&[stage.writer().unwrap(), node.clone()]);
+            node.drive().flip_bit(journal, last_byte as u64, 0);
+            stage.heal_and_audit().await;
+            assert_ne!(stage.disk_of(&node), disk);
+        },
+    );
+}
+
+#[test]
+fn the_scrubber_mends_a_flipped_bit_from_a_peer_at_no_cost_of_a_vote() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let disk = stage.disk_of(&node);
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        stage.referee().damaged.insert(node.id());
+        for _ in 0..8 {
+            node.drive().flip_some_bit(|name| name.contains("layers")).unwrap();
+        }
+        stage.until("the scrubber finds it", || stage.counter("storage_bad_layers") > 0).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.disk_of(&node), disk);
+    });
+}
+
+#[test]
+fn three_full_or_failing_disks_acknowledge_nothing_and_recover_afterwards() {
+    let faults: [fn(&mut DiskConditions); _] = [
+        |disk| (disk.full, disk.copy_on_write) = (true, true),
+        |disk| disk.failed_sync = Some(FailedSync::KeepsCache),
+        |disk| disk.failed_sync = Some(FailedSync::DropsCache),
+    ];
+    for fault in faults {
+        play(six_nodes, async |stage| {
+            let nodes = stage.nodes("a1 b1 c1");
+            nodes.iter().for_each(|node| node.drive().change_conditions(fault));
+            let lsn = stage.append(0..3);
+            stage.always("the commit waits", 5 * SECOND, || !stage.is_kept(lsn)).await;
+            assert_eq!(stage.blockage().unwrap().nodes, ["a1", "b1", "c1"]);
+            nodes.iter().for_each(|node| {
+                node.drive().change_conditions(|disk| *disk = DiskConditions::default())
+            });
+            stage.heal_and_audit().await;
+            stage.power_off(&stage.all());
+            stage.heal_and_audit().await;
+            assert!(stage.is_kept(lsn) && stage.counter("storage_condemned") == 0);
+        });
+    }
+}
+
+#[test]
+fn a_late_page_read_is_hedged_to_another_copy() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let Above::Pages(client) = stage.writer().unwrap().database().unwrap().above else {
+            unreachable!()
+        };
+        let mut first = None;
+        stage.lose(move |sent| {
+            if let Some(Ask::ReadPage(_)) = sent.ask() {
+                first.get_or_insert(sent.to);
+            }
+            Some(sent.from) == first && matches!(sent.answer(), Some(Answer::Page { .. }))
+        });
+        let read =
+            stage.sim.timeout(20 * MILLISECOND, client.read(0, client.point().unwrap())).await;
+        assert!(read.is_some_and(|page| page.is_ok()));
+    });
+}

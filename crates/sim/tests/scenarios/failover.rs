@@ -1,0 +1,267 @@
+//! Who is the writer, and what replicas may show meanwhile (P3, P4).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::{Engine, Error, Isolation, TreeId};
+use ledgerline_log::Epoch;
+use ledgerline_log::port::ReadError;
+use ledgerline_sim::cluster::{Above, Kind, Node};
+use ledgerline_sim::events::Moment;
+use ledgerline_sim::plan::{Load, Plan};
+use ledgerline_sim::wire::Message;
+use ledgerline_volume::status::Role;
+
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
+
+fn idle_engines(plan: &mut Plan) {
+    plan.load = Load::Transactions { connections: 0 };
+}
+
+fn engine(node: &Node) -> Arc<Engine> {
+    let Above::Engine(engine) = node.database().unwrap().above else { panic!("not an engine") };
+    engine
+}
+
+async fn put(node: &Node, key: &str, value: &str) -> Result<(), Error> {
+    let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
+    transaction.put(TreeId::CATALOG, key.as_bytes(), value.as_bytes()).await?;
+    transaction.commit().await?.wait().await
+}
+
+async fn get(node: &Node, key: &str) -> Result<String, Error> {
+    let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
+    let snapshot = transaction.statement()?;
+    let value = transaction.get(&snapshot, TreeId::CATALOG, key.as_bytes()).await?;
+    transaction.ticket().wait().await?;
+    Ok(String::from_utf8(value.unwrap_or_default().to_vec()).unwrap())
+}
+
+async fn successor_of(stage: &Stage, old: &Node) -> Node {
+    stage.until("a successor opens", || stage.writer().is_some_and(|new| new != *old)).await;
+    stage.writer().unwrap()
+}
+
+#[test]
+fn fifteen_rivals_end_with_one_writer_after_one_failover() {
+    play_times(
+        3,
+        |plan| plan.databases = 16,
+        async |stage| {
+            stage.writer().unwrap().kill();
+            stage.until("all serve", || stage.is_serving()).await;
+            stage.always("the epoch stays", 5 * SECOND, || stage.epoch() == Epoch(2)).await;
+        },
+    );
+}
+
+#[test]
+fn failover_keeps_to_its_budget_of_timeouts() {
+    type Stop = fn(&Node);
+    let (kill, pause): (Stop, Stop) = (|node| node.kill(), |node| node.pause());
+    for (stop, budget) in [(kill, 1500 * MILLISECOND), (pause, 3 * SECOND)] {
+        play(six_nodes, async |stage| {
+            let (old, start) = (stage.writer().unwrap(), stage.sim.now());
+            stop(&old);
+            successor_of(stage, &old).await;
+            stage.commit().await;
+            assert!(stage.sim.now() - start < budget);
+        });
+    }
+}
+
+#[test]
+fn a_switchover_goes_to_the_named_replica_without_waiting_out_the_lease() {
+    play(six_nodes, async |stage| {
+        let (old, chosen, start) =
+            (stage.writer().unwrap(), stage.replicas().remove(1), stage.sim.now());
+        let in_flight = stage.append([0, 1]);
+        old.database().unwrap().volume.hand_over(Some(chosen.name().into())).await.unwrap();
+        assert_eq!(successor_of(stage, &old).await, chosen);
+        stage.commit().await;
+        assert!(stage.is_kept(in_flight) && stage.sim.now() - start < 500 * MILLISECOND);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_healthy_writer_is_not_deposed_by_a_replica_that_cannot_see_it() {
+    play(six_nodes, async |stage| {
+        let (writer, blind) = (stage.writer().unwrap(), stage.replicas().remove(0));
+        stage.sim.net().cut(writer.id(), blind.id());
+        stage.always("the epoch stays", 20 * SECOND, || stage.epoch() == Epoch(1)).await;
+        assert!(!stage.serves(&blind));
+    });
+}
+
+#[test]
+fn a_woken_writer_acknowledges_nothing_reads_nothing_stale_and_rejoins() {
+    play(idle_engines, async |stage| {
+        let old = stage.writer().unwrap();
+        put(&old, "key", "old").await.unwrap();
+        old.pause();
+        put(&successor_of(stage, &old).await, "key", "new").await.unwrap();
+        old.resume();
+        let (read, written) = futures::join!(get(&old, "key"), put(&old, "key", "late"));
+        assert!(read.is_err() && written.is_err(), "{read:?} {written:?}");
+        stage.until("it rejoins", || stage.is_serving()).await;
+        assert_eq!(get(&old, "key").await.unwrap(), "new");
+        assert_eq!(put(&old, "key", "later").await, Err(Error::ReadOnly));
+    });
+}
+
+#[test]
+fn a_replica_refuses_reads_just_after_a_pause() {
+    play(idle_engines, async |stage| {
+        let replica = stage.replicas().remove(0);
+        replica.pause();
+        put(&stage.writer().unwrap(), "key", "new").await.unwrap();
+        stage.wait(1100 * MILLISECOND).await;
+        replica.resume();
+        assert!(
+            matches!(get(&replica, "key").await, Err(Error::Stale { lag: Some(lag) }) if lag > SECOND)
+        );
+        stage.until("it serves again", || stage.serves(&replica)).await;
+        assert_eq!(get(&replica, "key").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn a_replica_cut_off_together_with_a_deposed_writer_refuses_reads() {
+    play(idle_engines, async |stage| {
+        let (old, stranded) = (stage.writer().unwrap(), stage.replicas().remove(0));
+        stage.set_partition(
+            &[stage.storage_in(0), vec![old.clone(), stranded.clone()]].concat(),
+            true,
+        );
+        put(&successor_of(stage, &old).await, "key", "new").await.unwrap();
+        assert!(matches!(get(&stranded, "key").await, Err(Error::Stale { .. })));
+        assert!(get(&old, "key").await.is_err());
+    });
+}
+
+#[test]
+fn a_promoted_replica_does_not_keep_a_cache_that_is_behind_the_cut() {
+    play(idle_engines, async |stage| {
+        let old = stage.writer().unwrap();
+        put(&old, "seen", "1").await.unwrap();
+        stage.wait(SECOND).await;
+        for replica in stage.replicas() {
+            assert_eq!(get(&replica, "seen").await.unwrap(), "1");
+            stage.sim.net().cut(old.id(), replica.id());
+        }
+        put(&old, "missed", "2").await.unwrap();
+        old.power_off();
+        let new = successor_of(stage, &old).await;
+        put(&new, "next", "3").await.unwrap();
+        stage.until("all serve", || stage.is_serving()).await;
+        for node in stage.of_kind(Kind::Database).iter().filter(|node| **node != old) {
+            assert_eq!(get(node, "missed").await.unwrap(), "2");
+        }
+    });
+}
+
+#[test]
+fn an_ordered_commit_is_never_refused_and_its_readers_rollback_waits_for_it() {
+    play(idle_engines, async |stage| {
+        let old = stage.writer().unwrap();
+        put(&old, "key", "durable").await.unwrap();
+        stage.set_partition(std::slice::from_ref(&old), true);
+        let client = engine(&old).connect(0);
+        let mut writing = client.begin(Isolation::ReadCommitted);
+        writing.put(TreeId::CATALOG, b"key", b"ordered").await.unwrap();
+        let commit = writing.commit().await.unwrap();
+        client.cancel();
+
+        let mut reading = engine(&old).connect(1).begin(Isolation::ReadCommitted);
+        let snapshot = reading.statement().unwrap();
+        let seen = reading.get(&snapshot, TreeId::CATALOG, b"key").await.unwrap();
+        assert_eq!(seen.as_deref(), Some(&b"ordered"[..]));
+        let rollback = reading.rollback();
+        stage
+            .always("both replies wait", 5 * SECOND, || {
+                commit.check().or(rollback.check()).is_none()
+            })
+            .await;
+
+        stage.set_partition(std::slice::from_ref(&old), false);
+        assert_eq!(commit.wait().await, Err(Error::OutcomeUnknown));
+        assert_eq!(rollback.wait().await, Err(Error::Deposed));
+    });
+}
+
+#[test]
+fn a_successor_waits_out_the_lease_of_a_writer_that_it_took_for_dead() {
+    play(
+        |plan| plan.databases = 2,
+        async |stage| {
+            // The replica decides to claim, and is held up until the writer is well again.
+            let old = stage.writer().unwrap();
+            old.pause();
+            let claimant = stage.node(stage.events.next(Moment::Claims).await.unwrap());
+            claimant.pause();
+            old.resume();
+            stage.wait(2 * SECOND).await;
+            assert!(stage.serves(&old));
+            stage.set_partition(std::slice::from_ref(&old), true);
+            claimant.resume();
+            stage.until("it claims", || stage.epoch() == Epoch(2)).await;
+            assert!(stage.serves(&old), "the old lease still runs");
+            successor_of(stage, &old).await;
+            assert!(!stage.serves(&old));
+        },
+    );
+}
+
+#[test]
+fn a_writer_steps_down_for_a_claimant_that_died_before_fencing_it() {
+    play(six_nodes, async |stage| {
+        let old = stage.writer().unwrap();
+        stage.lose(|sent| matches!(&sent.message, Message::ToStorage(request) if request.view.epoch == Epoch(2)));
+        old.pause();
+        stage.until("a replica claims", || stage.epoch() == Epoch(2)).await;
+        stage.power_off(
+            &stage
+                .of_kind(Kind::Database)
+                .into_iter()
+                .filter(|node| *node != old)
+                .collect::<Vec<_>>(),
+        );
+        old.resume();
+        stage.until("it steps down", || old.status().unwrap().role != Role::Writer).await;
+        stage.stop_steering();
+        // Repair needs a holder that can record.
+        stage.wipe(&stage.nodes("a1"));
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn commits_and_replicas_go_on_while_the_metadata_store_is_down() {
+    play(six_nodes, async |stage| {
+        stage.named("meta").power_off();
+        let (longest, ()) = futures::join!(
+            stage.longest_commit(15 * SECOND),
+            stage.always("all serve", 15 * SECOND, || stage.is_serving()),
+        );
+        assert!(longest < 20 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_stopped_replica_neither_slows_commits_nor_holds_the_floor_beyond_its_lease() {
+    play_times(2, six_nodes, async |stage| {
+        stage.commit().await;
+        stage.wait(SECOND).await;
+        let replica = stage.replicas().remove(0);
+        let Above::Pages(client) = replica.database().unwrap().above else { unreachable!() };
+        let point = client.point().unwrap();
+        stage.longest_commit(15 * SECOND).await;
+        assert!(client.read(0, point.clone()).await.is_ok(), "a live replica holds its snapshot");
+
+        replica.pause();
+        assert!(stage.longest_commit(Duration::from_secs(25)).await < 20 * MILLISECOND);
+        replica.resume();
+        assert_eq!(client.read(0, point).await.err(), Some(ReadError::TooOld));
+    });
+}

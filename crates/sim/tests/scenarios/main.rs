@@ -1,0 +1,12 @@
+//! Particular stories, each told step by step, under the same referee as the random seeds.
+//!
+//! Time here is simulated and work takes none, so a bound on it tests the protocol's waits and
+//! timeouts, and says nothing of any machine's speed.
+
+mod disks;
+mod failover;
+mod membership;
+mod recovery;
+mod seeds;
+mod stage;
+mod storms;

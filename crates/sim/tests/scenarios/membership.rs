@@ -1,0 +1,198 @@
+//! Changing who holds a group (R8).
+
+use ledgerline_log::{Epoch, PAGE_SIZE};
+use ledgerline_protocol::metadata::VOLUME_KEY;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::events::Moment;
+use ledgerline_sim::plan::Plan;
+use ledgerline_sim::referee::metadata::Unsure;
+use ledgerline_volume::admin;
+
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, spare_nodes};
+
+fn twelve_groups(plan: &mut Plan) {
+    (plan.groups, plan.nodes_by_zone) = (12, [3; 3]);
+}
+
+/// Drains a voter while peers cannot talk, and returns its newcomer, which therefore stays empty.
+async fn empty_newcomer_for(stage: &Stage, voter: &Node) -> Node {
+    stage.commit().await;
+    stage.lose(|sent| sent.is_between_peers());
+    admin::drain(&*stage.bystander, voter.name()).await.unwrap();
+    stage.until("there is a newcomer", || !stage.newcomers().is_empty()).await;
+    stage.wait(2 * SECOND).await;
+    stage.newcomers().remove(0)
+}
+
+#[test]
+fn an_empty_newcomer_has_no_vote_in_recovery() {
+    play(spare_nodes, async |stage| {
+        let voters = stage.voters(0);
+        empty_newcomer_for(stage, &voters[0]).await;
+        let acknowledged = stage.commit_without(&voters[4..]).await;
+        // One that has the commit answers just long enough for a replica to claim.
+        stage.writer().unwrap().kill();
+        voters[1..4].iter().for_each(|node| node.pause());
+        stage.events.next(Moment::Claims).await.unwrap();
+        voters[0].pause();
+        stage
+            .always("nothing is cut", 10 * SECOND, || {
+                stage.last_cut() < acknowledged && stage.writer().is_none()
+            })
+            .await;
+        voters.iter().for_each(|node| node.resume());
+        stage.heal_and_audit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+#[test]
+fn an_unrecorded_newcomer_does_not_help_confirm_a_deposed_writer() {
+    play(spare_nodes, async |stage| {
+        let voters = stage.voters(0);
+        let newcomer = empty_newcomer_for(stage, &voters[5]).await;
+        let (old, stranded) = (stage.writer().unwrap(), stage.replicas().remove(0));
+        stage.set_partition(
+            &[&voters[..3], &[newcomer, old.clone(), stranded.clone()]].concat(),
+            true,
+        );
+        stage.stop_steering();
+        stage.until("a successor opens", || stage.writer().is_some_and(|new| new != old)).await;
+        stage.commit().await;
+        stage
+            .always("neither serves", 5 * SECOND, || {
+                !stage.serves(&old) && !stage.serves(&stranded)
+            })
+            .await;
+    });
+}
+
+#[test]
+fn a_metadata_write_that_arrives_after_later_ones_does_not_bring_back_its_voters() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        // Every other write is reported as timed out, and arrives long after its repeat.
+        let mut writes = 0;
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            writes += u32::from(key == VOLUME_KEY);
+            (key == VOLUME_KEY && writes % 2 == 1).then_some(Unsure::ArrivesAfter(3 * SECOND))
+        }));
+        let leaving = [0, 2, 4].map(|seat| stage.voters(0).remove(seat));
+        for node in &leaving {
+            admin::drain(&*stage.bystander, node.name()).await.unwrap();
+            stage.until("it is drained", || stage.segments_on(node) == 0).await;
+        }
+        *stage.write_fault.lock() = None;
+        let acknowledged = stage.commit().await;
+        stage.wait(4 * SECOND).await;
+        assert_eq!(stage.epoch(), Epoch(1));
+        stage.power_off(&[&leaving[..], &[stage.writer().unwrap()]].concat());
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+#[test]
+fn a_lost_zone_is_not_rebuilt_in_the_other_two() {
+    let impatient = |plan: &mut Plan| {
+        twelve_groups(plan);
+        plan.repair.away_grace = SECOND;
+    };
+    play_times(2, impatient, async |stage| {
+        stage.wipe(&stage.storage_in(2));
+        stage.longest_commit(10 * SECOND).await;
+        assert!(stage.newcomers().is_empty());
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_node_that_is_briefly_away_is_caught_up_and_one_that_stays_away_is_replaced() {
+    play_times(2, twelve_groups, async |stage| {
+        let (node, groups) =
+            (stage.named("a1"), || stage.recorded().unwrap().layout.groups.clone());
+        let before = groups();
+        node.power_off();
+        stage.longest_commit(5 * SECOND).await;
+        stage.heal_and_audit().await;
+        assert_eq!(groups(), before);
+
+        node.power_off();
+        stage.until("it is replaced", || stage.segments_on(&node) == 0).await;
+        stage.demand_six_copies().await;
+    });
+}
+
+#[test]
+fn a_node_is_added_and_another_drained_while_commits_go_on() {
+    play_times(3, twelve_groups, async |stage| {
+        stage.commit_many(20).await;
+        let (added, drained) = (stage.add(Kind::Storage, 0), stage.named("b1"));
+        admin::drain(&*stage.bystander, drained.name()).await.unwrap();
+        assert!(stage.longest_commit(6 * SECOND).await < 100 * MILLISECOND);
+        assert_eq!((stage.segments_on(&added), stage.segments_on(&drained)), (6, 0));
+        drained.power_off();
+        stage.demand_six_copies().await;
+    });
+}
+
+#[test]
+fn repair_resumes_after_a_failover() {
+    play(spare_nodes, async |stage| {
+        let leaving = stage.voters(0).remove(0);
+        let newcomer = empty_newcomer_for(stage, &leaving).await;
+        stage.writer().unwrap().kill();
+        stage.stop_steering();
+        stage.until("the newcomer votes", || stage.voters(0).contains(&newcomer)).await;
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_volume_that_outgrows_its_groups_gains_more() {
+    play(
+        |plan| plan.group_bytes = 8 * PAGE_SIZE as u64,
+        async |stage| {
+            for page in 0..100 {
+                let lsn = stage.append([page]);
+                stage.until("the batch is durable", || stage.is_kept(lsn)).await;
+            }
+            assert!(stage.recorded().unwrap().layout.groups.len() * 8 > 100);
+            stage.writer().unwrap().kill();
+            stage.heal_and_audit().await;
+        },
+    );
+}
+
+#[test]
+fn a_node_that_stays_slow_is_drained() {
+    let impatient = |plan: &mut Plan| {
+        twelve_groups(plan);
+        plan.repair.slow_grace = 2 * SECOND;
+    };
+    play_times(2, impatient, async |stage| {
+        let slow = stage.named("a1");
+        slow.drive()
+            .change_conditions(|disk| disk.sync_latency = 100 * MILLISECOND..101 * MILLISECOND);
+        stage.longest_commit(8 * SECOND).await;
+        assert_eq!(stage.segments_on(&slow), 0);
+    });
+}
+
+/// Found by the simulator: a report from before the restart hid the boot that was vouched for.
+#[test]
+fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
+    play(spare_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        let (voters, writer) = (stage.voters(0), stage.writer().unwrap());
+        writer.kill();
+        stage.wipe(&voters[..3]);
+        for _ in 0..2 {
+            stage.restart(&voters[3..4]);
+            stage.always("recovery waits", 5 * SECOND, || stage.writer().is_none()).await;
+        }
+        admin::vouch(&*stage.bystander, voters[3].name()).await.unwrap();
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}

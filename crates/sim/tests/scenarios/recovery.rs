@@ -1,0 +1,219 @@
+//! Finding the cut (P1, P3, P5), and the traps of `journal/recovery-protocol.md` that lie in it.
+
+use ledgerline_log::Epoch;
+use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_sim::events::Moment;
+use ledgerline_sim::plan::Plan;
+use ledgerline_sim::wire::Message;
+use ledgerline_volume::FanOut;
+use ledgerline_volume::status::{Reason, Role};
+
+use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes};
+
+#[test]
+fn a_crash_with_records_on_six_four_and_two_copies_is_cut_at_the_first_gap() {
+    for the_two_answer in [false, true] {
+        play(disjoint_groups, async |stage| {
+            let [first, second, third] = [0, 1, 2].map(|group| stage.voters(group));
+            let batches = stage
+                .crash_with(&[
+                    (&[0], &first),
+                    (&[1], &second[..4]),
+                    (&[2], &third[..2]),
+                    // The second group never gets its slice of this one.
+                    (&[0, 1], &first),
+                    (&[0], &first),
+                ])
+                .await;
+            // Either way every set of three that can answer gives the same cut.
+            stage.power_off(if the_two_answer { &third[4..] } else { &third[..2] });
+            stage.await_writer().await;
+            assert_eq!(stage.last_cut(), batches[if the_two_answer { 2 } else { 1 }]);
+            stage.heal_and_audit().await;
+        });
+    }
+}
+
+#[test]
+fn an_idle_group_does_not_stop_the_cut_and_a_lost_slice_does() {
+    play(disjoint_groups, async |stage| {
+        let first = stage.voters(0);
+        let batches = stage.crash_with(&[(&[0], &first), (&[0, 1], &first)]).await;
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), batches[0]);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn the_batch_after_a_wholly_lost_one_is_not_taken_for_the_next() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        stage.crash_with(&[(&[0], &[]), (&[1], &stage.voters(1))]).await;
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn recovery_can_die_at_every_step() {
+    use Moment::{AsksToCatchUp, Claims, Fences, Opens, RecordsCut, Reports, TalksToPeer};
+    for step in [Claims, Fences, Reports, AsksToCatchUp, TalksToPeer, RecordsCut, Opens] {
+        play(six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            // Three copies, of which any three replies have one: kept, but only after copying.
+            stage.crash_with(&[(&[0, 1, 2], &stage.nodes("a1 a2 b1"))]).await;
+            stage.power_off(&stage.nodes("c2"));
+            let actor = stage.sim.timeout(10 * SECOND, stage.events.next(step)).await;
+            let actor = stage.node(actor.expect("recovery takes that step").unwrap());
+            // From just before the step takes effect to just after.
+            stage.wait(MILLISECOND * stage.plan.seed as u32).await;
+            if step == Claims { actor } else { stage.holder().unwrap() }.power_off();
+            stage.heal_and_audit().await;
+            assert!(stage.last_cut() >= acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_segment_that_returns_after_several_epochs_drops_its_annulled_records() {
+    play(six_nodes, async |stage| {
+        let absent = stage.nodes("a1");
+        let disk = stage.disk_of(&absent[0]);
+        stage.commit().await;
+        let annulled = stage.crash_with(&[(&[0, 1, 2], &absent), (&[0], &absent)]).await;
+        stage.power_off(&absent);
+        for _ in 0..3 {
+            stage.commit().await;
+            stage.restart(&[stage.writer().unwrap()]);
+        }
+        stage.heal_and_audit().await;
+        assert!(stage.epoch() >= Epoch(5) && !stage.is_kept(annulled[0]));
+        assert_eq!(stage.disk_of(&absent[0]), disk, "it was caught up, not replaced");
+    });
+}
+
+#[test]
+fn recovery_waits_with_two_copies_and_says_so_and_cuts_with_three() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit_without(&stage.nodes("c1 c2")).await;
+        stage.writer().unwrap().kill();
+        stage.stop_steering();
+        stage.nodes("a1 a2 b1 b2").iter().for_each(|node| node.pause());
+        stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+        let blockage = stage.blockage().unwrap();
+        assert_eq!((blockage.reason, blockage.groups.len()), (Reason::TooFewReplies, 3));
+        assert_eq!(blockage.nodes, ["a1", "a2", "b1", "b2"]);
+
+        stage.named("b1").resume();
+        let copying = || stage.blockage().is_some_and(|it| it.reason == Reason::CutShortOfCopies);
+        stage.until("the cut is found, and waits for a fourth copy", copying).await;
+        stage.named("a1").resume();
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+#[test]
+fn a_node_fenced_before_the_cut_exists_does_not_fold_what_the_cut_annuls() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        stage.commit().await;
+        let annulled = stage.crash_with(&[(&[0, 1, 2], &stage.nodes("a1"))]).await;
+        // It is fenced, and sent the new epoch's durable points, but never the history.
+        let id = node.id();
+        stage.lose(move |sent| match (sent.ask(), sent.answer()) {
+            (Some(Ask::Learn(_) | Ask::Assign(_)), _) => sent.to == id,
+            (_, Some(Answer::Report(_))) => sent.from == id,
+            _ => sent.is_between_peers(),
+        });
+        stage.longest_commit(15 * SECOND).await;
+        assert!(!stage.is_kept(annulled[0]) && stage.counter("storage_pages_folded") > 0);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_fenced_node_does_not_acknowledge_to_the_old_writer_through_a_relay() {
+    let relays = |plan: &mut Plan| {
+        (plan.groups, plan.nodes_by_zone, plan.fan_out) = (1, [8; 3], FanOut::Relays)
+    };
+    play(relays, async |stage| {
+        let old = stage.await_writer().await;
+        old.pause();
+        // Only voters learn of the new epoch, so the relays among the rest still serve the old one.
+        let voters: Vec<_> = stage.voters(0).iter().map(|node| node.id()).collect();
+        let (old_id, meta) = (old.id(), stage.named("meta").id());
+        stage.lose(move |sent| match &sent.message {
+            Message::ToStorage(request) if sent.from != old_id => {
+                request.view.epoch > Epoch(1) && !voters.contains(&sent.to)
+            }
+            _ => sent.from == old_id && sent.to == meta,
+        });
+        stage.until("a successor opens", || stage.writer().is_some_and(|new| new != old)).await;
+        stage.commit().await;
+        let late = stage.append_on(&old, [0]);
+        old.resume();
+        stage
+            .until("the old writer steps down", || old.status().unwrap().role == Role::Replica)
+            .await;
+        assert!(!stage.is_kept(late));
+        stage.heal_and_audit().await;
+    });
+}
+
+/// Leaves a recovery copying a cut whose last batch is on `a1` alone, with peers unable to talk.
+async fn strand_the_cut_on_one_copy(stage: &Stage) {
+    stage.crash_with(&[(&[0, 1, 2], &stage.nodes("a1"))]).await;
+    let late: Vec<_> = stage.nodes("b2 c1 c2").iter().map(|node| node.id()).collect();
+    stage.lose(move |sent| {
+        sent.is_between_peers()
+            || late.contains(&sent.from) && matches!(sent.answer(), Some(Answer::Report(_)))
+    });
+    let copying = || stage.blockage().is_some_and(|it| it.reason == Reason::CutShortOfCopies);
+    stage.until("recovery is copying", copying).await;
+}
+
+#[test]
+fn a_cut_that_was_never_recorded_is_not_trusted_by_the_next_recovery() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        strand_the_cut_on_one_copy(stage).await;
+        stage.wait(SECOND).await;
+        stage.power_off(&[stage.holder().unwrap(), stage.named("a1")]);
+        stage.stop_steering();
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        strand_the_cut_on_one_copy(stage).await;
+        stage.wipe(&stage.nodes("a1"));
+        stage.stop_steering();
+        stage.await_writer().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+        assert!(stage.events.seen("fencing afresh") > 0);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_hole_below_what_every_peer_has_folded_is_filled_by_a_copy() {
+    play(six_nodes, async |stage| {
+        let away = stage.named("a1");
+        let disk = stage.disk_of(&away);
+        stage.commit_many(3).await;
+        away.power_off();
+        stage.longest_commit(15 * SECOND).await;
+        assert!(stage.counter("storage_pages_folded") > 0);
+        stage.heal_and_audit().await;
+        assert!(stage.counter("storage_copies") > 0);
+        assert_eq!(stage.disk_of(&away), disk);
+    });
+}

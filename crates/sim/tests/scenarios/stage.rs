@@ -1,0 +1,265 @@
+//! The verbs of the scripts.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_sim::cluster::{Above, Cluster, Kind, Node, World};
+use ledgerline_sim::healing::PATIENCE;
+use ledgerline_sim::plan::Plan;
+use ledgerline_sim::wire::Sent;
+use ledgerline_simhost::Fate;
+use ledgerline_volume::status::Blockage;
+
+pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+/// Each script is played with this many different timings.
+const TIMINGS: u64 = 6;
+
+pub struct Stage(Cluster);
+
+/// Plays `script` on clusters that have just opened. Set `SIM_LOG` to a level to watch.
+pub fn play(adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
+    play_times(TIMINGS, adjust, script);
+}
+
+pub fn play_times(timings: u64, adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
+    for seed in 0..timings {
+        println!("timing {seed}");
+        let mut plan = Plan::scripted(seed);
+        adjust(&mut plan);
+        let shown = std::env::var("SIM_LOG").ok().and_then(|level| level.parse().ok());
+        let stage = Stage(Cluster::start(plan, shown));
+        stage.sim.run(async {
+            stage.until("the cluster opens", || stage.is_serving()).await;
+            // Until every node's mark is recorded.
+            stage.wait(2 * SECOND).await;
+            script(&stage).await;
+        });
+    }
+}
+
+/// Six nodes, which each hold all three groups. Page `n` is in group `n % 3`.
+pub fn six_nodes(_: &mut Plan) {}
+
+/// One group, and a spare node in each zone.
+pub fn spare_nodes(plan: &mut Plan) {
+    (plan.groups, plan.nodes_by_zone) = (1, [3; 3]);
+}
+
+/// Three groups that share no node.
+pub fn disjoint_groups(plan: &mut Plan) {
+    plan.nodes_by_zone = [6; 3];
+}
+
+impl Deref for Stage {
+    type Target = Arc<World>;
+
+    fn deref(&self) -> &Arc<World> {
+        &self.0
+    }
+}
+
+impl Stage {
+    pub async fn wait(&self, time: Duration) {
+        self.sim.sleep(time).await;
+    }
+
+    pub async fn until(&self, what: &str, condition: impl FnMut() -> bool) {
+        assert!(
+            self.within(PATIENCE, condition).await,
+            "never happened: {what}; {}",
+            self.describe()
+        );
+    }
+
+    pub async fn always(&self, what: &str, time: Duration, mut condition: impl FnMut() -> bool) {
+        assert!(
+            !self.within(time, || !condition()).await,
+            "stopped being true: {what}; {}",
+            self.describe()
+        );
+    }
+
+    pub fn nodes(&self, names: &str) -> Vec<Node> {
+        names.split(' ').map(|name| self.named(name)).collect()
+    }
+
+    /// Zone by zone.
+    pub fn voters(&self, group: u32) -> Vec<Node> {
+        let layout = &self.recorded().unwrap().layout;
+        let seats = layout.groups[GroupId(group).index()];
+        seats.iter().map(|seat| self.named(&layout.nodes[&seat.voter.node].name)).collect()
+    }
+
+    pub fn newcomers(&self) -> Vec<Node> {
+        let layout = &self.recorded().unwrap().layout;
+        let newcomers = layout.groups.iter().flatten().filter_map(|seat| seat.newcomer);
+        newcomers.map(|segment| self.named(&layout.nodes[&segment.node].name)).collect()
+    }
+
+    pub fn segments_on(&self, node: &Node) -> usize {
+        let groups = 0..self.recorded().unwrap().layout.groups.len() as u32;
+        groups.filter(|&group| self.voters(group).contains(node)).count()
+    }
+
+    pub fn disk_of(&self, node: &Node) -> NodeId {
+        *self.referee().disks_of(node.name()).last().unwrap()
+    }
+
+    pub fn replicas(&self) -> Vec<Node> {
+        let holder = self.holder();
+        self.of_kind(Kind::Database)
+            .into_iter()
+            .filter(|node| Some(node) != holder.as_ref())
+            .collect()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.recorded().unwrap().epoch
+    }
+
+    pub fn last_cut(&self) -> Lsn {
+        self.recorded().unwrap().history.last_cut()
+    }
+
+    pub fn is_kept(&self, lsn: Lsn) -> bool {
+        self.referee().log.is_settled(lsn)
+    }
+
+    pub fn serves(&self, node: &Node) -> bool {
+        node.status().is_some_and(|status| status.serving)
+    }
+
+    /// What the holder, or else a replica that would take over, says that it waits for.
+    pub fn blockage(&self) -> Option<Blockage> {
+        let statuses = self.of_kind(Kind::Database).into_iter().filter_map(|node| node.status());
+        statuses
+            .filter_map(|status| status.fleet.map_or(status.blockage, |fleet| fleet.blockage))
+            .next()
+    }
+
+    pub async fn await_writer(&self) -> Node {
+        self.until("there is a writer", || self.writer().is_some()).await;
+        self.writer().unwrap()
+    }
+
+    /// Has `node`, which must believe itself the writer, ship a batch.
+    pub fn append_on(&self, node: &Node, pages: impl IntoIterator<Item = u64>) -> Lsn {
+        let Above::Pages(client) = node.database().unwrap().above else {
+            panic!("not a scripted plan")
+        };
+        client.append(pages, 200).expect("the node is a writer")
+    }
+
+    pub fn append(&self, pages: impl IntoIterator<Item = u64>) -> Lsn {
+        self.append_on(&self.writer().expect("there is a writer"), pages)
+    }
+
+    /// A batch that touches every group, once it is acknowledged.
+    pub async fn commit(&self) -> Lsn {
+        self.await_writer().await;
+        let lsn = self.append(0..self.plan.groups.into());
+        self.until("the batch is durable", || self.is_kept(lsn)).await;
+        lsn
+    }
+
+    pub async fn commit_many(&self, batches: usize) {
+        for _ in 0..batches {
+            self.commit().await;
+        }
+    }
+
+    /// Commits one batch after another for `time`, and returns the longest wait.
+    pub async fn longest_commit(&self, time: Duration) -> Duration {
+        let (end, mut longest) = (self.sim.now() + time, Duration::ZERO);
+        while self.sim.now() < end {
+            let start = self.sim.now();
+            self.commit().await;
+            longest = longest.max(self.sim.now() - start);
+            self.wait(40 * MILLISECOND).await;
+        }
+        longest
+    }
+
+    /// Ships batches, each to just some nodes, with no acknowledgment reaching the writer; and
+    /// then kills the writer. No node fills a hole before that.
+    pub async fn crash_with(&self, batches: &[(&[u64], &[Node])]) -> Vec<Lsn> {
+        let writer = self.await_writer().await;
+        let mut reach = BTreeMap::new();
+        for (pages, nodes) in batches {
+            let lsn = self.append(pages.iter().copied());
+            reach.insert(lsn, nodes.iter().map(|node| node.id()).collect::<Vec<_>>());
+            let reach = reach.clone();
+            self.lose(move |sent| {
+                let strays = |lsn| reach.get(&lsn).is_some_and(|nodes| !nodes.contains(&sent.to));
+                carried(sent).any(strays)
+                    || sent.is_between_peers()
+                    || matches!(sent.answer(), Some(Answer::Ack(_)))
+            });
+            self.wait(5 * MILLISECOND).await;
+        }
+        writer.kill();
+        self.stop_steering();
+        reach.into_keys().collect()
+    }
+
+    /// An acknowledged batch that `missing` do not get, now or from peers, until steering stops.
+    pub async fn commit_without(&self, missing: &[Node]) -> Lsn {
+        let missing: Vec<_> = missing.iter().map(|node| node.id()).collect();
+        self.lose(move |sent| {
+            sent.is_between_peers() || missing.contains(&sent.to) && carried(sent).count() > 0
+        });
+        self.commit().await
+    }
+
+    pub fn lose(&self, mut lost: impl FnMut(&Sent) -> bool + Send + 'static) {
+        self.steer(move |sent| if lost(sent) { Fate::Lose } else { Fate::Pass });
+    }
+
+    pub fn power_off(&self, nodes: &[Node]) {
+        nodes.iter().for_each(|node| node.power_off());
+    }
+
+    pub fn wipe(&self, nodes: &[Node]) {
+        self.power_off(nodes);
+        nodes.iter().for_each(|node| node.drive().wipe());
+    }
+
+    pub fn restart(&self, nodes: &[Node]) {
+        nodes.iter().for_each(|node| self.boot(node));
+    }
+
+    /// Cuts `side` off from every other node, or mends that.
+    pub fn set_partition(&self, side: &[Node], parted: bool) {
+        let net = self.sim.net();
+        for outside in self.all().iter().filter(|node| !side.contains(node)) {
+            for (from, to) in side.iter().flat_map(|inside| [(inside, outside), (outside, inside)])
+            {
+                if parted { net.cut(from.id(), to.id()) } else { net.mend(from.id(), to.id()) }
+            }
+        }
+    }
+
+    /// Starts whatever is down, commits, and demands six right copies of every page.
+    pub async fn heal_and_audit(&self) {
+        self.stop_steering();
+        self.all().iter().filter(|node| !node.is_running()).for_each(|node| self.boot(node));
+        self.until("every node serves", || self.is_serving()).await;
+        self.commit().await;
+        self.demand_six_copies().await;
+    }
+}
+
+/// The batches that a message has slices of.
+pub fn carried(sent: &Sent) -> impl Iterator<Item = Lsn> {
+    let batches = match sent.ask() {
+        Some(Ask::Append(append)) => &append.batches[..],
+        _ => &[],
+    };
+    batches.iter().map(|batch| batch.header.lsn)
+}
