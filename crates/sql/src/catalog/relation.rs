@@ -29,7 +29,7 @@ pub struct Relation {
     pub owner: Oid,
     pub acl: Acl,
     pub comment: Option<String>,
-    /// Includes dropped columns. A stored row may be shorter than this: the rest are NULL.
+    /// Includes dropped columns. A stored row may be shorter than this: see [`Column::missing`].
     pub columns: Vec<Column>,
     pub kind: RelationKind,
 }
@@ -53,6 +53,8 @@ pub struct Column {
     pub not_null: bool,
     /// Serial and identity columns have a call of `nextval` here.
     pub default: Option<StoredSql>,
+    /// Its value, encoded as in a row, in the rows that were stored before it was added.
+    pub missing: Option<Vec<u8>>,
     pub identity: Option<Identity>,
     /// `default` is a `GENERATED ALWAYS AS (…) STORED` expression over the row's other columns.
     pub generated: bool,
@@ -137,6 +139,7 @@ impl Column {
             typmod,
             not_null: false,
             default: None,
+            missing: None,
             identity: None,
             generated: false,
             dropped: false,

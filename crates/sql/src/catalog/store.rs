@@ -121,6 +121,31 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// Fails if the transaction's own DDL changed how `table` is stored while a statement was
+    /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
+    #[inline]
+    pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        let trees = |table: &Relation| -> Vec<TreeId> {
+            table
+                .table()
+                .map(|it| it.tree)
+                .into_iter()
+                .chain(table.indexes().map(|it| it.tree))
+                .collect()
+        };
+        let same = |now: &Arc<Relation>| {
+            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+        };
+        if self.origin == Origin::Changed && !self.relation(table.oid).is_some_and(same) {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot alter \"{}\" because it is being used by active queries in this session",
+                table.name
+            );
+        }
+        Ok(())
+    }
+
     /// A relation as the newest commit has it, for what acts outside any snapshot.
     pub(crate) async fn newest_relation(
         &self,

@@ -2,7 +2,7 @@
 
 use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_ident;
-use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Coercion, Result, SqlError, Type, Value, Volatility, bail, error, row};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterTableCmd, ColumnDef, Constraint, Node};
 
@@ -42,14 +42,31 @@ pub(super) async fn add(
     let old = table.clone();
     let id = declare_column(cx, table, definition)?;
     let constraints = complete_column(cx, table, id, definition).await?;
-    if table.columns[id].default.is_some() {
-        cx.save(table.clone()).await?;
-        rewrite::rewrite(cx, &old, table, None).await?;
-    } else if table.columns[id].not_null {
-        verify_not_null(cx, table, id).await?;
+    cx.save(table.clone()).await?;
+    match value_for_all_rows(cx, &table.columns[id]).await? {
+        None => rewrite::rewrite(cx, &old, table, None).await?,
+        Some(Value::Null) if table.columns[id].not_null => verify_not_null(cx, table, id).await?,
+        Some(Value::Null) => {}
+        Some(value) => row::encode(table.columns[id].missing.insert(Vec::new()), &value),
     }
     cx.save(table.clone()).await?;
     constraint::add_all(cx, table, constraints, Contents::Unknown).await
+}
+
+/// What a new column holds in the existing rows, unless that may differ from row to row.
+async fn value_for_all_rows(cx: &mut Context, column: &Column) -> Result<Option<Value>> {
+    let Some(default) = &column.default else { return Ok(Some(Value::Null)) };
+    if column.generated {
+        return Ok(None);
+    }
+    let node = parse_expression(&default.sql)?;
+    let scalar = Scalar::compile_for_table(cx, &node, None, "DEFAULT expression")?;
+    match scalar.cast(cx, &column.ty, column.typmod, Coercion::Assignment)? {
+        Some(scalar) if scalar.volatility != Volatility::Volatile => {
+            scalar.eval(cx, &[]).await.map(Some)
+        }
+        _ => Ok(None),
+    }
 }
 
 async fn verify_not_null(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {

@@ -1,19 +1,79 @@
-//! `CREATE INDEX CONCURRENTLY`.
+//! `CREATE INDEX CONCURRENTLY`, as a series of transactions that never keep writers out for long.
+//!
+//! The first puts the index in the catalog as not valid, so later writes keep it up and no read uses
+//! it. The second waits for the writers that were under way before that. Then each enters a batch of
+//! rows, and the last marks the index valid. After a failure it stays, not valid, as in PostgreSQL.
 
-use ledgerline_engine::LockMode;
-use ledgerline_value::Result;
+use std::time::Duration;
+
+use ledgerline_engine::{Isolation, LockMode};
+use ledgerline_value::{Result, bail, state};
 
 use super::access::table_mut;
-use super::syntax::required;
-use crate::catalog::{Oid, Relation};
-use crate::{Context, build_index};
+use crate::catalog::{Catalog, Oid, Relation};
+use crate::table::backfill_index;
+use crate::{Context, EngineResult};
 
-pub(super) async fn build(cx: &mut Context, oid: Oid) -> Result<()> {
-    let catalog = cx.catalog.clone();
-    let (table, index) = *required(&catalog.index(oid))?;
-    cx.lock_object(table.oid, LockMode::Share).await?;
-    build_index(cx, table, index).await?;
+/// New writers queue behind the wait for old ones, so it is given up and tried again, each time for
+/// twice as long, between these bounds.
+const SHORTEST_WAIT: Duration = Duration::from_millis(5);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+/// The current transaction has added the index. The one left open has made it valid.
+pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
+    let tree = cx.catalog.index(oid).map(|(_, index)| index.tree);
+    outwait_writers(cx, table).await?;
+    let mut after = Vec::new();
+    loop {
+        next_transaction(cx).await?;
+        cx.lock_object(table, LockMode::RowExclusive).await?;
+        cx.refresh_catalog().await?;
+        let catalog = cx.catalog.clone();
+        // A new tree means that the table was rewritten or truncated, which filled the index.
+        let Some((table, index)) = catalog.index(oid).filter(|(_, index)| Some(index.tree) == tree)
+        else {
+            break;
+        };
+        let (start, before) = (cx.txn.savepoint(), after.clone());
+        match backfill_index(cx, table, index, &mut after).await {
+            Ok(true) => {}
+            Ok(false) => break,
+            Err(error) if error.state == state::DEADLOCK_DETECTED => {
+                cx.txn.rollback_to(start);
+                after = before;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+
+    next_transaction(cx).await?;
+    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+    let Some((table, _)) = cx.catalog.index(oid) else {
+        bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
+    };
     let mut table = Relation::clone(table);
     table_mut(&mut table)?.indexes.iter_mut().for_each(|index| index.valid |= index.oid == oid);
     cx.save(table).await
+}
+
+/// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
+async fn next_transaction(cx: &mut Context) -> Result<()> {
+    cx.commit().await?;
+    cx.begin();
+    cx.txn.set_isolation(Isolation::ReadCommitted);
+    cx.session.owed.ticket.wait().await.sql()
+}
+
+async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
+    let mut patience = SHORTEST_WAIT;
+    loop {
+        next_transaction(cx).await?;
+        if let Ok(locked) =
+            tokio::time::timeout(patience, cx.lock_object(table, LockMode::Share)).await
+        {
+            return locked;
+        }
+        tokio::time::sleep(patience).await;
+        patience = LONGEST_WAIT.min(patience * 2);
+    }
 }

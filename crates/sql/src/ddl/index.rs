@@ -89,7 +89,8 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     let contents = if statement.concurrent { Contents::Empty } else { Contents::Unknown };
     add(cx, &mut table, index, false, contents).await?;
     if statement.concurrent {
-        concurrently::build(cx, required(&table_of(&table)?.indexes.last())?.oid).await?;
+        concurrently::build(cx, table.oid, required(&table_of(&table)?.indexes.last())?.oid)
+            .await?;
     }
     Ok(())
 }

@@ -72,6 +72,7 @@ pub(super) async fn rewrite(
 ) -> Result<()> {
     table_of(old)?;
     renew_trees(cx, new).await?;
+    new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
     table_mut(&mut checked)?.checks.retain(|check| check.validated);
     let copied = new.live_columns().filter(|(id, c)| *id < old.columns.len() && !c.generated);

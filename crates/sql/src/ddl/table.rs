@@ -298,6 +298,7 @@ fn copy_columns(
         let keeps_default = generated || plain && includes(including::DEFAULTS);
         let copy = Column {
             generated,
+            missing: None,
             identity: None,
             default: column.default.clone().filter(|_| keeps_default),
             comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),

@@ -81,6 +81,7 @@ impl WritePlan {
     /// Checks foreign keys and fires `AFTER` triggers, once all the statement's writes are made.
     #[inline]
     pub async fn finish(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
+        run.cx.catalog.confirm_in_place(&self.target.relation)?;
         if scratch.writing.is_settled() && !self.has_statement_triggers() {
             return Ok(());
         }

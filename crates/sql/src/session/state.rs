@@ -38,7 +38,7 @@ pub struct State {
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
     /// What ended transactions have left for the next reply to wait on.
-    pub(super) owed: Clearance,
+    pub(crate) owed: Clearance,
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,

@@ -24,12 +24,14 @@ pub struct TableWriter {
     writing: Writing,
     row: Vec<Value>,
     state: RunState,
+    in_catalog: bool,
 }
 
 impl TableWriter {
     /// Rows will give `columns`; the others take their defaults.
     pub async fn new(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<Self> {
         let mut writer = TableWriter::compile(cx, table, columns)?;
+        writer.in_catalog = true;
         for key in &writer.target.parents {
             let name = LockName::Object(key.parent.into());
             cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
@@ -64,6 +66,7 @@ impl TableWriter {
             writing: Writing::default(),
             row: vec![Value::Null; table.columns.len()],
             state: RunState::default(),
+            in_catalog: false,
         })
     }
 
@@ -92,6 +95,9 @@ impl TableWriter {
 
     /// Checks foreign keys and fires `AFTER` triggers.
     pub async fn finish(mut self, cx: &mut Context) -> Result<()> {
+        if self.in_catalog {
+            cx.catalog.confirm_in_place(&self.target.relation)?;
+        }
         self.target.finish(&mut Run::new(cx, &[], &mut self.state), &mut self.writing, None).await
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The key is the primary key's columns, or a row id. The value is every other column in order,
 //! and any key column that its key encoding does not give back exactly (`1.0` and `1.00` share one).
-//! Nulls at the end are left off, which is also why a column can be added without a rewrite.
+//! Nulls at the end are left off, which is also why a column can be added without a rewrite. If
+//! it is added with a default, that is its value in shorter rows, and new rows always reach it.
 //!
 //! An index entry's key is the index's columns. If those are unique, its value is the row's key;
 //! if not, the row's key is appended to make them so, and the value is empty.
@@ -12,7 +13,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Type, Value, row};
 
 use crate::Rows;
-use crate::catalog::{ColumnId, Relation};
+use crate::catalog::{Column, ColumnId, Relation};
 
 pub struct Layout {
     pub tree: TreeId,
@@ -23,6 +24,8 @@ pub struct Layout {
     from_key: Vec<Option<(ColumnId, Type)>>,
     /// What the value holds, in order; the type is `None` for a dropped column.
     from_value: Vec<(ColumnId, Option<Type>)>,
+    /// What the value holds if it ends early, by the same positions, up to the last that is not null.
+    missing: Vec<Value>,
 }
 
 impl Layout {
@@ -35,11 +38,20 @@ impl Layout {
         let from_value = (relation.columns.iter().enumerate())
             .filter(|(id, _)| !(key.contains(id) && exact(*id)))
             .map(|(id, column)| (id, (!column.dropped).then(|| column.ty.clone())));
+        let from_value: Vec<_> = from_value.collect();
+        let mut missing = Vec::new();
+        for (at, (id, _)) in from_value.iter().enumerate() {
+            if let Column { missing: Some(bytes), ty, .. } = &relation.columns[*id] {
+                missing.resize(at, Value::Null);
+                missing.push(row::decode(&mut &bytes[..], ty)?);
+            }
+        }
         Ok(Layout {
             tree: table.tree,
             width: relation.columns.len(),
             from_key: from_key.collect(),
-            from_value: from_value.collect(),
+            from_value,
+            missing,
             key,
         })
     }
@@ -54,7 +66,8 @@ impl Layout {
     pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) {
         out.clear();
         let stored = self.from_value.iter().rposition(|(id, _)| !row[*id].is_null());
-        for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1)] {
+        for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1).max(self.missing.len())]
+        {
             row::encode(out, &row[*id]);
         }
     }
@@ -68,9 +81,11 @@ impl Layout {
                 None => key::skip(&mut key, Order::ASC)?,
             }
         }
-        for (id, ty) in &self.from_value {
+        for (at, (id, ty)) in self.from_value.iter().enumerate() {
             match ty {
-                _ if value.is_empty() => row[*id] = Value::Null,
+                _ if value.is_empty() => {
+                    row[*id] = self.missing.get(at).cloned().unwrap_or_default()
+                }
                 Some(ty) => row[*id] = row::decode(&mut value, ty)?,
                 None => drop(row::skip(&mut value)?),
             }
@@ -109,7 +124,8 @@ impl Layout {
         for steps in [&mut key, &mut value] {
             steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         }
-        (Decoder { table: self.tree, index, key, value, with_key }, given)
+        let missing = self.missing.clone();
+        (Decoder { table: self.tree, index, key, value, missing, with_key }, given)
     }
 }
 
@@ -119,6 +135,7 @@ pub struct Decoder {
     index: Option<Vec<(Option<Type>, Order)>>,
     key: Vec<Option<Type>>,
     value: Vec<Option<Type>>,
+    missing: Vec<Value>,
     /// Whether the row's key follows its columns.
     with_key: bool,
 }
@@ -160,9 +177,11 @@ impl Decoder {
                 None => key::skip(&mut key, Order::ASC)?,
             }
         }
-        for ty in &self.value {
+        for (at, ty) in self.value.iter().enumerate() {
             match ty {
-                Some(_) if value.is_empty() => out.push_value(Value::Null),
+                Some(_) if value.is_empty() => {
+                    out.push_value(self.missing.get(at).cloned().unwrap_or_default())
+                }
                 Some(ty) => out.push_value(row::decode(&mut value, ty)?),
                 None if value.is_empty() => {}
                 None => drop(row::skip(&mut value)?),

@@ -1,6 +1,7 @@
 //! A table's rows in its trees. Here a row is one value for each of the relation's columns, by
 //! [`crate::catalog::ColumnId`], with null for those that were dropped.
 
+mod backfill;
 mod bulk;
 mod foreign_key;
 mod layout;
@@ -8,6 +9,7 @@ mod target;
 mod violation;
 mod write;
 
+pub use backfill::backfill_index;
 pub use bulk::{TableReader, TableWriter, build_index, validate_foreign_key};
 pub use foreign_key::ForeignKeys;
 pub use layout::{Decoder, Layout};

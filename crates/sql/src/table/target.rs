@@ -40,6 +40,8 @@ pub struct IndexRule {
     pub tree: TreeId,
     pub unique: bool,
     pub nulls_not_distinct: bool,
+    /// If not, some rows may have no entry yet.
+    pub complete: bool,
     pub keys: Vec<(Expr, Order)>,
     pub predicate: Option<Expr>,
 }
@@ -166,6 +168,7 @@ impl IndexRule {
             tree: bound.tree,
             unique: bound.unique,
             nulls_not_distinct: bound.nulls_not_distinct,
+            complete: index.valid,
             keys: keys.collect(),
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(cx, &all)),
         })

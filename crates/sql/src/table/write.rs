@@ -1,7 +1,7 @@
 //! Writing one row: its triggers, constraints, indexes and foreign keys, in PostgreSQL's order.
 
 use futures::future::BoxFuture;
-use ledgerline_engine::{Blob, TreeId};
+use ledgerline_engine::{Blob, RowLock, TreeId, Wait};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
@@ -251,7 +251,7 @@ impl Target {
             if was == is && old_entry == new_entry && !moved {
                 continue;
             }
-            index.remove(run, was, old_entry).await?;
+            index.remove(run, was, old_entry, old_key).await?;
             if index.add(run, is, new_entry, new_key).await?.is_some() {
                 let key = index.values(run, new.unwrap_or_default()).await?;
                 return Err(violation::duplicate(run.cx, &self.relation, &index.name, &key));
@@ -418,9 +418,23 @@ impl IndexRule {
         }
     }
 
-    async fn remove(&self, run: &mut Run<'_>, entry: Entry, key: &[u8]) -> Result<()> {
+    async fn remove(
+        &self,
+        run: &mut Run<'_>,
+        entry: Entry,
+        key: &[u8],
+        row_key: &[u8],
+    ) -> Result<()> {
         match entry {
             Entry::Absent => Ok(()),
+            // The entry may be that of a duplicate of this row, which the build has reached first.
+            Entry::Unique if !self.complete => {
+                let txn = &mut run.cx.txn;
+                match txn.lock_row(self.tree, key, RowLock::Update, Wait::Block).await.sql()? {
+                    Some(holder) if *holder == *row_key => txn.delete(self.tree, key).await.sql(),
+                    _ => Ok(()),
+                }
+            }
             Entry::Unique => run.cx.txn.delete(self.tree, key).await.sql(),
             Entry::Plain => run.cx.txn.write_unlocked(self.tree, key, None).await.sql(),
         }

@@ -106,3 +106,8 @@ COMMENT ON COLUMN w.nosuch IS 'x';
 SELECT obj_description('w'::regclass, 'pg_class'), col_description('w'::regclass, 2), obj_description('f(int)'::regprocedure, 'pg_proc');
 COMMENT ON TABLE w IS NULL;
 SELECT obj_description('w'::regclass);
+
+-- A trigger cannot pull a table from under the statement that fired it.
+CREATE FUNCTION wipe() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE w; RETURN NEW; END';
+CREATE TRIGGER wipe BEFORE INSERT ON w FOR EACH ROW EXECUTE FUNCTION wipe();
+INSERT INTO w VALUES (1, 1);
