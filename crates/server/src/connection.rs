@@ -145,7 +145,8 @@ impl Connection<'_> {
             self.client.requests_this_turn = 0;
             tokio::task::yield_now().await;
         }
-        let mut idle = None;
+        let (idle_limit, mut idle) = (self.session.idle_limit(), None);
+        let in_transaction = self.session.in_transaction();
         poll_fn(|task| {
             terminated()?;
             if !self.client.has_room() {
@@ -153,11 +154,11 @@ impl Connection<'_> {
             }
             let polled = self.client.poll_frame(task);
             // A client that waits for a reply is not idle.
-            if let (Poll::Pending, Some(limit)) = (&polled, self.session.idle_limit()) {
+            if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {
                 let timer = idle.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit)));
                 while timer.as_mut().poll(task).is_ready() {
                     if !self.client.awaits_reply() {
-                        return Poll::Ready(Err(self.session.idle_error()));
+                        return Poll::Ready(Err(Session::idle_error(in_transaction)));
                     }
                     timer.as_mut().reset(tokio::time::Instant::now() + limit);
                 }

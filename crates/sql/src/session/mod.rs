@@ -99,8 +99,8 @@ impl Session {
     }
 
     /// What ends the connection once it has been silent for that long.
-    pub fn idle_error(&self) -> SqlError {
-        let (state, which) = match self.in_transaction() {
+    pub fn idle_error(in_transaction: bool) -> SqlError {
+        let (state, which) = match in_transaction {
             true => (code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
             false => (code::IDLE_SESSION_TIMEOUT, "idle-session"),
         };

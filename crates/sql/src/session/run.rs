@@ -308,6 +308,20 @@ pub(crate) fn run_utility<'a>(
             NodeEnum::LockStmt(_) => {}
             _ => cx.refresh_catalog().await?,
         }
+        if let NodeEnum::ConstraintsSetStmt(set) = node {
+            let name = |node: &pg_query::Node| match &node.node {
+                Some(NodeEnum::RangeVar(name)) if name.schemaname.is_empty() => {
+                    Ok(name.relname.clone())
+                }
+                _ => Err(SqlError::unsupported("a qualified name in SET CONSTRAINTS")),
+            };
+            let names = set.constraints.iter().map(name).collect::<Result<Vec<_>>>()?;
+            let names: Vec<_> = names.iter().map(String::as_str).collect();
+            return cx
+                .set_constraints(&names, set.deferred)
+                .await
+                .map(|()| Tag::Plain("SET CONSTRAINTS"));
+        }
         if let NodeEnum::DoStmt(block) = node {
             return routine::run_inline(cx, block, may_commit).await.map(|()| Tag::Plain("DO"));
         }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_engine::{self as engine, Isolation, Transaction};
+use ledgerline_engine::{self as engine, Isolation};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
