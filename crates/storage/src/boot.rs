@@ -130,13 +130,16 @@ impl Process {
             condemned = has_files.then(|| (id, "its identity is missing or damaged".to_owned()));
         }
 
-        // The verdict is recorded before the disk changes, so that no crash can lose it.
-        let id = sound.as_ref().map_or_else(|| NodeId(host.random()), |(identity, _)| identity.id);
-        let boot = self.register(&key, id, condemned.as_ref().map(|(id, _)| *id)).await?;
+        // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
+        // is registered only once it exists, or a new volume could be laid out on one that never will.
+        if let Some((id, _)) = condemned {
+            self.register(&key, id, Some(id)).await?;
+        }
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
-            None => self.format(cluster, id, volume.as_ref()).await?,
+            None => self.format(cluster, NodeId(host.random()), volume.as_ref()).await?,
         };
+        let boot = self.register(&key, identity.id, None).await?;
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, node) = self.assemble(identity, loaded, boot).await?;

@@ -1,6 +1,7 @@
 //! Keeps the destruction of data within what is promised: a zone and one more node (P1), of which
 //! only one disk is rolled back by less than its mark's age (the stated limit of R9). A harmed disk
-//! stops counting once the product has moved every segment off it.
+//! stops counting once it holds no segment and its node has started on another: until then it could
+//! be given new segments.
 
 use std::collections::BTreeSet;
 
@@ -54,7 +55,9 @@ impl Harm {
         let seats = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
         let seated: BTreeSet<NodeId> =
             seats.flat_map(|seat| seat.segments()).map(|segment| segment.node).collect();
-        let harmed = self.0.iter().filter(|(_, disk, _)| seated.contains(disk));
+        let harmed = self.0.iter().filter(|(node, disk, _)| {
+            seated.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
+        });
         harmed.map(|(node, _, loss)| (node.clone(), *loss)).collect()
     }
 }
