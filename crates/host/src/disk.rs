@@ -12,6 +12,11 @@ pub trait Disk: Send + Sync {
     /// Makes an empty file, in place of any of that name.
     fn create<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
     fn open<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
+    /// For a file that is overwritten in whole blocks, synced at once and seldom read. Its writes
+    /// may go around the kernel's cache; they still need a sync.
+    fn open_uncached<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
+        self.open(name)
+    }
     /// Atomic, and replaces `to`.
     fn rename<'a>(&'a self, from: &'a str, to: &'a str) -> BoxFuture<'a, io::Result<()>>;
     /// Handles that are already open stay readable.

@@ -66,7 +66,7 @@ impl Version {
         Self { page: Page::zeroed(), lsn: Lsn::ZERO }
     }
 
-    /// Applies those of the first `end` records that the page lacks, and says how many they were.
+    /// Applies those of the first `end` records that the page lacks, and says what they weighed.
     pub fn advance(&mut self, changes: &Changes, end: usize) -> Result<usize, Malformed> {
         let missing = changes.count_upto(self.lsn)..end;
         for index in missing.clone() {
@@ -74,6 +74,6 @@ impl Version {
             self.page.apply(lsn, change)?;
             self.lsn = lsn;
         }
-        Ok(missing.len())
+        Ok(if missing.is_empty() { 0 } else { changes.stored_bytes(missing) })
     }
 }

@@ -16,9 +16,9 @@ use crate::tail;
 
 /// More than this would wait longer than it takes to ask another copy.
 const MAX_QUERIES: usize = 4096;
-/// A page that took this many records to rebuild is remembered, so that the next read of a page
-/// which changes in every batch starts from there.
-const COSTLY_RECORDS: usize = 256;
+/// A page that took this many times the records that make a fold is remembered, so that the next
+/// read of a page which changes in every batch starts from there.
+const COSTLY_FOLDS: usize = 2;
 const REMEMBERED_PAGES: usize = 509;
 /// Bound the work and the reply of one [`ListChanges`].
 const MAX_LISTING_BYTES: u64 = 256 << 20;
@@ -116,7 +116,7 @@ impl Reader {
         let recent = version.advance(&self.recent, self.recent.len());
         let applied = older + recent.map_err(|_| Refusal::TryAnother)?;
         let bytes = Bytes::copy_from_slice(version.page.as_bytes());
-        if applied >= COSTLY_RECORDS {
+        if applied >= COSTLY_FOLDS * self.store.limits.fold_bytes {
             *self.remembered.slot(page).lock() = Some((page, version));
         }
         Ok(bytes)

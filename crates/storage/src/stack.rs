@@ -73,7 +73,7 @@ pub struct Rebuilder {
 
 impl Rebuilder {
     /// The page with all that `layers` hold up to `upto`, which must not be before their fold
-    /// point, and how many records that took. `known` is an earlier version, if one is at hand.
+    /// point, and how many bytes of records that took. `known` is an earlier version, if one is at hand.
     pub async fn rebuild(
         &mut self,
         layers: &[Arc<Layer>],

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
+use super::uncached::Uncached;
 use crate::{Disk, File};
 
 pub struct Folder {
@@ -76,6 +77,13 @@ impl Disk for Folder {
             let path = self.path.join(name);
             let file = OpenOptions::new().read(true).write(self.writable).open(path)?;
             Ok(Arc::new(file) as Arc<dyn File>)
+        })
+    }
+
+    fn open_uncached<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
+        Box::pin(async move {
+            let cached = self.open(name).await?;
+            Ok(if self.writable { Uncached::over(cached, &self.path.join(name)) } else { cached })
         })
     }
 

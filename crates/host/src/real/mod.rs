@@ -7,6 +7,7 @@ mod link;
 mod network;
 mod runtime;
 mod timer;
+mod uncached;
 mod tls;
 
 use std::sync::Arc;

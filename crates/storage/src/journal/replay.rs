@@ -40,7 +40,7 @@ pub async fn replay(
     mut visit: impl FnMut(SegmentId, Linked<'_>) -> Result<(), Malformed>,
 ) -> Result<Replayed, LoadError> {
     let name = identity.journal_file();
-    let file = disk.open(&name).await.map_err(|error| LoadError::of_file(&name, error))?;
+    let file = disk.open_uncached(&name).await.map_err(|error| LoadError::of_file(&name, error))?;
     let size = file.size().await?.min(identity.journal_bytes);
     if from.offset > size || from.position == 0 {
         return Err(LoadError::Damaged(format!("{name} is cut short")));

@@ -1,0 +1,104 @@
+//! A file whose whole-block writes go around the kernel's cache.
+//!
+//! The cache keeps a file in pieces of up to megabytes, and each small overwrite makes it walk, and
+//! count as written, a whole piece.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+
+use crate::File;
+
+/// Offsets, lengths and addresses that are multiples of this suit nearly every device.
+const BLOCK: usize = 4096;
+/// Bounds the aligned buffer; a longer write is made in parts.
+const MAX_WRITE: usize = 1 << 20;
+
+pub(super) struct Uncached {
+    cached: Arc<dyn File>,
+    direct: fs::File,
+    buffer: Mutex<Vec<u8>>,
+}
+
+impl Uncached {
+    /// Just `cached`, if the file system has no direct writes.
+    pub fn over(cached: Arc<dyn File>, path: &Path) -> Arc<dyn File> {
+        match OpenOptions::new().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
+            Ok(direct) => Arc::new(Self { cached, direct, buffer: Mutex::default() }),
+            Err(_) => cached,
+        }
+    }
+
+    fn write_direct(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut buffer = self.buffer.lock();
+        let needed = buffer.len().max(bytes.len().min(MAX_WRITE) + BLOCK);
+        buffer.resize(needed, 0);
+        let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+        for (offset, part) in (offset..).step_by(MAX_WRITE).zip(bytes.chunks(MAX_WRITE)) {
+            let aligned = &mut buffer[start..][..part.len()];
+            aligned.copy_from_slice(part);
+            self.direct.write_all_at(aligned, offset)?;
+        }
+        Ok(())
+    }
+}
+
+impl File for Uncached {
+    fn read_at<'a>(&'a self, offset: u64, buffer: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>> {
+        self.cached.read_at(offset, buffer)
+    }
+
+    fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move {
+            if offset.is_multiple_of(BLOCK as u64) && bytes.len().is_multiple_of(BLOCK) {
+                match self.write_direct(offset, bytes) {
+                    // The device has larger blocks.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                    outcome => return outcome,
+                }
+            }
+            self.cached.write_at(offset, bytes).await
+        })
+    }
+
+    fn size(&self) -> BoxFuture<'_, io::Result<u64>> {
+        self.cached.size()
+    }
+
+    fn truncate(&self, size: u64) -> BoxFuture<'_, io::Result<()>> {
+        self.cached.truncate(size)
+    }
+
+    /// A sync is of the file, whichever handle wrote to it.
+    fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+        self.cached.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Disk;
+    use crate::real::Folder;
+
+    #[tokio::test]
+    async fn reads_see_every_write_whether_or_not_it_was_in_whole_blocks() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(root.path()).unwrap();
+        folder.create("file").await.unwrap();
+        let file = folder.open_uncached("file").await.unwrap();
+        let mut expected = vec![0; 3 << 20];
+        for (fill, (offset, length)) in (1..).zip([(0, 3 << 20), (100, 5000), (4096, 8192)]) {
+            expected[offset..][..length].fill(fill);
+            file.write_at(offset as u64, &expected[offset..][..length]).await.unwrap();
+            let mut read = vec![0; expected.len()];
+            file.read_at(0, &mut read).await.unwrap();
+            assert!(read == expected);
+        }
+    }
+}
