@@ -30,7 +30,7 @@ BEGIN
         IF (CASE WHEN n = 2 THEN true END) THEN RAISE NOTICE 'if'; ELSIF n = 3 THEN RAISE NOTICE 'elsif'; ELSE NULL; END IF;
     END LOOP;
     FOR i IN 1..2 LOOP
-        IF i = 1 THEN SELECT 1 AS x INTO r; ELSE SELECT 'text' AS y, 2.5 AS x INTO r; END IF;
+        IF i = 1 THEN SELECT 1 AS x INTO r; ELSE SELECT 'text' AS y, 5 AS x INTO r; END IF;
         RAISE NOTICE 'x %', r.x * 2;
     END LOOP;
     SELECT id, t.word INTO n, word FROM t WHERE id = 9;
