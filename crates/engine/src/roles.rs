@@ -8,7 +8,7 @@ use ledgerline_log::port::{Compute, Log};
 use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 
 use crate::Engine;
-use crate::cache::{Base, Cache};
+use crate::cache::Base;
 use crate::commit::Writer;
 use crate::engine::NEVER;
 use crate::tree::CATALOG_STAMP;
@@ -25,11 +25,11 @@ impl Compute for Engine {
             Some(changed) => {
                 cache.set_durable(to.clone());
                 changed.iter().for_each(|&page| cache.forget(page));
-                self.publish_replica(&old, cache.clone(), to, changed.contains(&CATALOG_STAMP));
+                self.publish_replica(&old, old.base.advance(to), changed.contains(&CATALOG_STAMP));
             }
             None => {
                 cache.close();
-                self.publish_replica(&old, self.new_cache(to.clone()), to, true);
+                self.publish_replica(&old, Base::new(self.new_cache(to.clone()), to), true);
             }
         }
     }
@@ -38,9 +38,9 @@ impl Compute for Engine {
         let old = self.views.current();
         let cache = &old.base.cache;
         cache.set_durable(to.clone());
-        records.iter().for_each(|&record| cache.follow(to.lsn(), record));
+        cache.follow(to.lsn(), records);
         let changes_catalog = records.iter().any(|record| record.page == CATALOG_STAMP);
-        self.publish_replica(&old, cache.clone(), to, changes_catalog);
+        self.publish_replica(&old, old.base.advance(to), changes_catalog);
     }
 
     fn fresh(&self, as_of: Instant) {
@@ -97,10 +97,10 @@ impl Compute for Engine {
 }
 
 impl Engine {
-    fn publish_replica(&self, old: &View, cache: Arc<Cache>, to: ReadPoint, changes_catalog: bool) {
-        let behind = self.high_water.fetch_max(to.lsn().0, Relaxed) > to.lsn().0;
+    fn publish_replica(&self, old: &View, base: Arc<Base>, changes_catalog: bool) {
+        let behind = self.high_water.fetch_max(base.lsn().0, Relaxed) > base.lsn().0;
         let state = if behind { State::Starting } else { State::Replica };
-        self.publish(state, Base::new(cache, to), old.catalog_version + u64::from(changes_catalog));
+        self.publish(state, base, old.catalog_version + u64::from(changes_catalog));
     }
 
     fn publish(&self, state: State, base: Arc<Base>, catalog_version: u64) {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::Padded;
 use crate::cache::Base;
-use crate::commit::{Chunk, Overlay, Writer};
+use crate::commit::{Chunk, Overlay, RowKey, Writer, Written};
 
 /// Clients are spread over this many reference counts.
 pub(crate) const STRIPES: usize = 32;
@@ -37,6 +37,12 @@ impl View {
     #[inline]
     pub fn overlay(&self) -> Overlay<'_> {
         Overlay { chunks: &self.chunks, visible: self.chunks.last().map_or(0, |chunk| chunk.len()) }
+    }
+
+    /// The key's newest write in the overlay. Spares reading the count, which every commit changes.
+    #[inline]
+    pub fn newest_write(&self, row: RowKey<'_>) -> Option<Written<'_>> {
+        self.chunks.iter().rev().find_map(|chunk| chunk.find(row, usize::MAX))
     }
 }
 

@@ -4,6 +4,7 @@ mod batch;
 mod lsn;
 pub mod page;
 pub mod port;
+pub mod prefetch;
 pub mod varint;
 
 pub use batch::{BatchHeader, Record, Records, Slice, Slices};

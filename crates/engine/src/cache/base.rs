@@ -1,7 +1,7 @@
 //! Pages as of one batch. In order of cost: the cached page, if it has not changed since; a copy of
 //! it with later changes undone; a read from storage.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
 use parking_lot::Mutex;
@@ -9,16 +9,22 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::Cache;
-use crate::{Error, Result};
+use crate::{Error, Result, TreeId};
 
 /// Bounds the memory of a long snapshot.
 const MAX_KEPT_PAGES: usize = 256;
+const TOP_SLOTS: usize = 64;
+/// After this many batches the slots start empty, so that trees no longer in use give theirs up.
+const TOP_LIFETIME: u64 = 256;
 
 pub(crate) struct Base {
     pub cache: Arc<Cache>,
     pub point: ReadPoint,
     /// Old versions that were costly to get, for the snapshots that share this base.
     kept: Mutex<FxHashMap<PageId, Arc<Page>>>,
+    /// Copies of pages near the top of a tree. Every descent passes through those, and would
+    /// otherwise take their latches' cache lines from every other core.
+    tops: [OnceLock<(PageId, Arc<Page>)>; TOP_SLOTS],
 }
 
 /// A page that a scan will soon want.
@@ -32,7 +38,39 @@ impl Ahead {
 
 impl Base {
     pub fn new(cache: Arc<Cache>, point: ReadPoint) -> Arc<Self> {
-        Arc::new(Self { cache, point, kept: Mutex::default() })
+        let tops = [const { OnceLock::new() }; TOP_SLOTS];
+        Arc::new(Self { cache, point, kept: Mutex::default(), tops })
+    }
+
+    /// The base for a later batch, which has just been applied to the same cache.
+    pub fn advance(&self, point: ReadPoint) -> Arc<Self> {
+        let next = Self::new(self.cache.clone(), point);
+        if next.lsn().0 / TOP_LIFETIME == self.lsn().0 / TOP_LIFETIME {
+            for (old, new) in self.tops.iter().zip(&next.tops) {
+                if let Some((id, page)) = old.get()
+                    && self.cache.peek(*id, |frame| frame.page.lsn()) == Some(page.lsn())
+                {
+                    _ = new.set((*id, page.clone()));
+                }
+            }
+        }
+        next
+    }
+
+    #[inline]
+    pub fn top(&self, id: PageId) -> Option<&Page> {
+        let (held, page) = self.tops[id.0 as usize % TOP_SLOTS].get()?;
+        (*held == id).then_some(page)
+    }
+
+    /// `page` is the cached one.
+    #[inline]
+    pub fn offer_top(&self, id: PageId, page: &Page) {
+        let is_root = TreeId(page.tree()).root() == id;
+        if page.level().saturating_add(is_root.into()) >= 2 && page.lsn() <= self.lsn() {
+            let slot = &self.tops[id.0 as usize % TOP_SLOTS];
+            slot.get_or_init(|| (id, Arc::new(page.clone())));
+        }
     }
 
     /// Holds nothing back in storage, and can read nothing.
@@ -77,7 +115,14 @@ impl Base {
 
     #[inline]
     fn read_unchanged<R>(&self, id: PageId, read: &mut impl FnMut(&Page) -> R) -> Option<R> {
-        self.cache.peek(id, |frame| (frame.page.lsn() <= self.lsn()).then(|| read(&frame.page)))?
+        if let Some(page) = self.top(id) {
+            return Some(read(page));
+        }
+        self.cache.peek(id, |frame| {
+            let answer = (frame.page.lsn() <= self.lsn()).then(|| read(&frame.page));
+            self.offer_top(id, &frame.page);
+            answer
+        })?
     }
 
     async fn read_slowly<R>(&self, id: PageId, mut read: impl FnMut(&Page) -> R) -> Result<R> {

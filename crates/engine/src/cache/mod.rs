@@ -14,7 +14,7 @@ pub(crate) use base::{Ahead, Base};
 use ledgerline_host::Host;
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
-use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record};
+use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
 use load::Load;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
@@ -30,6 +30,8 @@ const MIN_PAGES: usize = 16;
 const MAX_UNDO_BYTES: usize = 64 << 20;
 /// Buckets are allocated this many at a time, so that a large empty cache costs nothing.
 const SHELF_BUCKETS: usize = 512;
+/// Records whose memory is asked for together.
+const APPLY_STRIDE: usize = 16;
 
 /// Page ids are dense, so a bucket seldom has two pages, and its lock serves as the page's latch.
 type Bucket = Padded<RwLock<SmallVec<[Entry; 1]>>>;
@@ -150,8 +152,25 @@ impl Cache {
         if self.is_closed() {
             return None;
         }
+        let answer = read(frame);
         frame.touch();
-        Some(read(frame))
+        Some(answer)
+    }
+
+    /// Asks for the page's bucket.
+    #[inline]
+    pub fn expect(&self, id: PageId) {
+        prefetch::for_writing(self.bucket(id));
+    }
+
+    /// Like `peek`, but waits for none of the page's memory unless `read` does.
+    #[inline]
+    pub fn glance(&self, id: PageId, read: impl FnOnce(&Page)) -> bool {
+        let bucket = self.bucket(id).read();
+        let entry = bucket.iter().find(|entry| entry.id == id);
+        let Some(Entry { state: State::Ready(frame), .. }) = entry else { return false };
+        read(&frame.page);
+        true
     }
 
     /// Like `peek`, and the page stays until the applier's round ends.
@@ -168,8 +187,33 @@ impl Cache {
         self.round.fetch_add(1, Release);
     }
 
-    /// Applies a record on the writer, where the page is pinned or else starts afresh.
-    pub fn apply_own(&self, lsn: Lsn, record: Record<'_>) {
+    /// Applies a batch on the writer, where each page is pinned or else starts afresh.
+    pub fn apply(&self, lsn: Lsn, records: &[Record<'_>]) {
+        self.pipeline(records, |record| self.apply_own(lsn, record));
+    }
+
+    /// Applies a batch on a replica, to the pages that are cached or on their way.
+    pub fn follow(&self, lsn: Lsn, records: &[Record<'_>]) {
+        self.pipeline(records, |record| self.follow_record(lsn, record));
+    }
+
+    /// Asks for each record's bucket, page and cell in turn, some records ahead of applying it.
+    #[inline]
+    fn pipeline(&self, records: &[Record<'_>], apply: impl Fn(Record<'_>)) {
+        for records in records.chunks(APPLY_STRIDE) {
+            records.iter().for_each(|record| self.expect(record.page));
+            let mut cached = [false; APPLY_STRIDE];
+            for (record, cached) in records.iter().zip(&mut cached) {
+                *cached = self.glance(record.page, |page| page.expect_record(record.change));
+            }
+            for (record, _) in records.iter().zip(cached).filter(|(_, cached)| *cached) {
+                self.glance(record.page, |page| page.expect_cell(record.change));
+            }
+            records.iter().for_each(|&record| apply(record));
+        }
+    }
+
+    fn apply_own(&self, lsn: Lsn, record: Record<'_>) {
         let mut bucket = self.bucket(record.page).write();
         if self.is_closed() {
             return;
@@ -188,9 +232,8 @@ impl Cache {
         self.cached.fetch_add(1, Relaxed);
     }
 
-    /// Applies a record on a replica, if the page is cached or on its way.
     #[inline]
-    pub fn follow(&self, lsn: Lsn, record: Record<'_>) {
+    fn follow_record(&self, lsn: Lsn, record: Record<'_>) {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else { return };
         match &mut entry.state {

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use ledgerline_host::Instant;
 use ledgerline_log::page::compare_keys;
 use ledgerline_log::port::Log;
-use ledgerline_log::{Lsn, ReadPoint, Record};
+use ledgerline_log::{Lsn, ReadPoint, Record, prefetch};
 
 use super::progress::Shipped;
 use super::writer::Closed;
 use super::writes::Write;
 use super::{Chunk, Commit, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{CATALOG_STAMP, External, Hint, Merger, Records, Space};
+use crate::tree::{AsRow, CATALOG_STAMP, External, Hint, Merger, Records, Row, Space};
 use crate::{Error, Result, TreeId};
 
 /// When a round makes more new pages than this, they go ahead in batches of this size.
@@ -25,10 +25,14 @@ const PRELUDES_IN_FLIGHT: usize = 8;
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Buckets looked at for each page that the cache is over its bound.
 const EVICTION_EFFORT: usize = 32;
+/// How many commits early their memory is asked for.
+const LOOK_AHEAD: usize = 3;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
     cache: Arc<Cache>,
+    /// The last one published.
+    base: Arc<Base>,
     log: Arc<dyn Log>,
     space: Space,
     next_lsn: Lsn,
@@ -69,11 +73,25 @@ impl<'a> Sortable<'a> {
     }
 }
 
+impl AsRow for Sortable<'_> {
+    #[inline]
+    fn as_row(&self) -> Row<'_> {
+        self.writes.row(self.write)
+    }
+
+    #[inline]
+    fn expect(&self) {
+        prefetch::for_reading(self.write);
+        prefetch::for_reading(self.writes);
+    }
+}
+
 impl Applier {
-    pub fn new(writer: Arc<Writer>, cut: &Base, log: Arc<dyn Log>, first: Lsn) -> Self {
+    pub fn new(writer: Arc<Writer>, cut: &Arc<Base>, log: Arc<dyn Log>, first: Lsn) -> Self {
         Self {
             writer,
             cache: cut.cache.clone(),
+            base: cut.clone(),
             log,
             space: Space::new(cut.cache.clone()),
             next_lsn: first,
@@ -138,7 +156,8 @@ impl Applier {
         }
         self.cache.turn_round();
 
-        self.writer.finish_batch(&closed, Base::new(self.cache.clone(), self.point.clone()));
+        self.base = self.base.advance(self.point.clone());
+        self.writer.finish_batch(&closed, self.base.clone());
         self.remember(closed.chunks);
         Ok(())
     }
@@ -146,11 +165,14 @@ impl Applier {
     /// The records for new pages, and the others.
     async fn plan(&mut self, commits: &[&Commit]) -> Result<(Records, Records)> {
         let mut merger = Merger::new(&self.cache, &mut self.space);
-        let (mut own, mut rows) = (Writes::default(), Vec::new());
+        let (mut own, mut large_values) = (Writes::default(), false);
+        let mut rows = Vec::with_capacity(commits.len() * 8);
         let mut enlist = |list: TreeId, tree: TreeId| {
             own.push(RowKey::new(list, &tree.key()), Some(&[]), Hint::default());
         };
-        for commit in commits {
+        for (index, commit) in commits.iter().enumerate() {
+            commits.get(index + 2 * LOOK_AHEAD).into_iter().for_each(|commit| commit.expect());
+            commits.get(index + LOOK_AHEAD).into_iter().for_each(|commit| commit.writes.expect());
             match &commit.task {
                 None => {}
                 Some(Task::CreateTree(slot)) => {
@@ -166,9 +188,8 @@ impl Applier {
                 let row = commit.writes.row(write);
                 if row.value.is_some_and(|value| External::is_needed(row.key, value)) {
                     enlist(TreeId::WITH_EXTERNALS, row.tree);
+                    large_values = true;
                 }
-                // Leaves that have been evicted since come back side by side.
-                row.hint.leaf().into_iter().for_each(|leaf| self.cache.prefetch(leaf));
                 rows.push(Sortable::new(&commit.writes, write));
             }
         }
@@ -182,7 +203,7 @@ impl Applier {
             same
         });
 
-        merger.merge(&rows, |row| row.writes.row(row.write)).await?;
+        merger.merge(&rows, large_values).await?;
         if commits.iter().any(|commit| commit.changes_catalog) {
             merger.disown(CATALOG_STAMP);
         }
@@ -216,7 +237,7 @@ impl Applier {
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
         self.point = self.log.append(lsn, records);
-        records.iter().for_each(|&record| self.cache.apply_own(lsn, record));
+        self.cache.apply(lsn, records);
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(records.iter().map(|record| record.change.len() as u64).sum());

@@ -10,7 +10,7 @@ mod ticket;
 mod writer;
 mod writes;
 
-pub(crate) use overlay::{Chunk, Commit, Overlay, Task};
+pub(crate) use overlay::{Chunk, Commit, Overlay, Task, Written};
 pub(crate) use progress::Seen;
 pub use ticket::Ticket;
 pub(crate) use writer::{Handle, Writer};

@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
+use ledgerline_log::prefetch;
+
 use super::writes::{RowKey, Write, Writes, keys_in};
 use crate::tree::{Direction, Extent, KeyRange};
 use crate::{Key, Padded, TreeId};
@@ -44,6 +46,14 @@ impl Commit {
         let sorted = large.then(|| writes.sort());
         let changes_catalog = writes.all().iter().any(|write| write.tree == TreeId::CATALOG);
         Box::new(Self { writes, sorted, task: None, changes_catalog })
+    }
+
+    #[inline]
+    pub fn expect(&self) {
+        prefetch::for_reading(&self.writes);
+        prefetch::for_reading(&self.sorted);
+        prefetch::for_reading(&self.task);
+        prefetch::for_reading(&self.changes_catalog);
     }
 
     /// The writes in the order they were made, or else only the last of each key.
@@ -131,6 +141,14 @@ impl Chunk {
 
     pub fn commits(&self, count: usize) -> impl Iterator<Item = &Commit> {
         (0..count).map(|index| self.commit(index))
+    }
+
+    /// Asks for the memory that `find` needs first.
+    #[inline]
+    pub fn expect(&self, hash: u64) {
+        if !self.buckets.is_empty() {
+            prefetch::for_reading(self.bucket(hash));
+        }
     }
 
     /// The key's newest write in the first `count` commits.

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU32;
 
 use hashbrown::HashTable;
 use ledgerline_log::page::compare_keys;
+use ledgerline_log::prefetch;
 use rustc_hash::FxHashMap;
 
 use crate::tree::{Direction, Hint, KeyRange, Row};
@@ -73,6 +74,13 @@ impl Writes {
     #[inline]
     pub fn memory(&self) -> usize {
         self.bytes.len() + self.writes.len() * size_of::<Write>()
+    }
+
+    /// Asks for the memory of the first writes.
+    #[inline]
+    pub fn expect(&self) {
+        prefetch::start_of(&self.writes, 16);
+        prefetch::start_of(&self.bytes, 8);
     }
 
     /// Above the stamps of all writes so far, and not above any later one.

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -17,9 +16,9 @@ use super::mode::Modes;
 use super::{LockMode, Owner};
 use crate::Padded;
 
-const SHARDS: usize = 1024;
+const SHARDS: usize = 4096;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
-const MAX_IDLE_CAPACITY: usize = 64;
+const MAX_IDLE_CAPACITY: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -68,10 +67,46 @@ struct Waiter {
     woken: bool,
 }
 
-type Shard = Mutex<HashTable<(u64, Lock)>>;
+/// Most shards have at most one lock, which then shares a cache line with the shard's mutex.
+#[derive(Default)]
+struct Shard {
+    first: Option<(u64, Lock)>,
+    others: HashTable<(u64, Lock)>,
+}
+
+impl Shard {
+    #[inline]
+    fn get(&mut self, key: u64) -> Option<&mut Lock> {
+        match &mut self.first {
+            Some((first, lock)) if *first == key => Some(lock),
+            _ if self.others.is_empty() => None,
+            _ => self.others.find_mut(key, |entry| entry.0 == key).map(|entry| &mut entry.1),
+        }
+    }
+
+    #[inline]
+    fn insert(&mut self, key: u64, lock: Lock) {
+        match self.first {
+            None => self.first = Some((key, lock)),
+            Some(_) => _ = self.others.insert_unique(key, (key, lock), |entry| entry.0),
+        }
+    }
+
+    #[inline]
+    fn remove(&mut self, key: u64) {
+        if self.first.take_if(|entry| entry.0 == key).is_none()
+            && let Ok(entry) = self.others.find_entry(key, |entry| entry.0 == key)
+        {
+            entry.remove();
+            if self.others.is_empty() && self.others.capacity() > MAX_IDLE_CAPACITY {
+                self.others = HashTable::new();
+            }
+        }
+    }
+}
 
 pub(super) struct Table {
-    shards: Box<[Padded<Shard>]>,
+    shards: Box<[Padded<Mutex<Shard>>]>,
 }
 
 impl Table {
@@ -91,12 +126,9 @@ impl Table {
         let Request { key, mode, session } = request;
         let bit = mode.bit(session);
         let mut shard = self.shard(key).lock();
-        let lock = match shard.entry(key, |entry| entry.0 == key, |entry| entry.0) {
-            Entry::Occupied(entry) => &mut entry.into_mut().1,
-            Entry::Vacant(entry) => {
-                entry.insert((key, Lock::Sole(owner.id, bit)));
-                return Outcome::Granted;
-            }
+        let Some(lock) = shard.get(key) else {
+            shard.insert(key, Lock::Sole(owner.id, bit));
+            return Outcome::Granted;
         };
         match lock {
             Lock::Sole(holder, modes) if *holder == owner.id => add_mode(modes, bit),
@@ -110,9 +142,10 @@ impl Table {
     /// Records a weak lock that its owner already has by the fast path.
     pub fn adopt(&self, owner: u32, key: u64, mode: LockMode) {
         let mut shard = self.shard(key).lock();
-        let entry = shard.entry(key, |entry| entry.0 == key, |entry| entry.0);
-        let entry = entry.or_insert_with(|| (key, Lock::Shared(Box::default())));
-        entry.into_mut().1.queue().grant(owner, mode.bit(false));
+        match shard.get(key) {
+            Some(lock) => _ = lock.queue().grant(owner, mode.bit(false)),
+            None => shard.insert(key, Lock::Sole(owner, mode.bit(false))),
+        }
     }
 
     #[inline]
@@ -140,12 +173,8 @@ impl Table {
 
     /// The owners that a waiter waits for: holders and, if asked, waiters that it may not pass.
     pub fn blockers(&self, owner: u32, request: Request, with_waiters: bool) -> Vec<u32> {
-        let shard = self.shard(request.key).lock();
-        let Some((_, Lock::Shared(queue))) =
-            shard.find(request.key, |entry| entry.0 == request.key)
-        else {
-            return Vec::new();
-        };
+        let mut shard = self.shard(request.key).lock();
+        let Some(Lock::Shared(queue)) = shard.get(request.key) else { return Vec::new() };
         let Some(place) = queue.place(owner) else { return Vec::new() };
         let waiters = queue.waiters_in_the_way(request.mode, if with_waiters { place } else { 0 });
         queue.holders_in_the_way(owner, request.mode).chain(waiters).collect()
@@ -154,8 +183,7 @@ impl Table {
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
         let mut shard = self.shard(key).lock();
-        let Ok(mut entry) = shard.find_entry(key, |entry| entry.0 == key) else { return };
-        let lock = &mut entry.get_mut().1;
+        let Some(lock) = shard.get(key) else { return };
         change(lock);
         let (unused, woken) = match lock {
             Lock::Sole(_, modes) => (*modes == 0, SmallVec::new()),
@@ -164,17 +192,14 @@ impl Table {
             }
         };
         if unused {
-            entry.remove();
-            if shard.len() < MAX_IDLE_CAPACITY / 8 && shard.capacity() > MAX_IDLE_CAPACITY {
-                shard.shrink_to_fit(|entry| entry.0);
-            }
+            shard.remove(key);
         }
         drop(shard);
         woken.iter().for_each(|owner| owner.wake.notify_one());
     }
 
     #[inline]
-    fn shard(&self, key: u64) -> &Shard {
+    fn shard(&self, key: u64) -> &Mutex<Shard> {
         // The table itself uses the lowest and the highest bits.
         &self.shards[(key >> 32) as usize % SHARDS]
     }

@@ -168,6 +168,7 @@ impl Transaction {
         if self.has_run_long(1) {
             self.pause().await?;
         }
+        self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
         if !self.owns(row.tree)
             && self.client.engine().locks.lock_row(self.client.owner(), wanted, wait).await?
         {
@@ -185,7 +186,7 @@ impl Transaction {
             return Ok(Newest { value, source: Source::Own });
         }
         self.refresh()?;
-        if let Some(written) = self.view.overlay().find(row) {
+        if let Some(written) = self.view.newest_write(row) {
             self.last_read.set(row, Hint::default());
             self.seen.add_commit(written.commit);
             let value = written.value.filter(|_| whole).map(Blob::from_slice);

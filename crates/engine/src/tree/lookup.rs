@@ -34,6 +34,7 @@ impl<'a> Descent<'a> {
     /// Takes in the page `next`. Says whether that was the leaf.
     #[inline]
     fn step(&mut self, page: &Page) -> Result<bool> {
+        page.expect_search();
         self.tree.check(page, self.above)?;
         self.found.lsn = self.found.lsn.max(page.lsn());
         if page.level() > 0 {
@@ -42,10 +43,8 @@ impl<'a> Descent<'a> {
             return Ok(false);
         }
         let place = page.search(0, self.key);
-        let (Ok(slot) | Err(slot)) = place;
-        let (leaf, present) = (self.next.0 as u32, place.is_ok());
-        self.found.hint = Hint { lsn: page.lsn(), leaf, slot: slot as u16, present };
-        if present {
+        self.found.hint = Hint::new(self.next, page, place);
+        if let Ok(slot) = place {
             let cell = page.cell(slot);
             self.found.value = Some(Blob::from_slice(cell.value));
             self.found.lsn = page.lsn();
@@ -74,9 +73,18 @@ pub(crate) async fn lookup(base: &Base, tree: TreeId, key: &[u8], whole: bool) -
 pub(crate) fn lookup_locked(base: &Base, tree: TreeId, key: &[u8]) -> Option<Found> {
     let mut descent = Descent::new(tree, key);
     loop {
-        let at_leaf = base.cache.peek(descent.next, |frame| {
-            if frame.reshaped > base.lsn() { None } else { descent.step(&frame.page).ok() }
-        })??;
+        let id = descent.next;
+        let at_leaf = match base.top(id) {
+            Some(page) => descent.step(page).ok()?,
+            None => base.cache.peek(id, |frame| {
+                if frame.reshaped > base.lsn() {
+                    return None;
+                }
+                let at_leaf = descent.step(&frame.page).ok();
+                base.offer_top(id, &frame.page);
+                at_leaf
+            })??,
+        };
         if at_leaf {
             return (!descent.external).then_some(descent.found);
         }

@@ -16,6 +16,8 @@ use crate::{Error, Key, Result};
 /// Past this many bytes of changes in place, pages are moved instead. New pages can go in earlier
 /// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
 const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 2;
+/// How many rows early a leaf's memory is asked for.
+const LOOK_AHEAD: usize = 6;
 
 /// The final value of one key in a batch.
 #[derive(Clone, Copy)]
@@ -24,6 +26,12 @@ pub(crate) struct Row<'a> {
     pub key: &'a [u8],
     pub value: Option<&'a [u8]>,
     pub hint: Hint,
+}
+
+pub(crate) trait AsRow {
+    fn as_row(&self) -> Row<'_>;
+    /// Asks for the memory that `as_row` needs.
+    fn expect(&self);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,16 +108,17 @@ impl<'a> Merger<'a> {
     }
 
     /// `rows` are in order of tree and key, and no key comes twice.
-    pub async fn merge<T>(&mut self, rows: &[T], as_row: fn(&T) -> Row<'_>) -> Result<()> {
+    /// Unless `large_values`, none needs to be external.
+    pub async fn merge(&mut self, rows: &[impl AsRow], large_values: bool) -> Result<()> {
         let mut references = Vec::new();
-        for row in rows {
-            let row = as_row(row);
+        for row in if large_values { rows } else { &[] } {
+            let row = row.as_row();
             if let Some(value) = row.value.filter(|value| External::is_needed(row.key, value)) {
                 let first = self.space.allocate(External::pages_for(value.len())).await?;
                 references.push(External::write(first, value, &mut self.fresh).encode());
             }
         }
-        self.merge_leaves(rows, as_row, &references).await?;
+        self.merge_leaves(rows, &references).await?;
         let mut level = 0;
         while !self.lifts.is_empty() {
             level += 1;
@@ -118,16 +127,17 @@ impl<'a> Merger<'a> {
         Ok(())
     }
 
-    async fn merge_leaves<T>(
-        &mut self,
-        rows: &[T],
-        as_row: fn(&T) -> Row<'_>,
-        references: &[[u8; 8]],
-    ) -> Result<()> {
+    async fn merge_leaves(&mut self, rows: &[impl AsRow], references: &[[u8; 8]]) -> Result<()> {
         let mut references = references.iter();
         let (mut edits, mut open) = (Vec::new(), None);
-        for row in rows {
-            let row = as_row(row);
+        let mut prefetched = false;
+        for (index, row) in rows.iter().enumerate() {
+            if !self.look_ahead(rows, index) && !std::mem::replace(&mut prefetched, true) {
+                // Leaves that were evicted since the write come back side by side.
+                let leaves = rows[index..].iter().filter_map(|row| row.as_row().hint.leaf());
+                leaves.for_each(|leaf| self.cache.prefetch(leaf));
+            }
+            let row = row.as_row();
             let cell = row.value.map(|value| match External::is_needed(row.key, value) {
                 false => Cell::new(row.key, value),
                 true => {
@@ -163,6 +173,22 @@ impl<'a> Merger<'a> {
             Some((place, key)) => self.plan_page(place, key, &edits).await,
             None => Ok(()),
         }
+    }
+
+    /// Asks for the memory of the rows after `index`. False if a leaf is not cached.
+    #[inline]
+    fn look_ahead(&self, rows: &[impl AsRow], index: usize) -> bool {
+        let hint = |distance: usize| rows.get(index + distance).map(|row| row.as_row().hint);
+        if let Some(row) = rows.get(index + 3 * LOOK_AHEAD) {
+            row.expect();
+        }
+        if let Some(leaf) = hint(2 * LOOK_AHEAD).and_then(Hint::leaf) {
+            self.cache.expect(leaf);
+        }
+        let hint = hint(LOOK_AHEAD)
+            .filter(|next| next.leaf() != hint(LOOK_AHEAD - 1).and_then(Hint::leaf));
+        hint.and_then(|hint| Some(self.cache.glance(hint.leaf()?, |page| hint.expect_change(page))))
+            != Some(false)
     }
 
     async fn merge_parents(&mut self, level: u8) -> Result<()> {

@@ -17,7 +17,7 @@ pub(crate) use external::External;
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{lookup, lookup_locked};
-pub(crate) use merge::{Merger, Row};
+pub(crate) use merge::{AsRow, Merger, Row};
 pub(crate) use plan::Records;
 pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
@@ -94,13 +94,36 @@ pub(crate) struct Hint {
     /// Zero if there is no hint.
     leaf: u32,
     slot: u16,
+    /// Where in the page the change will fall, roughly.
+    offset: u8,
     present: bool,
 }
+
+const OFFSET_UNIT: usize = ledgerline_log::PAGE_SIZE / 256;
 
 impl Hint {
     #[inline]
     pub fn leaf(self) -> Option<PageId> {
         (self.leaf != 0).then_some(PageId(self.leaf.into()))
+    }
+
+    #[inline]
+    fn new(id: PageId, page: &Page, place: Result<usize, usize>) -> Self {
+        let (Ok(slot) | Err(slot)) = place;
+        let offset = (page.heap_offset(place.ok()) / OFFSET_UNIT) as u8;
+        Self {
+            lsn: page.lsn(),
+            leaf: id.0 as u32,
+            slot: slot as u16,
+            offset,
+            present: place.is_ok(),
+        }
+    }
+
+    #[inline]
+    pub fn expect_change(self, page: &Page) {
+        let offset = usize::from(self.offset) * OFFSET_UNIT + OFFSET_UNIT / 2;
+        page.expect_change(self.slot.into(), offset, !self.present);
     }
 }
 

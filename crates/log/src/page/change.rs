@@ -116,6 +116,22 @@ pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {
 }
 
 impl Page {
+    /// Asks for the header and for the slot that `change` starts at.
+    #[inline]
+    pub fn expect_record(&self, mut change: &[u8]) {
+        let head = number(&mut change).unwrap_or(0);
+        self.expect_change(head >> KIND_BITS, 0, head % (1 << KIND_BITS) == INSERT_ONE);
+    }
+
+    /// Asks for the part of the heap that `change` starts at. Best some time after `expect_record`.
+    #[inline]
+    pub fn expect_cell(&self, mut change: &[u8]) {
+        let head = number(&mut change).unwrap_or(0);
+        let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
+        let old = kind >= REMOVE && slot < self.len();
+        self.expect_change(slot, self.heap_offset(old.then_some(slot)), false);
+    }
+
     /// Applies one record of the batch `lsn`. After an error the page is of no use.
     pub fn apply(&mut self, lsn: Lsn, mut change: &[u8]) -> Result<(), Malformed> {
         while !change.is_empty() {

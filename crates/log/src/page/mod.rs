@@ -17,7 +17,7 @@ use std::ops::Range;
 
 pub use change::{Change, sample_change, starts_afresh};
 
-use crate::{Lsn, Malformed};
+use crate::{Lsn, Malformed, prefetch};
 
 pub const PAGE_SIZE: usize = 8192;
 /// Room for cells and their slots.
@@ -31,6 +31,8 @@ const LEVEL: usize = 22;
 const FORMAT: usize = 23;
 const SLOTS: usize = 24;
 const SLOT_BYTES: usize = 2;
+/// How far the slots of a page of short rows reach.
+const USUAL_SLOT_BYTES: usize = 640;
 const CURRENT_FORMAT: u8 = 1;
 
 const BAD_PAGE: Malformed = Malformed("page");
@@ -127,22 +129,56 @@ impl Page {
 
     /// Bytes added to the heap since this cell was, which tells ascending inserts from random ones.
     pub fn age(&self, slot: usize) -> usize {
-        (self.field(SLOTS + slot * SLOT_BYTES) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
+        (self.offset(slot) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
     }
 
-    /// Binary search of the slots from `first` on, answering as [`slice::binary_search`] does.
-    #[inline]
+    /// Searches the slots from `first` on, answering as [`slice::binary_search`] does. Each round
+    /// asks for several cells at once, so a cold page costs three waits for memory instead of eight.
     pub fn search(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
+        const WAYS: usize = 8;
         let (mut low, mut high) = (first, self.len());
         while low < high {
-            let middle = (low + high) / 2;
-            match compare_keys(self.cell(middle).key, key) {
-                Ordering::Less => low = middle + 1,
-                Ordering::Equal => return Ok(middle),
-                Ordering::Greater => high = middle,
+            let (start, step) = (low, (high - low).div_ceil(WAYS + 1));
+            let pivot = |index: usize| start + index * step + step - 1;
+            let (mut left, mut right) = (0, ((high - low) / step).min(WAYS));
+            (0..right)
+                .for_each(|index| prefetch::for_reading(self.byte(self.offset(pivot(index)))));
+            while left < right {
+                let middle = (left + right) / 2;
+                let slot = pivot(middle);
+                match compare_keys(self.key(slot), key) {
+                    Ordering::Less => (left, low) = (middle + 1, slot + 1),
+                    Ordering::Equal => return Ok(slot),
+                    Ordering::Greater => (right, high) = (middle, slot),
+                }
             }
         }
         Err(low)
+    }
+
+    /// Asks for the header and the slots that most pages have.
+    #[inline]
+    pub fn expect_search(&self) {
+        prefetch::start_of(&self.0[..], USUAL_SLOT_BYTES / 64);
+    }
+
+    /// Where a change to the cell in `slot`, or else a new cell, would be in the heap.
+    #[inline]
+    pub fn heap_offset(&self, slot: Option<usize>) -> usize {
+        slot.map_or(PAGE_SIZE.saturating_sub(self.field(HEAP) + 32), |slot| self.offset(slot))
+    }
+
+    /// Asks for what a change at `slot` and near `offset` will touch.
+    #[inline]
+    pub fn expect_change(&self, slot: usize, offset: usize, inserts: bool) {
+        let slot = SLOTS + slot * SLOT_BYTES;
+        [0, offset, offset + 31].into_iter().for_each(|at| prefetch::for_writing(self.byte(at)));
+        match inserts {
+            true => (slot..=slot.max(USUAL_SLOT_BYTES))
+                .step_by(64)
+                .for_each(|at| prefetch::for_writing(self.byte(at))),
+            false => prefetch::for_reading(self.byte(slot)),
+        }
     }
 
     /// Verifies that the header adds up and that every slot holds a cell.
@@ -167,6 +203,25 @@ impl Page {
         if sound { Ok(()) } else { Err(BAD_PAGE) }
     }
 
+    /// Cheaper than `cell`, for the usual lengths.
+    #[inline(always)]
+    fn key(&self, slot: usize) -> &[u8] {
+        match self.0.get(self.offset(slot)..) {
+            Some(&[key @ ..0x80, ..0x80, ref rest @ ..]) => &rest[..key.into()],
+            _ => self.cell(slot).key,
+        }
+    }
+
+    #[inline(always)]
+    fn offset(&self, slot: usize) -> usize {
+        self.field(SLOTS + slot * SLOT_BYTES)
+    }
+
+    #[inline(always)]
+    fn byte(&self, at: usize) -> &u8 {
+        &self.0[at % PAGE_SIZE]
+    }
+
     #[inline]
     fn field(&self, at: usize) -> usize {
         usize::from(u16::from_le_bytes([self.0[at], self.0[at + 1]]))
@@ -177,7 +232,7 @@ impl Page {
         if slot >= self.len().min(CAPACITY / SLOT_BYTES) {
             return None;
         }
-        let start = self.field(SLOTS + slot * SLOT_BYTES);
+        let start = self.offset(slot);
         let mut at = start;
         let mut length = || {
             let low = usize::from(*self.0.get(at)?);
@@ -195,7 +250,7 @@ impl Page {
 }
 
 /// The order of byte strings. For short keys whole words beat a call of `memcmp`.
-#[inline]
+#[inline(always)]
 pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
     if left.len() > 32 {
         return left.cmp(right);

@@ -107,6 +107,20 @@ proptest! {
 }
 
 #[test]
+fn search_finds_every_key_and_every_gap() {
+    let (mut page, mut keys) = (Page::zeroed(), Vec::new());
+    for count in 0..200u16 {
+        for key in (0..=count * 2).map(u16::to_be_bytes) {
+            assert_eq!(page.search(0, &key), keys.binary_search(&key));
+        }
+        let (key, mut change) = ((count * 2 + 1).to_be_bytes(), Vec::new());
+        Change(&mut change).insert(count.into(), [Cell::new(&key, &[])].into_iter());
+        page.apply(Lsn(1), &change).unwrap();
+        keys.push(key);
+    }
+}
+
+#[test]
 fn a_change_that_starts_afresh_ignores_the_old_page() {
     let change = sample_change(true, b"new");
     assert!(starts_afresh(&change) && !starts_afresh(&sample_change(false, b"new")));
