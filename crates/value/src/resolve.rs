@@ -47,7 +47,7 @@ pub fn resolve_function<'a, T>(
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
     args: &[Type],
 ) -> Result<Resolved<T>> {
-    let mut candidates = narrow(distinct(candidates, args.len()), args, args);
+    let mut candidates = narrow(distinct(name, candidates, args.len())?, args, args);
     if let (Some(chosen), true) = (candidates.pop(), candidates.is_empty()) {
         return instantiate(chosen, args);
     }
@@ -65,7 +65,7 @@ pub fn resolve_operator<'a, T>(
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
     args: &[Type],
 ) -> Result<Resolved<T>> {
-    let candidates = distinct(candidates, args.len());
+    let candidates = distinct(name, candidates, args.len())?;
     let mut candidates = match args {
         [known, Type::Unknown] | [Type::Unknown, known] => {
             narrow(candidates, args, &[known.clone(), known.clone()])
@@ -97,11 +97,16 @@ fn ambiguous(what: &str, message: String) -> SqlError {
 
 /// The candidates that take `count` arguments and are not hidden by another.
 fn distinct<'a, T>(
+    name: &str,
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
     count: usize,
-) -> Candidates<'a, T> {
+) -> Result<Candidates<'a, T>> {
+    let mut candidates = candidates.into_iter().peekable();
+    if candidates.peek().is_none() && crate::builtin::is_missing(name) {
+        return Err(SqlError::unsupported(name));
+    }
     let mut kept: Candidates<T> = Vec::new();
-    for (target, new) in candidates.into_iter().filter(|(_, signature)| signature.takes(count)) {
+    for (target, new) in candidates.filter(|(_, signature)| signature.takes(count)) {
         let same = |old: &Signature| (0..count).all(|index| old.param(index) == new.param(index));
         match kept.iter_mut().find(|(_, old)| same(old)) {
             Some(old) if old.1.variadic && !new.variadic => *old = (target, new),
@@ -109,7 +114,7 @@ fn distinct<'a, T>(
             _ => kept.push((target, new)),
         }
     }
-    kept
+    Ok(kept)
 }
 
 /// The best candidates: one, unless the call is impossible or ambiguous.

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Volatility, bail, builtin,
-    error, resolve_function,
+    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Value, Volatility, bail,
+    builtin, error, resolve_function,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FuncCall, Node};
@@ -46,6 +46,21 @@ fn match_parameters(
     (count <= inputs.len() && left_out.all(|(_, input)| input.default.is_some())).then_some(order)
 }
 
+/// `enum_first`, `enum_last` and `enum_range`, which look only at their argument's type.
+fn enum_labels(name: &str, args: &[Expr]) -> Result<Option<Expr>> {
+    let Some(ty @ Type::Enum(definition)) = args.first().map(|arg| &arg.ty) else {
+        return Ok(None);
+    };
+    let mut labels = definition.labels.iter().cloned().map(Value::Enum);
+    Ok(Some(match (name, args.len()) {
+        ("enum_first", 1) => Expr::constant(labels.next(), ty.clone()),
+        ("enum_last", 1) => Expr::constant(labels.next_back(), ty.clone()),
+        ("enum_range", 1) => Expr::constant(Value::array(labels), ty.clone().array()),
+        ("enum_range", 2) => return Err(SqlError::unsupported("enum_range between two labels")),
+        _ => return Ok(None),
+    }))
+}
+
 fn row_type(columns: &Arc<[Field]>, declared: Type) -> Type {
     if columns.len() > 1 { Type::record_of(columns.clone()) } else { declared }
 }
@@ -81,6 +96,10 @@ impl Binder<'_> {
             let oid = Expr::constant(arg.ty.oid(), Type::Oid);
             let ty = self.coerce(oid, &Type::RegType, Coercion::Explicit)?;
             return Ok(Expr::new(Kind::Let, vec![args.remove(0), ty], Type::RegType));
+        }
+        if is_builtin && let Some(labels) = enum_labels(name, &args)? {
+            let ty = labels.ty.clone();
+            return Ok(Expr::new(Kind::Let, vec![args.remove(0), labels], ty));
         }
         if call.agg_within_group {
             if !is_ordered_set(name) {

@@ -187,11 +187,11 @@ impl Binder<'_> {
             _ => self.expr(arg)?,
         };
         if let (Kind::Const(Value::Text(text)), Type::Unknown, Type::Interval) =
-            (&mut arg.kind, &arg.ty, &ty)
-            && let Some(unit) = naming::last_interval_field(typmod)
-            && text.trim().parse::<f64>().is_ok()
+            (&arg.kind, &arg.ty, &ty)
         {
-            *text = format!("{text} {unit}").into();
+            let interval = wire::parse_literal(&self.cx.env, &ty, typmod, text)
+                .map_err(|error| error.at(arg.location))?;
+            arg = Expr::constant(interval, Type::Interval).at(arg.location);
         }
         let from = arg.ty.clone();
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {

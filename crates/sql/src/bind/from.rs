@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Field, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
 
@@ -281,12 +281,19 @@ impl Binder<'_> {
             }
             (false, true) => Ok(()),
             (true, false) => {
+                let mut typmods = Vec::new();
                 let fields = each!(definitions, ColumnDef).map(|column| {
-                    let (ty, _) =
+                    let (ty, typmod) =
                         self.cx.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
+                    typmods.push(typmod.into());
                     Ok(Field { name: column.colname.clone(), ty })
                 });
-                call.ty = Type::record_of(fields.collect::<Result<Vec<_>>>()?);
+                let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;
+                call.ty = Type::record_of(fields.clone());
+                if let Kind::Call(_) = call.kind {
+                    // A built-in sees only its arguments.
+                    call.args.push(Expr::constant(Value::record(fields, typmods), Type::Record));
+                }
                 Ok(())
             }
         }

@@ -125,11 +125,3 @@ fn name_of(node: &Node) -> Option<(&str, bool)> {
         _ => None,
     }
 }
-
-/// The unit of a bare number in `interval '1' day`, from the type's modifier.
-pub(super) fn last_interval_field(typmod: i32) -> Option<&'static str> {
-    let fields =
-        [(12, "second"), (11, "minute"), (10, "hour"), (3, "day"), (1, "month"), (2, "year")];
-    let found = fields.into_iter().find(|(bit, _)| typmod >= 0 && typmod >> 16 & 1 << bit != 0);
-    found.map(|(_, unit)| unit)
-}

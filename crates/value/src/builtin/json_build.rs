@@ -2,7 +2,7 @@
 
 use super::{Args, Registry};
 use crate::json::{self, Edit, Quoted};
-use crate::{Context, Jsonb, Result, Value, bail};
+use crate::{Context, Dimension, Jsonb, Result, Value, bail};
 
 pub(super) fn register(r: &mut Registry) {
     for (name, ty) in
@@ -20,6 +20,15 @@ pub(super) fn register(r: &mut Registry) {
         .takes_nulls()
         .stable();
     r.scalar("jsonb_build_object(any...?) jsonb", jsonb_object).takes_nulls().stable();
+
+    for params in ["text[]", "text[], text[]"] {
+        r.scalar(format!("json_object({params}) json"), |cx, a| {
+            json_object(cx, &keys_and_values(a)?, ["{", "}"])
+        });
+        r.scalar(format!("jsonb_object({params}) jsonb"), |cx, a| {
+            jsonb_object(cx, &keys_and_values(a)?)
+        });
+    }
 
     r.scalar("||(jsonb, jsonb) jsonb", |_, a| {
         a.jsonb(0)?.concat(a.jsonb(1)?).bounded().map(Value::from)
@@ -96,6 +105,31 @@ pub(crate) fn jsonb_object(context: &Context, flat: &[Value]) -> Result<Value> {
         Ok((json::key_text(context, key)?.into(), json::from_value(context, value)?))
     };
     Jsonb::object(pairs(flat)?.iter().map(pair).collect::<Result<_>>()?).bounded().map(Value::from)
+}
+
+/// From one array of alternating keys and values, or from an array of each.
+fn keys_and_values(args: &[Value]) -> Result<Vec<Value>> {
+    let first = args.array(0)?;
+    let flat = match (first.dimensions(), args.get(1).and_then(Value::as_array)) {
+        ([] | [_] | [_, Dimension { length: 2, .. }], None) if first.items().len() % 2 == 0 => {
+            first.items().to_vec()
+        }
+        ([] | [_], Some(values))
+            if values.dimensions().len() < 2 && values.items().len() == first.items().len() =>
+        {
+            first
+                .items()
+                .iter()
+                .zip(values.items())
+                .flat_map(|(key, value)| [key.clone(), value.clone()])
+                .collect()
+        }
+        _ => bail!(ARRAY_SUBSCRIPT_ERROR, "keys and values do not pair up"),
+    };
+    if flat.iter().step_by(2).any(Value::is_null) {
+        bail!(NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+    }
+    Ok(flat)
 }
 
 fn path(args: &[Value]) -> Result<&[Value]> {

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use super::series::rows;
 use super::{Args, Registry, Rows};
 use crate::json::Raw;
-use crate::{Field, Jsonb, Result, Text, Type, Value, bail};
+use crate::{Context, Field, Jsonb, Result, SqlError, Text, Type, Value, apply_typmod, bail, wire};
 
 /// One value within a document of either type.
 #[derive(Clone, Copy)]
@@ -96,6 +96,18 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("{ty}_array_length({ty}) int4"), |_, a| {
             Ok((Node::root(a)?.members("array")?.len() as i64).into())
         });
+        r.scalar(format!("{ty}_to_record({ty}) record"), |cx, a| {
+            to_record(cx, Node::root(a)?, a.get(1))
+        })
+        .stable();
+        r.set(format!("{ty}_to_recordset({ty}) record"), |cx, a| {
+            let objects = Node::root(a)?.members("array")?.into_iter();
+            objects
+                .map(|(_, object)| to_record(cx, object, a.get(1)))
+                .collect::<Result<_>>()
+                .map(rows)
+        })
+        .stable();
         r.set(format!("{ty}_object_keys({ty}) text"), |_, a| {
             Ok(rows(
                 Node::root(a)?.members("object")?.into_iter().map(|(key, _)| key.into()).collect(),
@@ -151,6 +163,45 @@ fn each<const AS_TEXT: bool>(object: Node) -> Result<Rows> {
         Ok(Value::record(fields.clone(), vec![key.into(), output::<AS_TEXT>(Some(node))?]))
     };
     object.members("object")?.into_iter().map(pair).collect::<Result<_>>().map(rows)
+}
+
+/// The binder adds `shape` from the query's list of columns: a record of each one's type modifier.
+fn to_record(context: &Context, object: Node, shape: Option<&Value>) -> Result<Value> {
+    let Some(shape) = shape.and_then(Value::as_record) else {
+        bail!(FEATURE_NOT_SUPPORTED, "could not determine the row type of the result");
+    };
+    let members = object.members("object")?;
+    let values = shape.fields.iter().enumerate().map(|(index, field)| {
+        let Some((_, node)) = members.iter().rfind(|(key, _)| *key == field.name) else {
+            return Ok(Value::Null);
+        };
+        apply_typmod(
+            to_type(context, *node, &field.ty)?,
+            &field.ty,
+            shape.values.int(index)? as i32,
+            false,
+        )
+    });
+    Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
+}
+
+fn to_type(context: &Context, node: Node, ty: &Type) -> Result<Value> {
+    let text = match (node.kind(), ty) {
+        ("null", _) => return Ok(Value::Null),
+        ("object", Type::Composite(_)) => {
+            return Err(SqlError::unsupported("a nested record from JSON"));
+        }
+        ("array", Type::Array(element)) => {
+            let items = node.members("array")?.into_iter().map(|(_, item)| match item.kind() {
+                "array" => Err(SqlError::unsupported("a multidimensional array from JSON")),
+                _ => to_type(context, item, element),
+            });
+            return items.collect::<Result<Vec<_>>>().map(Value::array);
+        }
+        (_, Type::Json | Type::Jsonb) => output::<false>(Some(node))?,
+        _ => output::<true>(Some(node))?,
+    };
+    wire::parse_text(context, ty, &wire::to_text(context, &text))
 }
 
 fn presence(args: &[Value]) -> Result<impl Iterator<Item = bool>> {

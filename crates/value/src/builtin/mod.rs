@@ -13,6 +13,7 @@ mod format;
 mod integer;
 mod json_build;
 mod json_read;
+mod missing;
 mod number_format;
 mod pattern;
 mod regex;
@@ -32,6 +33,7 @@ pub use format::{quote_ident, quote_literal};
 pub use integer::IntOp;
 pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
+pub(crate) use missing::is_missing;
 pub(crate) use registry::Registry;
 
 use crate::{Aggregate, Context, Field, Resolved, Result, Signature, Type, Value};

@@ -36,6 +36,9 @@ pub(super) fn register(r: &mut Registry) {
         first_group(a.str(0)?, &similar_to_regex(a.str(1)?, escape_char(a.str(2)?)?)?)
     });
     r.scalar("regexp_like(text, text, text?) bool", |_, a| Ok(once(a)?.is_match(a.str(0)?).into()));
+    r.scalar("regexp_substr(text, text) text", |_, a| {
+        Ok(once(a)?.find(a.str(0)?).map(|found| found.as_str()).into())
+    });
     r.scalar("regexp_count(text, text) int4", |_, a| {
         Ok((matches(&*once(a)?, a.str(0)?).count() as i64).into())
     });

@@ -40,6 +40,20 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("overlaps({ty}, {ty}, {ty}, {ty}) bool"), |_, a| Ok(overlaps(a)))
             .takes_nulls();
     }
+    for ty in ["time", "timestamp", "timestamptz"] {
+        for ends in [["interval", "interval"], ["interval", ty], [ty, "interval"]] {
+            r.scalar(format!("overlaps({ty}, {}, {ty}, {}) bool", ends[0], ends[1]), |cx, a| {
+                let end = |start: &Value, end: &Value| match end {
+                    Value::Interval(_) if start.is_null() => Ok(Value::Null),
+                    Value::Interval(length) => shift(&cx.time_zone, start, *length),
+                    _ => Ok(end.clone()),
+                };
+                Ok(overlaps(&[a[0].clone(), end(&a[0], &a[1])?, a[2].clone(), end(&a[2], &a[3])?]))
+            })
+            .takes_nulls()
+            .stable();
+        }
+    }
     r.scalar("overlaps(time, time, time, time) bool", |_, a| Ok(overlaps(a))).takes_nulls();
     r.scalar("justify_hours(interval) interval", |_, a| {
         a.interval(0)?.justify_hours().map(Value::from)

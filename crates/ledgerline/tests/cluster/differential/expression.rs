@@ -55,7 +55,7 @@ impl Expressions {
             .filter(|f| {
                 !matches!(f.body, Body::Aggregate(_)) && f.volatility != Volatility::Volatile
             })
-            .filter(|f| !INEXACT.contains(&f.name))
+            .filter(|f| !INEXACT.contains(&f.name) && f.signature.returns != Type::Record)
             .filter(|f| !OF_THE_CLOCK.contains(&f.name) && f.signature.params.iter().all(can_make))
             .collect();
         builtins.sort_by_cached_key(|f| format!("{} {:?}", f.name, f.signature));
