@@ -133,13 +133,18 @@ impl Process {
         // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
         // is registered only once it exists, or a new volume could be laid out on one that never will.
         if let Some((id, _)) = condemned {
-            self.register(&key, id, Some(id)).await?;
+            let sentence = |entry: Option<Registration>| {
+                let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
+                entry.condemned.push(id);
+                Some(entry)
+            };
+            self.ask(|| meta::update(&*self.meta, &key, sentence)).await?;
         }
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
             None => self.format(cluster, NodeId(host.random()), volume.as_ref()).await?,
         };
-        let boot = self.register(&key, identity.id, None).await?;
+        let boot = self.register(&key, identity.id).await?;
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, node) = self.assemble(identity, loaded, boot).await?;
@@ -215,24 +220,19 @@ impl Process {
     }
 
     /// Returns the number of this boot.
-    async fn register(
-        &self,
-        key: &str,
-        id: NodeId,
-        condemned: Option<NodeId>,
-    ) -> Result<u64, StartError> {
+    async fn register(&self, key: &str, id: NodeId) -> Result<u64, StartError> {
         let config = &self.config;
         let next = |old: Option<Registration>| {
-            let (boot, mut verdicts, draining) =
+            let (boot, condemned, draining) =
                 old.map(|old| (old.boot, old.condemned, old.draining)).unwrap_or_default();
-            verdicts.extend(condemned.filter(|id| !verdicts.contains(id)));
+
             Some(Registration {
                 id,
                 zone: config.zone.clone(),
                 address: config.advertise.clone(),
                 http_address: config.http_address.clone(),
                 boot: boot + 1,
-                condemned: verdicts,
+                condemned,
                 draining,
                 vouched_boot: None,
             })

@@ -7,8 +7,8 @@ mod link;
 mod network;
 mod runtime;
 mod timer;
-mod uncached;
 mod tls;
+mod uncached;
 
 use std::sync::Arc;
 
