@@ -76,6 +76,8 @@ pub struct World {
     pub bystander: Arc<dyn Store>,
     pub(crate) rule: Mutex<Option<Rule>>,
     pub write_fault: Mutex<Option<WriteFault>>,
+    /// Nodes of which no progress is demanded.
+    pub(crate) excused: Mutex<Vec<Node>>,
     referee: Mutex<Referee>,
     /// Of every process that has run.
     metrics: Mutex<Vec<Metrics>>,
@@ -100,6 +102,7 @@ impl Cluster {
             bystander_host: host,
             rule: Mutex::default(),
             write_fault: Mutex::default(),
+            excused: Mutex::default(),
             referee: Mutex::default(),
             metrics: Mutex::default(),
             nodes: RwLock::new(vec![bystander]),

@@ -13,7 +13,7 @@ use ledgerline_volume::status::Role;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::cluster::{Above, Kind, World};
+use crate::cluster::{Above, Kind, Node, World};
 use crate::plan::Load;
 use crate::workload::{COMMITS, Workloads};
 
@@ -33,11 +33,16 @@ impl World {
         }
     }
 
+    pub(crate) fn excuse(&self, nodes: &[Node]) {
+        *self.excused.lock() = nodes.to_vec();
+    }
+
     /// There is a writer, and every database node that runs would answer a query.
     pub fn is_serving(&self) -> bool {
-        let mut statuses =
-            self.of_kind(Kind::Database).into_iter().filter_map(|node| node.status());
-        self.writer().is_some() && statuses.all(|status| status.serving)
+        let expected = |node: &Node| !self.excused.lock().contains(node);
+        let databases = self.of_kind(Kind::Database).into_iter().filter(expected);
+        self.writer().as_ref().is_some_and(expected)
+            && databases.filter_map(|node| node.status()).all(|status| status.serving)
     }
 
     pub async fn demand_progress(&self) {
@@ -104,7 +109,7 @@ impl World {
 
     /// What the nodes say of themselves.
     pub fn describe(&self) -> String {
-        let describe = |node: crate::cluster::Node| {
+        let describe = |node: Node| {
             let Some(status) = node.status() else {
                 let why = node.halted().unwrap_or_else(|| "down".into());
                 return (!node.is_running()).then(|| format!("{node:?}: {why}"));

@@ -104,6 +104,7 @@ impl Plan {
             plan.nodes_by_zone = if huge { [334, 333, 333] } else { [*rng.pick(&[4, 9, 26]); 3] };
             plan.databases = *rng.pick(&[3, 16]);
             (plan.groups, plan.fan_out) = (400, FanOut::Auto);
+            (plan.limits.journal_bytes, plan.limits.queue_bytes) = (16 << 20, 16 << 20);
             plan.chaos = plan.chaos.min(Duration::from_secs(8));
             if let Load::Pages(pages) = &mut plan.load {
                 *pages = 1600;
@@ -125,6 +126,8 @@ const PAGES_CHANCE: f64 = 0.4;
 fn draw_limits(rng: &mut Rng) -> Limits {
     let tiny = Limits::tiny();
     Limits {
+        journal_bytes: tiny.journal_bytes >> rng.below(5),
+        queue_bytes: tiny.queue_bytes >> (4 * rng.below(2)),
         flush_bytes: tiny.flush_bytes << rng.below(3),
         flush_age: tiny.flush_age * *rng.pick(&[1, 1, 10]),
         held_bytes: tiny.held_bytes >> (4 * rng.below(2)),

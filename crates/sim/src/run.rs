@@ -83,17 +83,16 @@ async fn phases(chaos: &Chaos) {
     }
     chaos.rage().await;
 
-    let absent = choose_absentees(chaos, &mut rng);
-    say(&format!("HEALED, but for {absent:?}"));
-    for node in &absent {
-        chaos.keep_down(node);
-        node.power_off();
-    }
+    let (absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
+    say(&format!("HEALED, but for {absent:?}: {absence:?}"));
+    world.excuse(&absent);
+    absent.iter().for_each(|node| absence.begin(chaos, node));
     world.demand_progress().await;
 
     say("HEALED entirely");
     world.sim.set_scheduling(Scheduling::default());
-    absent.iter().for_each(|node| chaos.let_up(node));
+    absent.iter().for_each(|node| absence.end(chaos, node));
+    world.excuse(&[]);
     world.demand_progress().await;
     world.workloads.stop();
     world.demand_six_copies().await;
@@ -111,6 +110,43 @@ async fn phases(chaos: &Chaos) {
         world.demand_six_copies().await;
     }
     world.demand_all_data().await;
+}
+
+/// How the nodes that are not healed at first stay away.
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    PoweredOff,
+    Paused,
+    /// They go on talking, and hear nothing.
+    Deaf,
+    Mute,
+}
+
+impl Absence {
+    const ALL: [Self; 4] = [Self::PoweredOff, Self::Paused, Self::Deaf, Self::Mute];
+
+    fn begin(self, chaos: &Chaos, node: &Node) {
+        let (net, others) = (chaos.world.sim.net(), chaos.world.all());
+        match self {
+            Self::PoweredOff => {
+                chaos.keep_down(node);
+                node.power_off();
+            }
+            Self::Paused => node.pause(),
+            Self::Deaf => others.iter().for_each(|other| net.cut(other.id(), node.id())),
+            Self::Mute => others.iter().for_each(|other| net.cut(node.id(), other.id())),
+        }
+    }
+
+    fn end(self, chaos: &Chaos, node: &Node) {
+        let (net, others) = (chaos.world.sim.net(), chaos.world.all());
+        match self {
+            Self::PoweredOff => chaos.let_up(node),
+            Self::Paused => node.resume(),
+            Self::Deaf => others.iter().for_each(|other| net.mend(other.id(), node.id())),
+            Self::Mute => others.iter().for_each(|other| net.mend(node.id(), other.id())),
+        }
+    }
 }
 
 /// Nodes without which commits must still go on: a zone or two storage nodes, as far as the disks

@@ -14,6 +14,7 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select;
 use ledgerline_engine::{Engine, Error, Result};
 use ledgerline_host::BoxFuture;
 use ledgerline_simhost::Rng;
@@ -95,12 +96,14 @@ impl Workloads {
             loop {
                 workloads.think(&world, &mut session.rng, 2).await;
                 let workload = session.rng.pick(&workloads.chosen);
-                let outcome = if session.wants_to_write() {
-                    workload.write(&mut session).await
+                let interruption = session.interruption();
+                let request = if session.wants_to_write() {
+                    workload.write(&mut session)
                 } else {
                     let everything = session.rng.chance(0.03);
-                    workload.read(&mut session, everything).await
+                    workload.read(&mut session, everything)
                 };
+                let outcome = select(request, interruption).await.factor_first().0;
                 outcome.unwrap_or_else(|error| note_error(&world, error));
             }
         });

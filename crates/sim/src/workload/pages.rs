@@ -18,7 +18,7 @@ use crate::plan::Load;
 /// The load keeps to this many batches in flight, as the engine keeps to its bound (R3).
 const MAX_IN_FLIGHT: u64 = 12;
 const MAX_RECORD_BYTES: usize = 3000;
-const MAX_BATCH_BYTES: usize = 40_000;
+const MAX_BATCH_BYTES: u64 = 40_000;
 /// The volume grows by this many pages with each batch, up to the plan's number.
 const PAGES_PER_BATCH: u64 = 4;
 
@@ -97,12 +97,15 @@ impl PageClient {
 
     async fn keep_writing(self: Arc<Self>, limit: u64) {
         let mut rng = self.world.sim.rng();
+        // All that is in flight must fit well within a journal.
+        let batch_bytes =
+            MAX_BATCH_BYTES.min(self.world.plan.limits.journal_bytes / 3 / MAX_IN_FLIGHT) as usize;
         loop {
             self.world.workloads.think(&self.world, &mut rng, 4).await;
             if self.state.lock().term.as_ref().is_some_and(|term| term.in_flight < MAX_IN_FLIGHT) {
                 let in_use = self.pages_in_use(limit);
                 let records = *rng.pick(&[1, 1, 2, 3, 8, self.world.plan.groups as usize]);
-                let bytes = MAX_RECORD_BYTES.min(MAX_BATCH_BYTES / records) >> rng.below(9);
+                let bytes = MAX_RECORD_BYTES.min(batch_bytes / records) >> rng.below(9);
                 self.append((0..records).map(|_| rng.range(0..in_use)), bytes);
             }
         }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_engine::{
     Client, Direction, Engine, Error, Isolation, Result, Role, Snapshot, Transaction, TreeId,
 };
+use ledgerline_host::BoxFuture;
 use ledgerline_simhost::Rng;
 
 use crate::cluster::World;
@@ -22,6 +24,8 @@ pub(super) struct Session {
     pub world: Arc<World>,
     pub client: Client,
     pub rng: Rng,
+    /// A commit's future must not be dropped.
+    committing: Arc<AtomicBool>,
     /// For each workload, a measure of the latest state that this connection has been shown.
     pub shown: BTreeMap<&'static str, u64>,
 }
@@ -51,6 +55,7 @@ impl Session {
             world: world.clone(),
             client: engine.connect(0),
             rng: world.sim.rng(),
+            committing: Arc::default(),
             shown: BTreeMap::new(),
         }
     }
@@ -62,6 +67,27 @@ impl Session {
     /// Mostly on the writer; now and then elsewhere, to be refused.
     pub fn wants_to_write(&mut self) -> bool {
         self.rng.chance(if self.client.engine().role() == Role::Writer { 0.75 } else { 0.02 })
+    }
+
+    /// Runs beside the next request, which it sometimes cancels, or ends as a lost connection does.
+    pub fn interruption(&mut self) -> BoxFuture<'static, Result<()>> {
+        self.client.clear_cancel();
+        self.committing.store(false, Relaxed);
+        let patience = self.rng.any_scale(Duration::from_millis(50));
+        self.client.set_lock_timeout(self.rng.chance(0.05).then_some(patience));
+        if self.rng.chance(0.9) {
+            return Box::pin(std::future::pending());
+        }
+        let (client, committing) = (self.client.clone(), self.committing.clone());
+        let (timer, hangs_up) = (self.world.sim.sleep(patience), self.rng.chance(0.5));
+        Box::pin(async move {
+            timer.await;
+            if hangs_up && !committing.load(Relaxed) {
+                return Err(Error::Cancelled);
+            }
+            client.cancel();
+            std::future::pending().await
+        })
     }
 
     pub fn begin(&mut self) -> Transaction {
@@ -86,6 +112,7 @@ impl Session {
     }
 
     pub async fn commit(&mut self, transaction: Transaction) -> Verdict {
+        self.committing.store(true, Relaxed);
         let verdict = match transaction.commit().await {
             Ok(ticket) => match ticket.wait().await {
                 Ok(()) => Verdict::Committed,

@@ -86,7 +86,8 @@ impl Fleet {
     /// Of the node's present process.
     pub fn metric(&self, node: usize, name: &str) -> u64 {
         let text = self.machines[node].process().unwrap().host().metrics.render();
-        let samples = text.lines().filter_map(|line| line.strip_prefix("ledgerline_")?.split_once(' '));
+        let samples =
+            text.lines().filter_map(|line| line.strip_prefix("ledgerline_")?.split_once(' '));
         let mut named = samples.filter(|(series, _)| series.trim_end_matches("_total") == name);
         named.next().unwrap().1.parse().unwrap()
     }
