@@ -109,18 +109,20 @@ async fn sqlalchemy_reflects_a_schema_and_uses_it() {
 }
 
 /// A dump, less the lines that differ between any two runs or servers.
-async fn dump(dsn: &str) -> String {
-    let text = succeed(Command::new("pg_dump").arg(dsn)).await;
+async fn dump(dsn: &str, flags: &[&str]) -> String {
+    let text = succeed(Command::new("pg_dump").args(flags).arg(dsn)).await;
     let varies = |line: &&str| {
         ["\\restrict ", "\\unrestrict ", "-- Dumped "].iter().any(|start| line.starts_with(start))
     };
     text.lines().filter(|line| !varies(line)).map(|line| format!("{line}\n")).collect()
 }
 
-async fn restore(pair: &Pair, dump: &str, dsn: &str) {
-    let path = pair.cluster.site.path("dump.sql");
-    std::fs::write(&path, dump).unwrap();
-    succeed(&mut strict_psql(dsn, &path)).await;
+impl Pair {
+    async fn copy(&self, from: &str, to: &str) {
+        let path = self.cluster.site.path("dump.sql");
+        std::fs::write(&path, dump(from, &[]).await).unwrap();
+        succeed(&mut strict_psql(to, &path)).await;
+    }
 }
 
 #[tokio::test]
@@ -129,17 +131,16 @@ async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
     let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);
     succeed(&mut strict_psql(original, &file("shop.sql"))).await;
     succeed(pair.cluster.psql().args(["-c", "CREATE ROLE clerk"])).await;
-    let first = dump(original).await;
-    restore(&pair, &first, cluster).await;
+    pair.copy(original, cluster).await;
+    let back = pair.postgres.create_database("back").await;
+    pair.copy(cluster, &back).await;
 
-    succeed(Command::new("psql").args(["-X", original, "-c", "CREATE DATABASE back"])).await;
-    let back = format!("{}back", original.strip_suffix("ledgerline").unwrap());
-    restore(&pair, &dump(cluster).await, &back).await;
-
-    // PostgreSQL itself respells some expressions when it reads its own dump, so that is the match.
-    succeed(Command::new("psql").args(["-X", original, "-c", "CREATE DATABASE direct"])).await;
-    let direct = format!("{}direct", original.strip_suffix("ledgerline").unwrap());
-    restore(&pair, &first, &direct).await;
-    assert_same(&dump(&direct).await, &dump(&back).await);
-    pair.agree(|dsn| transcript(dsn, &file("contents.sql"))).await;
+    // PostgreSQL respells some expressions when it reads its own dump, so that is the one to match.
+    let direct = pair.postgres.create_database("direct").await;
+    pair.copy(original, &direct).await;
+    assert_same(&dump(&direct, &["--schema-only"]).await, &dump(&back, &["--schema-only"]).await);
+    let contents = async |dsn| succeed(&mut transcript(dsn, &file("contents.sql"))).await;
+    let expected = contents(original).await;
+    assert_same(&expected, &contents(cluster).await);
+    assert_same(&expected, &contents(&back).await);
 }

@@ -314,6 +314,14 @@ impl Binder<'_> {
             }
             return Ok(value);
         }
+        // A `name` is an array of `"char"` from 0, which is how pg_dump tells array types.
+        if let (Type::Name, [indices], false) = (&value.ty, subscripts, is_slice) {
+            let one = || Expr::constant(1, Type::Int4);
+            let at = self.array_subscript(required(&indices.uidx)?)?;
+            let from = self.operator("+", vec![at, one()])?;
+            let letter = self.plain_call("pg_catalog", "substr", vec![value, from, one()], &[])?;
+            return self.coerce(letter, &Type::Char, Coercion::Explicit);
+        }
         let Some(element) = value.ty.element().cloned() else {
             bail!(
                 DATATYPE_MISMATCH,

@@ -102,6 +102,12 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Checks no privileges on tables, for a plan that will not be run.
+    pub fn describing(mut self) -> Binder<'a> {
+        self.reader = None;
+        self
+    }
+
     /// Checks no privileges.
     pub fn trusted(mut self) -> Binder<'a> {
         (self.reader, self.path) = (None, stored::path());

@@ -35,6 +35,8 @@ pub use ledgerline_value::Oid;
 
 // Tools know these by number, so they are PostgreSQL's.
 pub const BOOTSTRAP_SUPERUSER: Oid = 10;
+/// `pg_database_owner`, whose one member is whoever owns the database.
+pub const DATABASE_OWNER: Oid = 6171;
 pub const PG_CATALOG: Oid = 11;
 pub const PUBLIC_SCHEMA: Oid = 2200;
 pub const INFORMATION_SCHEMA: Oid = 13000;

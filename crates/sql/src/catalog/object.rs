@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Acl, BOOTSTRAP_SUPERUSER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA,
-    Privileges, Relation, Role, Secured,
+    Acl, DATABASE_OWNER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
+    Relation, Role, Secured,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Schema {
 impl Schema {
     /// `public`, as a new volume has it.
     pub fn public() -> Schema {
-        let owner = BOOTSTRAP_SUPERUSER;
+        let owner = DATABASE_OWNER;
         Schema {
             oid: PUBLIC_SCHEMA,
             name: "public".into(),

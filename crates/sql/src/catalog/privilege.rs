@@ -270,7 +270,7 @@ impl Catalog {
         let mut seen = vec![role];
         let mut next = 0;
         while let Some(&oid) = seen.get(next) {
-            if oid == other {
+            if oid == other || other == super::DATABASE_OWNER && oid == self.database().owner {
                 return true;
             }
             next += 1;

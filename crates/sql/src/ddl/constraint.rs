@@ -205,13 +205,13 @@ async fn add_foreign_key(
     if parent.table().is_none() {
         bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);
     }
-    cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
-    cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
 
     let role = "referenced in foreign key constraint";
     let columns = column_ids(table, &constraint.fk_attrs, role)?;
     let (parent_index, parent_columns) =
         referenced_key(&parent, column_ids(&parent, &constraint.pk_attrs, role)?)?;
+    cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
+    cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
     if columns.len() != parent_columns.len() {
         let message = "number of referencing and referenced columns for foreign key disagree";
         bail!(INVALID_FOREIGN_KEY, "{message}");

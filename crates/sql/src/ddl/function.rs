@@ -61,10 +61,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateFunctionStmt) -> 
     }
     // Saved first, since its body may call it.
     cx.save(function.clone()).await?;
-    if cx.session.settings.is_on("check_function_bodies") {
-        crate::routine::validate(cx, &function)?;
-    }
-    Ok(())
+    crate::routine::validate(cx, &function)
 }
 
 /// The function in the catalog that has the same schema, name and input types.

@@ -14,9 +14,10 @@ use super::syntax::{
     text_option,
 };
 use crate::Context;
-use crate::catalog::{BOOTSTRAP_SUPERUSER, Membership, Oid, Role, ScramVerifier};
+use crate::catalog::{BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Membership, Oid, Role, ScramVerifier};
 
 fn draft(cx: &Context, oid: Oid) -> Result<Role> {
+    refuse_predefined(oid)?;
     Ok(Role::clone(required(&cx.catalog.role(oid))?))
 }
 
@@ -26,7 +27,15 @@ fn controls(cx: &Context, superuser: bool) -> bool {
     current.is_some_and(|current| current.superuser || current.create_role && !superuser)
 }
 
+fn refuse_predefined(role: Oid) -> Result<()> {
+    if role == DATABASE_OWNER {
+        bail!(RESERVED_NAME, "role name \"pg_database_owner\" is reserved");
+    }
+    Ok(())
+}
+
 pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
+    refuse_predefined(role)?;
     if !controls(cx, cx.catalog.is_superuser(role)) {
         bail!(
             INSUFFICIENT_PRIVILEGE,
@@ -203,6 +212,7 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result
 }
 
 fn require_admin(cx: &Context, role: Oid) -> Result<()> {
+    refuse_predefined(role)?;
     let catalog = &cx.catalog;
     let superuser = catalog.is_superuser(role);
     // Membership of a role that is itself a member of a superuser would be a way to become one.

@@ -50,7 +50,10 @@ pub(super) fn freeze(
         let found = mentions::translate(mention, bound, &from, &to)?;
         Ok(found.map(|(oid, name)| {
             uses.push(oid);
-            name
+            // Tools look for the cast to tell that a default draws from a sequence.
+            let bare = mention.kind == Kind::ClassLiteral
+                && sql[mention.span.end..].starts_with([')', ',']);
+            if bare { name + "::regclass" } else { name }
         }))
     })?;
     uses.extend(bound.iter().filter(|oid| cx.catalog.function(**oid).is_some()));

@@ -9,10 +9,11 @@ use pg_query::protobuf::{SelectStmt, ViewCheckOption, ViewStmt};
 use super::stored::{self, deparse};
 use super::syntax::{Name, each, refuse, required, strings};
 use super::table::{columns_of_query, new_relation};
+use crate::Context;
 use crate::catalog::mentions::{self, Kind, Mention};
 use crate::catalog::{Catalog, Column, Namer, Oid, Relation, RelationKind, View, ViewSource};
 use crate::parse::{Mode, parse};
-use crate::{Context, compile};
+use crate::statement::compile_view;
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
     let target = required(&statement.view)?;
@@ -28,7 +29,7 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     };
     refuse(select.into_clause.is_some(), "SELECT INTO in a view")?;
     refuse(modifies_data(select), "a data-modifying statement in a view's WITH")?;
-    let plan = compile(cx, query, &[], None)?;
+    let plan = compile_view(cx, query)?;
     if !plan.param_types.is_empty() {
         bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
     }

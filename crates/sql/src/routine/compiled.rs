@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use ledgerline_value::{Result, SqlError, Type, bail};
+use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
 use rustc_hash::FxHashMap;
 
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
@@ -132,6 +132,23 @@ impl Routine {
             result,
             may_fall_off: returning != Returning::Value,
         })
+    }
+
+    /// Checks the names and types in a SQL function. Privileges are its callers' business.
+    pub fn bind_statements(&self, cx: &Context) -> Result<()> {
+        let Program { namespace, steps, .. } = &self.program;
+        let frame = vec![Value::Null; namespace.variables.len()];
+        for step in steps {
+            if let Op::ReturnFirst(fragment)
+            | Op::ReturnQuery(Query::Static(fragment))
+            | Op::Run { query: Query::Static(fragment), .. } = &step.op
+                && let Err(error) = fragment.variant(cx, namespace, &frame)
+                && error.state != state::INSUFFICIENT_PRIVILEGE
+            {
+                return Err(in_body(error, self.title.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// The body of a `DO`.

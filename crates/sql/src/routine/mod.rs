@@ -128,7 +128,11 @@ pub fn validate(cx: &Context, function: &Function) -> Result<()> {
         bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
     }
     if cx.session.settings.is_on("check_function_bodies") {
-        Routine::compile(cx, function, is_trigger.then_some(Type::Record))?;
+        let routine = Routine::compile(cx, function, is_trigger.then_some(Type::Record))?;
+        // A function's own settings could give its names another meaning than they have now.
+        if function.language == Language::Sql && function.settings.is_empty() {
+            routine.bind_statements(cx)?;
+        }
     }
     Ok(())
 }

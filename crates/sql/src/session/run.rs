@@ -305,6 +305,12 @@ pub(crate) fn run_utility<'a>(
                 "this transaction command is not allowed in a function"
             ),
             // These take no snapshot, so that REPEATABLE READ can take its own after them.
+            NodeEnum::LockStmt(_) if may_commit && cx.session.call_depth == 0 => {
+                bail!(
+                    NO_ACTIVE_SQL_TRANSACTION,
+                    "LOCK TABLE can only be used in transaction blocks"
+                )
+            }
             NodeEnum::LockStmt(_) => {}
             _ => cx.refresh_catalog().await?,
         }

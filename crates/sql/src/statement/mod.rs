@@ -121,7 +121,12 @@ pub fn compile(
     }
 }
 
-/// The same, but checks no privileges.
+/// For `CREATE VIEW`: privileges are checked when a view is read, and not before.
+pub(crate) fn compile_view(cx: &Context, node: &NodeEnum) -> Result<Plan> {
+    Ok(compile_with(cx, Binder::new(cx, &[], None).describing(), node)?.0)
+}
+
+/// Like [`compile`], but checks no privileges.
 pub(crate) fn compile_trusted(
     cx: &Context,
     node: &NodeEnum,

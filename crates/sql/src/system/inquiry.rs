@@ -92,6 +92,9 @@ fn names() -> Vec<Function> {
         Stable "pg_function_is_visible" [(Oid)] -> Bool =
             cx.catalog.function(oid(&args[0])).map(|it| cx.namer().function_is_visible(it));
         Stable "pg_collation_is_visible" [(Oid)] -> Bool = true;
+        Stable "pg_opclass_is_visible" [(Oid)] -> Bool = true;
+        Stable "pg_opfamily_is_visible" [(Oid)] -> Bool = true;
+        Stable "pg_operator_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = false;
         Stable "pg_my_temp_schema" [()] -> Oid = 0;
         Stable "pg_relation_is_publishable" [(RegClass)] -> Bool = false;

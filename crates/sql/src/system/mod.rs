@@ -28,8 +28,8 @@ pub(crate) use self::relation::{SystemRelation, row};
 pub(crate) use self::types::{support_function_name, support_function_oid};
 use crate::Context;
 use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG, PUBLIC, Privileges,
-    Relation, Schema,
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_OWNER, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG,
+    PUBLIC, Privileges, Relation, Role, Schema,
 };
 
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
@@ -72,6 +72,7 @@ static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
         let schema = Schema { oid, name: name.into(), owner, acl: acl.clone(), comment: None };
         catalog.insert(schema.into());
     }
+    catalog.insert(Role::new(DATABASE_OWNER, "pg_database_owner").into());
     RELATIONS.values().for_each(|relation| catalog.insert(relation.describe().into()));
     catalog
 });

@@ -49,7 +49,15 @@ impl Postgres {
         let first = format!("{address}/postgres");
         let client = until("PostgreSQL starts", async || connect(&first).await.ok()).await;
         client.batch_execute("CREATE DATABASE ledgerline").await.unwrap();
+        client.batch_execute("ALTER ROLE ledgerline NOREPLICATION NOBYPASSRLS").await.unwrap();
         postgres
+    }
+
+    /// Returns how to connect to it.
+    pub async fn create_database(&self, name: &str) -> String {
+        let client = connect(&self.dsn).await.unwrap();
+        client.batch_execute(&format!("CREATE DATABASE {name}")).await.unwrap();
+        format!("{}/{name}", self.dsn.rsplit_once('/').unwrap().0)
     }
 }
 
