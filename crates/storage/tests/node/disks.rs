@@ -106,7 +106,7 @@ fn a_condemned_node_carries_on_empty_and_keeps_the_old_files_until_it_has_a_segm
         fleet.send(0, Ask::Condemn { boot: 7 });
         fleet.fresh_ack(0).await;
         fleet.send(0, Ask::Condemn { boot: 1 });
-        while fleet.registration(0).await.boot == 1 {}
+        while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
         assert_eq!(fleet.nodes[0].registration.condemned, [old]);
         assert_eq!(fleet.fence(0).await.segments, []);
