@@ -1,5 +1,7 @@
 //! The catalogs of schemas, functions, roles and the database, and of everything's comments.
 
+use std::sync::Arc;
+
 use ledgerline_value::{Value, Volatility};
 
 use super::classes::{BTREE, HEAP, PG_CLASS};
@@ -11,6 +13,7 @@ use super::{SystemRelation, row};
 use crate::Context;
 use crate::catalog::{
     Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, ParameterMode, Role,
+    Schema,
 };
 
 pub(super) const PG_NAMESPACE: Oid = 2615;
@@ -31,16 +34,11 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 schemas.map(|it| row![it.oid, &*it.name, it.owner, acl(&cx.catalog, &**it)]).collect()
             },
         ),
-        // Dumps leave out the privileges that `public` started with.
         SystemRelation::new(
             3394,
             "pg_init_privs",
-            "objoid oid=2200, classoid oid=2615, objsubid int4=0, privtype char=i, \
-             initprivs _aclitem",
-            |cx| {
-                let public = crate::catalog::Schema::public();
-                vec![row![acl(&cx.catalog, &public)]]
-            },
+            "objoid oid, classoid oid, objsubid int4=0, privtype char=i, initprivs _aclitem",
+            initial_privileges,
         ),
         SystemRelation::new(
             PG_PROC,
@@ -231,6 +229,16 @@ fn describe_function(namer: &Namer, function: &Function) -> Row {
         settings(&function.settings),
         acl(&namer.catalog, function),
     ]
+}
+
+/// A dump leaves these out. Otherwise it would open the catalogs of the server that it is restored
+/// to as far as ours are open, and there some hold secrets.
+fn initial_privileges(cx: &Context) -> Vec<Row> {
+    let (built_in, public) = (super::catalog(), Arc::new(Schema::public()));
+    let schemas = built_in.schemas().chain([&public]);
+    let schemas = schemas.map(|it| row![it.oid, PG_NAMESPACE, acl(&cx.catalog, &**it)]);
+    let relations = built_in.relations().filter(|relation| relation.acl.is_some());
+    schemas.chain(relations.map(|it| row![it.oid, PG_CLASS, acl(&cx.catalog, &**it)])).collect()
 }
 
 fn default_privileges(cx: &Context) -> Vec<Row> {

@@ -5,12 +5,10 @@ mod expression;
 mod generated;
 mod isolation;
 mod literal;
-mod postgres;
 mod query;
 mod scripts;
 
-use crate::harness::Cluster;
-use postgres::Postgres;
+use crate::harness::{Cluster, Postgres};
 
 struct Servers {
     cluster: Cluster,
@@ -19,7 +17,8 @@ struct Servers {
 
 impl Servers {
     async fn start() -> Servers {
-        let (postgres, cluster) = (Postgres::start(), Cluster::up("--replicas 0").await);
+        let cluster = Cluster::up("--replicas 0").await;
+        let postgres = Postgres::start(&cluster.site).await;
         cluster.writer().await;
         Servers { cluster, postgres }
     }
@@ -29,6 +28,6 @@ impl Servers {
     }
 
     fn theirs(&self) -> String {
-        self.postgres.address()
+        self.postgres.dsn.clone()
     }
 }

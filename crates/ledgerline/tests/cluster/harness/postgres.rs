@@ -42,6 +42,7 @@ impl Postgres {
         let port = site.spare_port(SPARE_PORT).to_string();
         let mut server = program("postgres");
         server.args(["-F", "-k", "", "-h", "127.0.0.1", "-p", &port]).stderr(Stdio::null());
+        server.args(["-c", "jit=off", "-c", "deadlock_timeout=50ms"]);
         let server = server.spawn().unwrap();
 
         let address = format!("postgresql://ledgerline@127.0.0.1:{port}");
