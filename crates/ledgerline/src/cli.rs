@@ -245,19 +245,24 @@ fn observe(locate: Locate) -> anyhow::Result<Observer> {
 }
 
 async fn up(dir: &Path, shape: &local::Shape, detach: bool) -> anyhow::Result<()> {
-    let mut signals = node::Signals::watch()?;
-    let serve = async {
+    let start = async {
         let cluster = local::up(dir, shape).await?;
         let observer = Observer::connect(cluster.clone(), Some(dir))?;
         local::print_welcome(dir, &cluster, &observer.observe(false).await)?;
-        if !detach {
-            println!("\nCtrl-C stops the cluster.");
-            local::narrate(&observer).await;
-        }
+        anyhow::Ok(observer)
+    };
+    if detach {
+        return start.await.map(drop);
+    }
+    let mut signals = node::Signals::watch()?;
+    let attend = async {
+        let observer = start.await?;
+        println!("\nCtrl-C stops the cluster.");
+        local::narrate(&observer).await;
         Ok(())
     };
     tokio::select! {
-        outcome = serve => return outcome,
+        outcome = attend => return outcome,
         _ = signals.next() => {}
     }
     local::down(dir).await

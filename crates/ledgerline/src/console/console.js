@@ -24,19 +24,31 @@ function shape(tag, attributes, text = "") {
   return made;
 }
 
-function drawChart(svg, samples, lines) {
+function linearScale(highest) {
+  const power = 10 ** Math.floor(Math.log10(highest));
+  const ceiling = [1, 2, 3, 4, 6, 8, 10].map((step) => step * power).find((step) => step >= highest);
+  return { ticks: [0, ceiling / 2, ceiling], share: (value) => value / ceiling };
+}
+
+// A failover's wait is a thousand times the usual one, and both must be readable.
+function logScale(highest) {
+  const decades = 1 + Math.max(1, Math.ceil(Math.log10(highest)));
+  const ticks = Array.from({ length: decades + 1 }, (_, at) => 10 ** (at - 1));
+  return { ticks, share: (value) => Math.max(0, Math.log10(value) + 1) / decades };
+}
+
+function drawChart(svg, samples, scale, lines) {
   const { width, height } = svg.getBoundingClientRect();
   const [left, top, bottom] = [52, 8, height - 18];
   const now = samples.at(-1)?.unix ?? 0;
   const shown = samples.filter((sample) => sample.unix > now - CHART_SECONDS);
   const highest = Math.max(1, ...shown.flatMap((sample) => lines.map(({ key }) => sample[key] ?? 0)));
-  const power = 10 ** Math.floor(Math.log10(highest));
-  const ceiling = [1, 2, 3, 4, 6, 8, 10].map((step) => step * power).find((step) => step >= highest);
+  const { ticks, share } = scale(highest);
   const x = (unix) => width - ((now - unix) / CHART_SECONDS) * (width - left);
-  const y = (value) => bottom - (value / ceiling) * (bottom - top);
+  const y = (value) => bottom - share(value) * (bottom - top);
 
   svg.replaceChildren();
-  for (const value of [0, ceiling / 2, ceiling]) {
+  for (const value of ticks) {
     svg.append(
       shape("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
       shape("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, value.toLocaleString("en")),
@@ -64,8 +76,8 @@ function drawTraffic({ traffic, demo }) {
       ? ["–"]
       : [element("span", "first", `p50 ${millis(last.p50_ms)}`), " · ", element("span", "second", `p99 ${millis(last.p99_ms)}`)]),
   );
-  drawChart(byId("rate-chart"), samples, [{ key: "commits", colour: "first" }]);
-  drawChart(byId("wait-chart"), samples, [{ key: "p99_ms", colour: "second" }, { key: "p50_ms", colour: "first" }]);
+  drawChart(byId("rate-chart"), samples, linearScale, [{ key: "commits", colour: "first" }]);
+  drawChart(byId("wait-chart"), samples, logScale, [{ key: "p99_ms", colour: "second" }, { key: "p50_ms", colour: "first" }]);
 }
 
 function drawNode(node, isDemo) {

@@ -56,8 +56,8 @@ pub async fn up(dir: &Path, shape: &Shape) -> anyhow::Result<Cluster> {
     }
     let cluster = plan::save(&cluster, dir)?;
     let mut launch = Launch { dir, cluster: &cluster, started: BTreeMap::new(), lost: Vec::new() };
-    launch.start_missing(false)?;
     drop(locked);
+    launch.start_missing(false)?;
     if let Err(error) = launch.wait_until_writable().await {
         stop(launch.started.into_values().collect(), Signal::INT).await?;
         return Err(error);
@@ -76,6 +76,7 @@ struct Launch<'a> {
 impl Launch<'_> {
     /// Starts each node at most once. One that was just killed may still have looked alive at first.
     fn start_missing(&mut self, with_replicas: bool) -> anyhow::Result<()> {
+        let _locked = lock(self.dir)?;
         let first = self.cluster.with_role(Role::Db).next().map(|node| &node.name);
         let is_due =
             |node: &&Node| with_replicas || node.role != Role::Db || Some(&node.name) == first;
@@ -220,7 +221,7 @@ pub async fn add(dir: &Path, role: Role, zone: Option<&str>) -> anyhow::Result<S
 }
 
 /// The cluster's file without a node, or why it cannot do without.
-pub fn without(dir: &Path, name: &str) -> anyhow::Result<Cluster> {
+fn without(dir: &Path, name: &str) -> anyhow::Result<Cluster> {
     let mut cluster = Cluster::read_local(dir)?;
     cluster.nodes.retain(|node| node.name != name);
     ensure!(cluster.with_role(Role::Db).count() > 0, "{name} is the last database node");

@@ -1,18 +1,22 @@
 //! One picture from many reports, any of which may be missing or out of date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
 use super::observer::{Records, Sighting};
 use super::render::{count, size};
-use super::{DbReport, Groups, Health, NodeRole, NodeView, Second, Status, Trouble, diagnose};
+use super::{
+    DbReport, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble, diagnose,
+};
 use crate::config::{Address, Cluster, Role};
 use crate::logging::Event;
 use crate::secrets::{DATABASE, SUPERUSER};
 
 const SHOWN_EVENTS: usize = 50;
+const PROBES_ANSWERED: Duration = Duration::from_millis(300);
 
 pub(super) fn status(
     cluster: &Cluster,
@@ -57,7 +61,7 @@ pub(super) fn status(
         groups: Groups { total, by_copies, copies: Some(copies) },
         repair: holder.and_then(|db| db.repair.clone()),
         events: events(&seen),
-        traffic: traffic(&databases),
+        traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
     };
     let blockage = match holder {
         Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),
@@ -79,7 +83,7 @@ fn views(seen: &[Sighting], holder: Option<&DbReport>, password: Option<&str>) -
     let view = |it: &Sighting| {
         let mut view = NodeView::new(it, password);
         if let Some(db) = it.report.as_ref().and_then(|report| report.db.as_ref()) {
-            view.describe_db(db, holder.is_some_and(|holder| holder.volume.name == db.volume.name));
+            view.describe_db(db, holder);
         }
         if let Some(disks) = disks.get(&*view.name) {
             view.describe_storage(disks);
@@ -129,17 +133,28 @@ fn events(seen: &[Sighting]) -> Vec<Event> {
     let notable = reports.flat_map(|report| {
         report.events.iter().filter(|event| event.warning || report.db.is_some())
     });
-    let mut events: Vec<_> = notable.cloned().collect();
-    events.sort_by_key(|event| event.unix_ms);
+    latest_events(notable.cloned().collect())
+}
+
+fn latest_events(mut events: Vec<Event>) -> Vec<Event> {
+    events.sort();
+    events.dedup();
     events.split_off(events.len().saturating_sub(SHOWN_EVENTS))
 }
 
 /// Each second is told by whichever node was the writer then.
-fn traffic(databases: &[&DbReport]) -> Vec<Second> {
-    let mut all: Vec<_> = databases.iter().flat_map(|db| &db.traffic).collect();
-    all.sort_by_key(|second| (second.unix, std::cmp::Reverse(second.commits)));
-    all.dedup_by_key(|second| second.unix);
-    all.into_iter().cloned().collect()
+fn latest_traffic(mut seconds: Vec<Second>) -> Vec<Second> {
+    seconds.sort_by_key(|second| (second.unix, std::cmp::Reverse(second.commits)));
+    seconds.dedup_by_key(|second| second.unix);
+    seconds.split_off(seconds.len().saturating_sub(KEPT_SECONDS))
+}
+
+/// A node's history dies with it, just when it is most wanted, so a watcher keeps what it has seen.
+pub(super) fn remember(status: &mut Status, mut earlier: Status) {
+    earlier.events.append(&mut status.events);
+    earlier.traffic.append(&mut status.traffic);
+    status.events = latest_events(earlier.events);
+    status.traffic = latest_traffic(earlier.traffic);
 }
 
 fn headline(status: &Status) -> String {
@@ -189,9 +204,15 @@ impl NodeView {
         }
     }
 
-    fn describe_db(&mut self, db: &DbReport, holds_epoch: bool) {
+    fn describe_db(&mut self, db: &DbReport, holder: Option<&DbReport>) {
+        let holds_epoch = holder.is_some_and(|holder| holder.volume.name == self.name);
         let connections = count(db.connections as usize, "connection");
-        self.lag_ms = db.volume.lag.map(|lag| lag.as_millis() as u64);
+        let mut followers = holder.iter().flat_map(|holder| &holder.volume.replicas);
+        let applied =
+            followers.find(|replica| replica.name == self.name).map(|replica| replica.lag);
+        // A replica's own figure is mostly the age of its last probe, until probes stop being answered.
+        let lag = db.volume.lag.map(|own| applied.filter(|_| own < PROBES_ANSWERED).unwrap_or(own));
+        self.lag_ms = lag.map(|lag| lag.as_millis() as u64);
         (self.trouble, self.summary) = match (holds_epoch, db.volume.role, self.lag_ms) {
             (true, VolumeRole::Writer, _) => {
                 self.role = NodeRole::Writer;

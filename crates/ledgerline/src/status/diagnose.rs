@@ -93,7 +93,7 @@ fn short_groups(status: &Status) -> Option<Problem> {
     let remedy = match &status.repair {
         Some(repair) => format!("Repairing: {}.", repair.summary),
         None if usize::from(fewest) < WRITE_QUORUM => {
-            "Commits need four; bring nodes back.".to_owned()
+            "Those under four are rebuilt first, where their zone has room.".to_owned()
         }
         None if usize::from(fewest) == WRITE_QUORUM => {
             "One more loss there stops commits until repair.".to_owned()

@@ -95,7 +95,10 @@ impl Observer {
         match &*last {
             Some((at, status)) if at.elapsed() < REUSE_FOR => status.clone(),
             _ => {
-                let status = self.look(true, None).await;
+                let mut status = self.look(true, None).await;
+                if let Some((_, earlier)) = last.take() {
+                    assemble::remember(&mut status, earlier);
+                }
                 last.insert((Instant::now(), status)).1.clone()
             }
         }
