@@ -1,0 +1,184 @@
+#!/usr/bin/env python3
+"""Farepath on one machine, against a new Ledgerline cluster or the PostgreSQL peer.
+
+Starts it, loads the riders, runs each scenario in turn with new keys, checks the ledger, and prints
+one line for each. docs/performance.md was made with this.
+
+    scripts/benchmark.py --replicas 15 --seconds 600 steady
+    scripts/benchmark.py --peer pgbench hot-one hot-none statements one-client
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FAREPATH = ROOT / "workloads/farepath"
+WARMUP = 3
+
+# Options for `ledgerline bench`. A flat-out scenario gets --clients unless it names its own.
+SCENARIOS = {
+    "steady": "--rate {rate} --clients 1000 --lookup-rate {lookups} --lookup-clients 450 --lag",
+    "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
+    "open": "--rate {rate}",
+    "flat": "",
+    "pipelined": "--pipeline 8 --clients 256",
+    "hot-one": "--hot one",
+    "hot-none": "--hot none",
+    "statements": "--statements",
+    "statements-hot-one": "--statements --hot one",
+    "statements-hot-none": "--statements --hot none",
+    "one-client": "--clients 1",
+    "pgbench": None,
+}
+
+
+def output(*command):
+    return subprocess.run([str(word) for word in command], check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+class Ledgerline:
+    def __init__(self, args, folder):
+        self.binary, self.folder = args.binary, folder
+        self.up = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes,
+                   "--cache-mb", args.cache_mb, *args.up.split()]
+
+    def start(self):
+        output(self.binary, "up", "--dir", self.folder, "--detach", *self.up)
+        return self.status()["dsn"]
+
+    def status(self):
+        return json.loads(output(self.binary, "status", "--dir", self.folder, "--json"))
+
+    def processes(self):
+        return [(node["role"], node["pid"]) for node in self.status()["nodes"] if node["pid"] and node["role"] != "meta"]
+
+    def stop(self):
+        subprocess.run([self.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
+
+
+class Peer:
+    def __init__(self, args, folder):
+        self.folder, self.port = folder, args.port
+
+    def start(self):
+        return output(ROOT / "scripts/peer.sh", "up", self.folder, self.port).strip()
+
+    def processes(self):
+        return []
+
+    def stop(self):
+        subprocess.run([ROOT / "scripts/peer.sh", "down", self.folder])
+
+
+def usage(processes):
+    """For each role: CPU seconds, bytes written to disk, and the largest resident size in MB."""
+    totals = {}
+    for role, pid in processes:
+        stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+        written = int(re.search(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.M)[1])
+        cpu, disk, resident = totals.get(role, (0, 0, 0))
+        totals[role] = (cpu + (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"), disk + written,
+                        max(resident, int(stat[21]) * os.sysconf("SC_PAGE_SIZE") >> 20))
+    return totals
+
+
+def measure(target, command, begins, seconds):
+    """Runs a load, and samples the cluster from `begins` for `seconds`."""
+    processes = target.processes()
+    load = subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    time.sleep(max(0, begins - time.time()))
+    before = usage(processes)
+    time.sleep(seconds)
+    after = usage(processes)
+    text, remarks = load.communicate()
+    if load.returncode:
+        sys.exit(f"the load failed:\n{remarks[-2000:]}")
+    return text, {role: ((cpu - before[role][0]) / seconds, (disk - before[role][1]) / seconds, resident)
+                  for role, (cpu, disk, resident) in after.items()}
+
+
+def run_bench(args, target, dsn, name):
+    options = SCENARIOS[name].format(rate=args.rate, lookups=args.lookups).split()
+    options += [] if "--clients" in options else ["--clients", args.clients]
+    start = int(time.time()) + 4
+    command = [args.binary, "bench", "--dsn", dsn, "--quiet", "--json", "-", "--check", "payments",
+               "--start-at", start, "--warmup", WARMUP, "--seconds", args.seconds, *options]
+    text, costs = measure(target, command, start + WARMUP, args.seconds)
+    report = json.loads(text[text.index("{"):])
+    if args.save:
+        Path(args.save, f"{name}.json").write_text(json.dumps(report))
+    overall, worst = report["overall"], report["worst_window"]
+    line = "{per_second:.0f}/s p50 {p50_ms:.1f} p99 {p99_ms:.1f} p99.9 {p999_ms:.1f} refused {refused}".format(**overall["payments"])
+    if worst and len(report["windows"]) > 1:
+        line += "; worst 10 s p99 {p99_ms:.1f}".format(**worst["payments"])
+    if overall["lookups"]:
+        line += "; look-ups {per_second:.0f}/s p99 {p99_ms:.1f} refused {refused}".format(**overall["lookups"])
+    if overall["lag"]:
+        line += "; lag p99 {p99_ms:.1f}".format(**overall["lag"])
+    return line, overall["payments"]["per_second"], costs
+
+
+def run_pgbench(args, target, dsn):
+    """Stock pgbench on the workload's own script. Every 50th call is a retry, and is not counted."""
+    def payments():
+        return int(output("psql", dsn, "-XAtc", "SELECT count(*) FROM payments"))
+
+    before = payments()
+    command = ["pgbench", "-n", "-M", "prepared", "-c", args.clients, "-j", max(1, os.cpu_count() // 4),
+               "-T", args.seconds + WARMUP, "-D", f"riders={args.riders}", "-D", "n=0", "-D", f"run={before % 9000 + 1000}",
+               "-f", FAREPATH / "pay.pgbench", dsn]
+    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    calls = int(re.search(r"actually processed: (\d+)", text)[1])
+    paid = payments() - before
+    if not calls * 0.98 - args.clients <= paid <= calls * 0.98 + args.clients:
+        sys.exit(f"{calls} calls made {paid} payments")
+    rate = round(float(re.search(r"tps = ([\d.]+)", text)[1]) * paid / calls)
+    return f"{rate}/s mean {re.search(r'latency average = ([0-9.]+)', text)[1]}", rate, costs
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument("--peer", action="store_true", help="measure PostgreSQL with five standbys")
+    parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--up", default="", help="further options for `ledgerline up`")
+    parser.add_argument("--save", metavar="FOLDER", help="keep each scenario's JSON, with its timeline")
+    parser.add_argument("--skip-check", action="store_true", help="leave out check.sql; each run's payments are still compared")
+    numbers = dict(riders=40_000_000, seconds=20, clients=600, rate=60_000, lookups=100_000, replicas=2,
+                   storage_nodes=9, cache_mb=8192, port=5440)
+    for name, default in numbers.items():
+        parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"default {default}")
+    args = parser.parse_args()
+
+    parent = tempfile.mkdtemp(prefix="ledgerline-benchmark-")
+    os.chmod(parent, 0o755)
+    target = (Peer if args.peer else Ledgerline)(args, f"{parent}/cluster")
+    try:
+        dsn, began = target.start(), time.time()
+        output(args.binary, "bench", "--dsn", dsn, "--quiet", "--riders", args.riders, "--seconds", 0, "--check", "payments")
+        print(f"load: {args.riders} riders in {time.time() - began:.0f} s", flush=True)
+        for name in args.scenarios:
+            line, rate, costs = run_pgbench(args, target, dsn) if name == "pgbench" else run_bench(args, target, dsn, name)
+            for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
+                line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"
+                line += f" {disk / max(rate, 1):.0f} B" if role == "storage" else ""
+            print(f"{name}: {line}", flush=True)
+        if not args.skip_check:
+            began = time.time()
+            count, *faults = output("psql", dsn, "-XAt", "-f", FAREPATH / "check.sql").strip().split("|")
+            print(f"check.sql: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")
+            sys.exit(faults != ["0", "0", "0"])
+    finally:
+        target.stop()
+        shutil.rmtree(parent, ignore_errors=True)
+
+
+main()
