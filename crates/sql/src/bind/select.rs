@@ -439,8 +439,16 @@ impl Binder<'_> {
         if offset.is_none() && count.is_none() {
             return Ok(query);
         }
-        let ties =
-            if select.limit_option() == LimitOption::WithTies { keys.to_vec() } else { Vec::new() };
+        let with_ties = select.limit_option() == LimitOption::WithTies;
+        if with_ties
+            && count.as_ref().and_then(Expr::as_constant).is_some_and(|count| count.is_null())
+        {
+            bail!(
+                INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                "row count cannot be null in FETCH FIRST ... WITH TIES clause"
+            );
+        }
+        let ties = if with_ties { keys.to_vec() } else { Vec::new() };
         Ok(Logical::Limit { input: Box::new(query), count, offset, ties })
     }
 

@@ -195,6 +195,8 @@ fn open_portal<'a>(
 ) -> BoxFuture<'a, Result<Outcome>> {
     Box::pin(async move {
         state.open = Some(cx.exec.open_statement());
+        // Rows are counted as they are fetched, so those of a write that returns none are counted here.
+        let mut count = 0;
         let rows = if matches!(plan.body, Body::Query(_))
             && plan.writes.is_empty()
             && plan.explain.is_none()
@@ -208,12 +210,17 @@ fn open_portal<'a>(
             let (mut result, run) = (Spool::new(cx), &mut Run::new(cx, params, &mut state));
             match &plan.explain {
                 Some(request) => Box::pin(request.answer(plan, run, &mut result)).await?,
-                None => drop(Box::pin(plan.run_to_end(run, Some(&mut result))).await?),
+                None => {
+                    let written = Box::pin(plan.run_to_end(run, Some(&mut result))).await?;
+                    if matches!(&plan.body, Body::Write(write) if write.returning.is_none()) {
+                        count = written;
+                    }
+                }
             }
             state = RunState::default();
             Remaining::Stored(SpoolReader::new(result.finish()?))
         };
-        let mut open = Open { rows, state, count: 0, batch: Rows::default() };
+        let mut open = Open { rows, state, count, batch: Rows::default() };
         Ok(match open.fetch(cx, params, out, max_rows).await? {
             Some(count) => Outcome::Done(count),
             None => Outcome::More(Portal(Box::new((open, params.to_vec())))),

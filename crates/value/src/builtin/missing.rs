@@ -1,7 +1,7 @@
 //! What PostgreSQL has and Ledgerline lacks, so that a call is refused as unsupported (0A000) and
 //! not reported as the caller's mistake.
 
-const FAMILIES: &str = "pg_  txid_ lo_ ts_ regr_ inet_ range_ brin_ gin_ xml xpath jsonb_path_";
+const FAMILIES: &str = "pg_ txid_ lo_ ts_ regr_ inet_ range_ brin_ gin_ xml xpath jsonb_path_";
 const MARKS: &str = "_xml tsvector tsquery multirange _populate_record";
 const NAMES: &str = "@@ @? <-> acosd acosh asind asinh atan2d atand atanh bit_count corr cosd cotd covar_pop \
     covar_samp current_query daterange get_bit host int4range int8range is_normalized isempty json_strip_nulls \

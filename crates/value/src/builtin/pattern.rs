@@ -9,7 +9,7 @@ use super::regex::{Flags, compile};
 use super::series::rows;
 use super::{Args, Registry};
 use crate::value::check_size;
-use crate::{Result, Value, bail, error};
+use crate::{Result, SqlError, Value, bail, error};
 
 pub(super) fn register(r: &mut Registry) {
     for ty in ["text", "name", "bpchar"] {
@@ -50,6 +50,15 @@ pub(super) fn register(r: &mut Registry) {
         collect(matches(&regex, a.str(0)?).take(limit).map(groups)).map(rows)
     });
     r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a));
+    for declaration in [
+        "regexp_count(text, text, int4, text?) int4",
+        "regexp_substr(text, text, int4, int4?, text?, int4?) text",
+        "regexp_replace(text, text, text, int4, int4?, text?) text",
+    ] {
+        r.scalar(declaration, |_, _| {
+            Err(SqlError::unsupported("a start position for a regular expression"))
+        });
+    }
     r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| split(a).map(Value::array));
     r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a).map(rows));
 }

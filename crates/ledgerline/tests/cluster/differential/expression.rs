@@ -55,6 +55,10 @@ impl Expressions {
             .filter(|f| {
                 !matches!(f.body, Body::Aggregate(_)) && f.volatility != Volatility::Volatile
             })
+            // A start position is refused.
+            .filter(|f| {
+                !(f.name.starts_with("regexp_") && f.signature.params.contains(&Type::Int4))
+            })
             .filter(|f| !INEXACT.contains(&f.name) && f.signature.returns != Type::Record)
             .filter(|f| !OF_THE_CLOCK.contains(&f.name) && f.signature.params.iter().all(can_make))
             .collect();

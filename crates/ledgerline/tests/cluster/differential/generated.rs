@@ -8,12 +8,13 @@ use tokio_postgres::Client;
 use super::Servers;
 use super::client::{Format, connect_in, run};
 use super::expression::Expressions;
-use super::query::{Queries, SCHEMA};
+use super::query::Queries;
+use super::statement::SCHEMA;
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
-const QUERIES_PER_STREAM: usize = 4000;
+const QUERIES_PER_STREAM: usize = 8000;
 /// Refusing with 0A000 is allowed, but must not become a way to pass.
 const MAX_REFUSED_PER_THOUSAND: usize = 2;
 const MAX_REPORTED: usize = 40;
@@ -45,21 +46,21 @@ async fn queries_and_writes_give_what_postgresql_gives() {
         let (mut pair, rng) = Pair::open(&servers, stream).await;
         pair.set_up(SCHEMA).await;
         let mut queries = Queries::new(rng);
-        while pair.sent < QUERIES_PER_STREAM {
-            let statement = queries.statement();
-            match pair.compare(&statement.sql, statement.ordered).await {
-                Verdict::SameRows => {}
-                // The tables may differ from here on, and then every answer would.
-                Verdict::Different
-                    if ["INSERT", "UPDATE", "DELETE"]
-                        .iter()
-                        .any(|verb| statement.sql.starts_with(verb)) =>
-                {
-                    break;
-                }
-                _ => {
-                    pair.compare("ROLLBACK", false).await;
-                }
+        // After a difference the tables may differ, and then every answer would.
+        while pair.sent < QUERIES_PER_STREAM && pair.differences.is_empty() {
+            let statements = queries.statements();
+            let mut verdict = Verdict::SameRows;
+            for statement in &statements {
+                verdict = pair.compare(&statement.sql, statement.ordered).await;
+            }
+            if verdict == Verdict::Different {
+                pair.differences
+                    .extend(statements.iter().rev().nth(1).map(|prepare| prepare.sql.clone()));
+            }
+            if verdict != Verdict::SameRows
+                && pair.compare("ROLLBACK TO p", false).await != Verdict::SameRows
+            {
+                pair.compare("ROLLBACK", false).await;
             }
         }
         pair

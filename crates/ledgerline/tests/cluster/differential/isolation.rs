@@ -44,7 +44,7 @@ const SCHEDULES: &[(&str, &str)] = &[
     ("write skew on absent keys", "a SELECT * FROM t WHERE id = 3; b SELECT * FROM t WHERE id = 4;
         a INSERT INTO t VALUES (4, 0); b INSERT INTO t VALUES (3, 0); a COMMIT; b COMMIT"),
     ("a stale read with no cycle", "a SELECT v FROM t WHERE id = 1; b UPDATE t SET v = 11 WHERE id = 1; b COMMIT;
-        a INSERT INTO t VALUES (3, 30); a COMMIT"),
+        a INSERT INTO child VALUES (1, NULL); a COMMIT"),
     ("update of a deleted row", "a DELETE FROM t WHERE id = 1; b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),
     ("update of a row whose key moved", "a UPDATE t SET id = 5 WHERE id = 1; b UPDATE t SET v = 0 WHERE v = 10; a COMMIT; b COMMIT"),
     ("duplicate key", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a COMMIT; b COMMIT"),
@@ -58,7 +58,7 @@ const SCHEDULES: &[(&str, &str)] = &[
         b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),
     ("a queue", "a SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
         b SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; b SELECT id FROM t FOR UPDATE NOWAIT; a COMMIT; b COMMIT"),
-    ("a lock given up with its savepoint", "a SAVEPOINT p; a UPDATE t SET v = 11 WHERE id = 1;
+    ("a lock given up with its savepoint", "a SAVEPOINT p; a SELECT v FROM t WHERE id = 1 FOR UPDATE;
         b UPDATE t SET v = 12 WHERE id = 1; a ROLLBACK TO p; b COMMIT; a COMMIT"),
     ("a child of an updated parent", "a UPDATE t SET v = 11 WHERE id = 1; b INSERT INTO child VALUES (1, 1); b COMMIT; a COMMIT"),
     ("a child of a deleted parent", "a DELETE FROM t WHERE id = 1; b INSERT INTO child VALUES (1, 1); a COMMIT; b COMMIT"),
@@ -70,7 +70,11 @@ const SCHEDULES: &[(&str, &str)] = &[
 ];
 
 /// Where Ledgerline is stricter, as docs/sql.md says: it fails with 40001 and PostgreSQL does not.
-const STRICTER: &[(&str, &str)] = &[];
+const STRICTER: &[(&str, &str)] = &[
+    ("a stale read with no cycle", "SERIALIZABLE"),
+    ("a write during a change of schema", "REPEATABLE READ"),
+    ("a write during a change of schema", "SERIALIZABLE"),
+];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_anomaly_at_each_level_ends_as_in_postgresql() {
@@ -84,7 +88,9 @@ async fn each_anomaly_at_each_level_ends_as_in_postgresql() {
             );
             let first_difference = ours.iter().zip(&theirs).find(|(ours, theirs)| ours != theirs);
             let stricter = first_difference.is_some_and(|(ours, _)| ours.ends_with("40001"));
-            if if STRICTER.contains(&(name, level)) { !stricter } else { ours != theirs } {
+            let as_expected =
+                if STRICTER.contains(&(name, level)) { stricter } else { ours == theirs };
+            if !as_expected {
                 differences.push(format!(
                     "{name} at {level}\nLedgerline: {ours:#?}\nPostgreSQL: {theirs:#?}"
                 ));

@@ -7,6 +7,7 @@ mod isolation;
 mod literal;
 mod query;
 mod scripts;
+mod statement;
 
 use crate::harness::{Cluster, Postgres};
 

@@ -1,4 +1,4 @@
-//! Random queries and writes over a few small tables.
+//! Random queries over a few small tables.
 //!
 //! Each has just one right answer: no expression can fail, so the order of evaluation does not
 //! matter, and whatever depends on the order of rows is given a total one.
@@ -9,23 +9,7 @@ use rand::seq::IndexedRandom;
 
 use super::literal::pick;
 
-/// The tables have the same columns, and differ in how they can be searched.
-pub const SCHEMA: &str = "
-    CREATE TABLE t0 (id int PRIMARY KEY, a int, b bigint, n numeric(8, 2), s text, f boolean, d date);
-    CREATE INDEX ON t0 (a);
-    CREATE INDEX ON t0 (s DESC, b);
-    CREATE INDEX ON t0 (d NULLS FIRST) WHERE f;
-    CREATE TABLE t1 (id int UNIQUE NOT NULL, a int CHECK (a <> 7), b bigint DEFAULT 3, n numeric(8, 2),
-                     s varchar(20), f boolean, d date);
-    CREATE INDEX ON t1 (n, a DESC NULLS LAST);
-    CREATE INDEX ON t1 (lower(s));
-    CREATE TABLE t2 (id int UNIQUE, a smallint, b bigint, n numeric(8, 2), s text, f boolean, d date,
-                     k int DEFAULT 1, PRIMARY KEY (k, id));
-    CREATE INDEX ON t2 (b, a);
-    CREATE VIEW v AS SELECT id, a + 1 AS a, b, n, s, NOT f AS f, d FROM t0 WHERE id % 3 <> 0;";
-
-const IDS: i32 = 16;
-const COLUMNS: [(&str, Kind); 7] = [
+pub const COLUMNS: [(&str, Kind); 7] = [
     ("id", Kind::Int),
     ("a", Kind::Int),
     ("b", Kind::Int),
@@ -36,7 +20,7 @@ const COLUMNS: [(&str, Kind); 7] = [
 ];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+pub enum Kind {
     Int,
     /// Always with two places, since either of `1.0` and `1.00` may stand for their group.
     Decimal,
@@ -48,18 +32,14 @@ enum Kind {
 /// The columns that an expression may name.
 type Scope = [(String, Kind)];
 
-pub struct Statement {
-    pub sql: String,
-    /// Whether the order of the rows is part of the answer.
-    pub ordered: bool,
-}
-
 pub struct Queries {
-    rng: SmallRng,
-    aliases: u32,
+    pub rng: SmallRng,
+    pub aliases: u32,
+    /// While this is set, constants are collected here with their types, and written as `$n`.
+    pub parameters: Option<Vec<(&'static str, String)>>,
 }
 
-fn columns_of(alias: &str) -> Vec<(String, Kind)> {
+pub fn columns_of(alias: &str) -> Vec<(String, Kind)> {
     COLUMNS.iter().map(|(name, kind)| (format!("{alias}.{name}"), *kind)).collect()
 }
 
@@ -69,59 +49,42 @@ fn outputs_of(alias: &str, kinds: &[Kind]) -> Vec<(String, Kind)> {
 
 impl Queries {
     pub fn new(rng: SmallRng) -> Queries {
-        Queries { rng, aliases: 0 }
+        Queries { rng, aliases: 0, parameters: None }
     }
 
-    pub fn statement(&mut self) -> Statement {
-        self.aliases = 0;
-        let unordered = |sql| Statement { sql, ordered: false };
-        match self.rng.random_range(0..40) {
-            0..6 => unordered(self.insert()),
-            6..10 => unordered(self.change()),
-            10 => unordered(
-                self.pick("BEGIN|COMMIT|COMMIT|ROLLBACK|SAVEPOINT p|ROLLBACK TO p").into(),
-            ),
-            11 => unordered(format!("TABLE {}", self.table())),
-            _ => {
-                let (kinds, depth) = (self.kinds(), self.rng.random_range(0..3));
-                let query = self.query(&kinds, &[], depth);
-                match self.chance(3) {
-                    true => Statement {
-                        sql: format!("{query} {}", self.order_and_limit(&kinds)),
-                        ordered: true,
-                    },
-                    false => unordered(query),
-                }
-            }
-        }
-    }
-
-    fn pick<'a>(&mut self, alternatives: &'a str) -> &'a str {
+    pub(super) fn pick<'a>(&mut self, alternatives: &'a str) -> &'a str {
         pick(&mut self.rng, alternatives)
     }
 
-    fn chance(&mut self, one_in: u32) -> bool {
+    pub(super) fn chance(&mut self, one_in: u32) -> bool {
         self.rng.random_ratio(1, one_in)
     }
 
-    fn table(&mut self) -> &'static str {
+    pub(super) fn table(&mut self) -> &'static str {
         self.pick("t0|t1|t2")
     }
 
-    fn alias(&mut self) -> String {
+    pub(super) fn alias(&mut self) -> String {
         self.aliases += 1;
         format!("r{}", self.aliases)
     }
 
-    fn kind(&mut self) -> Kind {
+    pub(super) fn kind(&mut self) -> Kind {
         COLUMNS.choose(&mut self.rng).expect("there are columns").1
     }
 
-    fn kinds(&mut self) -> Vec<Kind> {
+    pub(super) fn kinds(&mut self) -> Vec<Kind> {
         (0..self.rng.random_range(1..4)).map(|_| self.kind()).collect()
     }
 
-    fn constant(&mut self, kind: Kind) -> String {
+    pub(super) fn constant(&mut self, kind: Kind) -> String {
+        let literal = self.literal(kind);
+        let Some(parameters) = &mut self.parameters else { return literal };
+        parameters.push((["int", "numeric", "text", "boolean", "date"][kind as usize], literal));
+        format!("${}", parameters.len())
+    }
+
+    fn literal(&mut self, kind: Kind) -> String {
         let null = self.chance(7);
         match kind {
             Kind::Int if null => "NULL::int".into(),
@@ -138,7 +101,7 @@ impl Queries {
         }
     }
 
-    fn column(&mut self, kind: Kind, scope: &Scope) -> String {
+    pub(super) fn column(&mut self, kind: Kind, scope: &Scope) -> String {
         let fitting: Vec<_> = scope.iter().filter(|column| column.1 == kind).collect();
         fitting
             .choose(&mut self.rng)
@@ -148,7 +111,7 @@ impl Queries {
 
     /// Expands a template. `{i}`, `{n}`, `{s}`, `{f}` and `{d}` are expressions of those kinds; `{x}`
     /// is one of kind `x`, `{c}` a column of it, `{k}` a constant, and `{q}` a query that gives it.
-    fn expand(&mut self, templates: &str, x: Kind, scope: &Scope, depth: u32) -> String {
+    pub(super) fn expand(&mut self, templates: &str, x: Kind, scope: &Scope, depth: u32) -> String {
         let template =
             *templates.split(';').collect::<Vec<_>>().choose(&mut self.rng).expect("a template");
         let mut pieces = template.trim().split('{');
@@ -172,7 +135,7 @@ impl Queries {
         sql
     }
 
-    fn expression(&mut self, kind: Kind, scope: &Scope, depth: u32) -> String {
+    pub(super) fn expression(&mut self, kind: Kind, scope: &Scope, depth: u32) -> String {
         if depth == 0 || self.chance(4) {
             return if self.chance(5) { self.constant(kind) } else { self.column(kind, scope) };
         }
@@ -191,7 +154,7 @@ impl Queries {
         self.expand(templates, kind, scope, depth - 1)
     }
 
-    fn condition(&mut self, scope: &Scope, depth: u32) -> String {
+    pub(super) fn condition(&mut self, scope: &Scope, depth: u32) -> String {
         let templates = match self.rng.random_range(0..10) {
             0..3 if depth > 0 => {
                 let (left, right) = (self.condition(scope, depth - 1), self.condition(scope, depth - 1));
@@ -213,7 +176,7 @@ impl Queries {
     }
 
     /// One item of a FROM list. `outer` is what a subquery in it may refer to.
-    fn source(&mut self, outer: &Scope, depth: u32) -> (String, Vec<(String, Kind)>) {
+    pub(super) fn source(&mut self, outer: &Scope, depth: u32) -> (String, Vec<(String, Kind)>) {
         let alias = self.alias();
         let (sql, kinds) = match self.rng.random_range(0..12) {
             0..4 if depth > 0 => {
@@ -250,7 +213,7 @@ impl Queries {
         (sql, outputs_of(&alias, &kinds))
     }
 
-    fn joined(&mut self, outer: &Scope, depth: u32) -> (String, Vec<(String, Kind)>) {
+    pub(super) fn joined(&mut self, outer: &Scope, depth: u32) -> (String, Vec<(String, Kind)>) {
         let (mut sql, mut scope) = self.source(outer, depth);
         for _ in 0..self.rng.random_range(0..=depth.min(1) + 1) {
             let join = self.pick("JOIN|JOIN|LEFT JOIN|LEFT JOIN|RIGHT JOIN|FULL JOIN");
@@ -286,7 +249,7 @@ impl Queries {
     }
 
     /// A query with columns `c0`, `c1`, … of these kinds, to which ORDER BY can be added.
-    fn query(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
+    pub(super) fn query(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
         match self.rng.random_range(0..14) {
             0 | 1 if depth > 0 => {
                 let (left, right) =
@@ -299,6 +262,7 @@ impl Queries {
             }
             2 if depth > 0 => self.with(kinds, outer, depth - 1),
             3 | 4 if depth > 0 => self.windowed(kinds, outer),
+            8 if depth > 0 => self.special(kinds, outer, depth - 1),
             5..8 => self.grouped(kinds, outer, depth),
             _ => {
                 let (from, own) = self.joined(outer, depth);
@@ -315,7 +279,54 @@ impl Queries {
         }
     }
 
-    fn list(
+    /// Forms that name their columns in ways of their own.
+    fn special(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
+        let (a, b) = (self.alias(), self.alias());
+        let (left, right) = (self.pick("t0|t1|t2|v"), self.table());
+        let mut own = [columns_of(&a), columns_of(&b)].concat();
+        let from = match self.rng.random_range(0..5) {
+            0 => format!("{left} {a}, {right} {b}"),
+            1 => {
+                let (name, kind) = COLUMNS.choose(&mut self.rng).expect("a column");
+                own.extend([(name.to_string(), *kind), (name.to_string(), *kind)]);
+                format!(
+                    "{left} {a} {} JOIN {right} {b} USING ({name})",
+                    self.pick("|LEFT|RIGHT|FULL")
+                )
+            }
+            2 => {
+                let (filter, query) = (
+                    self.filter(&own[..COLUMNS.len()], 0),
+                    self.query(&[Kind::Int, Kind::Text], &[], depth),
+                );
+                own.splice(COLUMNS.len().., outputs_of(&b, &[Kind::Int, Kind::Text]));
+                format!(
+                    "(SELECT * FROM {left} {a} {filter}) {a} FULL JOIN ({query}) {b} ON {a}.a = {b}.c0"
+                )
+            }
+            // An index can give the order of these two.
+            choice => {
+                own.truncate(COLUMNS.len());
+                let (kind, filter) = (self.kind(), self.filter(&[&own, outer].concat(), 0));
+                let key = self.column(kind, &own);
+                let order = format!(
+                    "ORDER BY {key} {}, id {}",
+                    self.pick("||DESC|NULLS FIRST|DESC NULLS LAST"),
+                    self.pick("|DESC")
+                );
+                match choice {
+                    3 => format!(
+                        "(SELECT DISTINCT ON ({key}) * FROM {left} {a} {filter} {order}) {a}"
+                    ),
+                    _ => format!("(SELECT * FROM {left} {a} {filter} {order} LIMIT 4) {a}"),
+                }
+            }
+        };
+        let list = self.list(kinds, |this, kind| this.expression(kind, &own, 1));
+        format!("SELECT {list} FROM {from} {}", self.filter(&own, 0))
+    }
+
+    pub(super) fn list(
         &mut self,
         kinds: &[Kind],
         mut item: impl FnMut(&mut Queries, Kind) -> String,
@@ -327,7 +338,7 @@ impl Queries {
         items.collect::<Vec<_>>().join(", ")
     }
 
-    fn filter(&mut self, scope: &Scope, depth: u32) -> String {
+    pub(super) fn filter(&mut self, scope: &Scope, depth: u32) -> String {
         if self.chance(4) {
             String::new()
         } else {
@@ -335,7 +346,7 @@ impl Queries {
         }
     }
 
-    fn order_and_limit(&mut self, kinds: &[Kind]) -> String {
+    pub(super) fn order_and_limit(&mut self, kinds: &[Kind]) -> String {
         let keys = (1..=kinds.len())
             .map(|column| format!("{column} {}", self.pick("||DESC|NULLS FIRST|DESC NULLS LAST")));
         format!(
@@ -346,7 +357,7 @@ impl Queries {
     }
 
     /// The arguments name `own` columns, or the aggregate would belong to an outer query.
-    fn aggregate(&mut self, kind: Kind, own: &Scope) -> String {
+    pub(super) fn aggregate(&mut self, kind: Kind, own: &Scope) -> String {
         let has = |kind| own.iter().any(|column| column.1 == kind);
         let templates = match kind {
             _ if !has(kind) => return self.constant(kind),
@@ -367,7 +378,7 @@ impl Queries {
         self.expand(templates, kind, own, 1)
     }
 
-    fn grouped(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
+    pub(super) fn grouped(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
         let (from, own) = self.joined(outer, depth);
         let count = self.rng.random_range(0..3);
         let keys: Vec<_> = own.choose_multiple(&mut self.rng, count).cloned().collect();
@@ -380,12 +391,15 @@ impl Queries {
         });
         let filter = self.filter(&[&own, outer].concat(), depth);
         let names: Vec<_> = keys.iter().map(|key| key.0.as_str()).collect();
-        let group =
-            if keys.is_empty() { String::new() } else { format!("GROUP BY {}", names.join(", ")) };
+        let group = if keys.is_empty() {
+            String::new()
+        } else {
+            format!("GROUP BY {} ({})", self.pick("||||ROLLUP|CUBE"), names.join(", "))
+        };
         format!("SELECT {list} FROM {from} {filter} {group} {}", self.pick("||HAVING count(*) > 1"))
     }
 
-    fn windowed(&mut self, kinds: &[Kind], outer: &Scope) -> String {
+    pub(super) fn windowed(&mut self, kinds: &[Kind], outer: &Scope) -> String {
         let (alias, table) = (self.alias(), self.table());
         let own = columns_of(&alias);
         let list = self.list(kinds, |this, kind| {
@@ -413,7 +427,7 @@ impl Queries {
         format!("SELECT {list} FROM {table} {alias} {}", self.filter(&[&own, outer].concat(), 0))
     }
 
-    fn with(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
+    pub(super) fn with(&mut self, kinds: &[Kind], outer: &Scope, depth: u32) -> String {
         let (name, other) = (self.alias(), self.alias());
         let inner = [&[Kind::Int], kinds].concat();
         let mut body = self.query(&inner, outer, depth);
@@ -433,56 +447,6 @@ impl Queries {
              LEFT JOIN (SELECT DISTINCT * FROM {name}) {other} ON {name}.c0 = {other}.c0 + 1",
             if recursive { "RECURSIVE" } else { "" },
             self.pick("||MATERIALIZED|NOT MATERIALIZED"),
-        )
-    }
-
-    fn insert(&mut self) -> String {
-        let (table, first) = (self.table(), self.rng.random_range(0..IDS));
-        let conflict = self.pick(
-            "||ON CONFLICT DO NOTHING|ON CONFLICT (id) DO UPDATE SET b = excluded.b, s = t.s|\
-             ON CONFLICT (id) DO UPDATE SET n = excluded.n, f = NOT t.f WHERE t.b < excluded.b",
-        );
-        let rows = (first..first + self.rng.random_range(1..3)).map(|id| {
-            let values: Vec<_> = COLUMNS[1..]
-                .iter()
-                .map(
-                    |(_, kind)| {
-                        if self.chance(12) { "DEFAULT".into() } else { self.constant(*kind) }
-                    },
-                )
-                .collect();
-            format!("({id}, {})", values.join(", "))
-        });
-        let rows = rows.collect::<Vec<_>>().join(", ");
-        format!(
-            "INSERT INTO {table} AS t (id, a, b, n, s, f, d) VALUES {rows} {conflict} {}",
-            self.pick("|RETURNING *")
-        )
-    }
-
-    /// An UPDATE or a DELETE. A joined row matches at most one other, and values stay small.
-    fn change(&mut self) -> String {
-        let (table, other, joins) = (self.table(), self.table(), self.chance(3));
-        let scope = [columns_of("t"), if joins { columns_of("u") } else { Vec::new() }].concat();
-        let link = if joins { "u.id = t.b" } else { "true" };
-        let from = |keyword| if joins { format!("{keyword} {other} u") } else { String::new() };
-        let tail = format!(
-            "WHERE {link} AND {} {}",
-            self.condition(&scope, 2),
-            self.pick("|RETURNING t.*|RETURNING t.id, t.a + 1")
-        );
-        if self.chance(4) {
-            return format!(
-                "DELETE FROM {table} t {} {}",
-                from("USING"),
-                tail.replacen("WHERE", "WHERE t.id % 3 = 0 AND", 1)
-            );
-        }
-        let changes = "a = {i} % 10; b = {i} % 10, f = {f}; n = {n} % 100; s = left({s}, 3), d = {k}; (a, b) = (t.b, t.a)";
-        format!(
-            "UPDATE {table} t SET {} {} {tail}",
-            self.expand(changes, Kind::Date, &scope, 2),
-            from("FROM")
         )
     }
 }
