@@ -388,10 +388,15 @@ impl Binder<'_> {
                 "aggregate function calls cannot contain set-returning function calls"
             );
         }
-        if call.columns().iter().last().is_some_and(|id| id.0 < self.level().first_id) {
-            return Err(SqlError::unsupported(
-                "an aggregate over only the columns of an outer query",
-            ));
+        let owner = call.columns().iter().map(|id| self.level_of(id)).max();
+        if let Some(level) = owner.filter(|level| level + 1 < self.levels.len()) {
+            let place = self.levels[level].place;
+            if !place.aggregates {
+                bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", place.name);
+            }
+            let id = self.new_column(name);
+            self.outer_aggregates.push((id, level, call.clone()));
+            return Ok(call.stored_in(id));
         }
         self.allow_aggregate("aggregate functions")?;
         Ok(call)

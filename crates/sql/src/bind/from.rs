@@ -64,7 +64,7 @@ impl Binder<'_> {
     /// Joins a `FROM` list to `query`, and adds its names to the level.
     pub(super) fn from(&mut self, mut query: Logical, list: &[Node]) -> Result<Logical> {
         for node in list {
-            let source = self.source(node)?;
+            let source = self.in_place(Place::plain("FROM"), |binder| binder.source(node))?;
             check_names(&self.level().items, &source.items)?;
             self.level().items.extend(source.items);
             query = query.join(JoinKind::Inner, source.query, Vec::new());

@@ -156,7 +156,6 @@ impl Binder<'_> {
         let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
         let fixed: Vec<_> =
             (0..written.len()).filter(in_all).filter_map(|at| written[at].as_column()).collect();
-        let first_id = self.level().first_id;
         for expr in exprs {
             *expr = expr.rewrite(&mut |node| {
                 if let Some(at) = written.iter().position(|key| key == node) {
@@ -165,7 +164,7 @@ impl Binder<'_> {
                 match node.kind {
                     Kind::Aggregate(_) => Ok(Some(node.stored_in(self.intern(&mut calls, node)))),
                     Kind::Grouping => grouping_mask(node, &written, &sets, number).map(Some),
-                    Kind::Column(id) if id.0 >= first_id && !dependents.contains(&id) => {
+                    Kind::Column(id) if self.is_local(id) && !dependents.contains(&id) => {
                         self.require_dependent(id, &fixed)
                             .map_err(|error| error.at(node.location))?;
                         dependents.push(id);

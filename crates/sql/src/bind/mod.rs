@@ -29,7 +29,7 @@ pub use select::Query;
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 
 use crate::catalog::{Oid, Privileges, Relation, SearchPath};
-use crate::expr::ColId;
+use crate::expr::{ColId, Expr};
 use crate::logical::{Table, Write};
 use crate::{Context, Variables};
 
@@ -52,6 +52,9 @@ pub struct Binder<'a> {
     forbids_subqueries: Option<&'static str>,
     /// How many subqueries in expressions, and how many `WITH` queries, enclose this point.
     nesting: with::Nesting,
+    /// The aggregates that were written in a subquery over only an enclosing query's columns, and
+    /// so belong to that query: the column that stands for each, the query's level, and the call.
+    outer_aggregates: Vec<(ColId, usize, Expr)>,
     from_items: usize,
     nodes: usize,
     volatile_calls: usize,
@@ -94,6 +97,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             forbids_subqueries: None,
             nesting: with::Nesting::default(),
+            outer_aggregates: Vec::new(),
             from_items: 0,
             nodes: 0,
             volatile_calls: 0,

@@ -36,7 +36,7 @@ pub(super) struct Level {
     pub locking: Locking,
     pub place: Place,
     /// Columns with lower ids belong to enclosing queries.
-    pub first_id: usize,
+    first_id: usize,
 }
 
 /// Something in `FROM`.
@@ -144,6 +144,18 @@ impl Binder<'_> {
 
     pub(super) fn level(&mut self) -> &mut Level {
         self.levels.last_mut().expect("binding happens inside a level")
+    }
+
+    /// The position in `levels` of the query that a column belongs to.
+    pub(super) fn level_of(&self, id: ColId) -> usize {
+        match self.outer_aggregates.iter().find(|(column, ..)| *column == id) {
+            Some((_, level, _)) => *level,
+            None => self.levels.iter().rposition(|level| level.first_id <= id.0).unwrap_or(0),
+        }
+    }
+
+    pub(super) fn is_local(&self, id: ColId) -> bool {
+        self.level_of(id) + 1 == self.levels.len()
     }
 
     /// Binds with these as the only items of the current level.

@@ -297,7 +297,7 @@ impl Binder<'_> {
 
     pub(super) fn stage(&mut self, staged: &mut Staged, expr: &Expr) -> ColId {
         match expr.as_column() {
-            Some(id) if id.0 >= self.level().first_id => id,
+            Some(id) if self.is_local(id) => id,
             _ => self.intern(&mut staged.0, expr),
         }
     }
@@ -425,7 +425,7 @@ impl Binder<'_> {
         let mut bound = |name, node: &Option<Box<Node>>| {
             let Some(node) = node else { return Ok(None) };
             let expr = self.expr_in(Place::plain(name), node)?;
-            if expr.columns().iter().any(|id| id.0 >= self.level().first_id) {
+            if expr.columns().iter().any(|id| self.is_local(id)) {
                 return Err(error!(
                     INVALID_COLUMN_REFERENCE,
                     "argument of {name} must not contain variables"

@@ -92,7 +92,13 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (body, _) = self.branch(query)?;
         let params: Vec<_> = body.query.free().iter().collect();
-        args.extend(params.iter().map(|id| Expr::column(*id, Type::Unknown)));
+        args.extend(params.iter().map(|&id| {
+            let aggregate = self
+                .outer_aggregates
+                .iter()
+                .find(|(column, ..)| *column == id && self.is_local(id));
+            aggregate.map_or_else(|| Expr::column(id, Type::Unknown), |(.., call)| call.clone())
+        }));
         let (id, volatile) = (self.new_id("subquery"), self.volatile_calls > calls);
         Ok(Expr::new(
             Kind::Subquery(Arc::new(Subquery { id, body, test, params, volatile })),

@@ -168,7 +168,7 @@ impl Binder<'_> {
         keys: &[(Type, Order)],
     ) -> Result<FrameBound> {
         let distance = self.expr_in(Place::plain("window frames"), node)?;
-        if distance.columns().iter().any(|id| id.0 >= self.level().first_id) {
+        if distance.columns().iter().any(|id| self.is_local(id)) {
             bail!(
                 INVALID_COLUMN_REFERENCE,
                 "argument of a window frame must not contain variables"

@@ -10,31 +10,40 @@ use super::{Operator, Run, Source};
 use crate::expr::{Expr, identical};
 use crate::logical::WhenBusy;
 use crate::plan::{Node, RowLocks};
+use crate::table::lock_newest;
 use crate::{EngineResult, Rows};
 
 pub(super) struct Locking<'p> {
     input: Source<'p>,
     targets: &'p [RowLocks],
     recheck: Option<&'p Expr>,
+    key: Vec<u8>,
     newest: Vec<Value>,
 }
 
 impl<'p> Locking<'p> {
     pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: Option<&'p Expr>) -> Self {
-        Locking { input: Source::open(input), targets, recheck, newest: Vec::new() }
+        Locking {
+            input: Source::open(input),
+            targets,
+            recheck,
+            key: Vec::new(),
+            newest: Vec::new(),
+        }
     }
 
     /// False if the row is to be left out.
     async fn lock(&mut self, run: &mut Run<'_>, row: &mut [Value]) -> Result<bool> {
         let mut changed = false;
         for target in self.targets {
-            let Value::Bytea(key) = row[target.key].clone() else { continue };
-            let tree = target.layout.tree;
-            if run.cx.txn.wrote_since(run.snapshot(), tree, &key) {
+            let Value::Bytea(seen) = &row[target.key] else { continue };
+            let (tree, key) = (target.layout.tree, &mut self.key);
+            seen[..].clone_into(key);
+            if run.cx.txn.wrote_since(run.snapshot(), tree, key) {
                 return Ok(false);
             }
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
-            let value = match run.cx.txn.lock_row(tree, &key, target.mode, wait).await {
+            let value = match lock_newest(run.cx, tree, key, target.mode, wait).await {
                 Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => None,
                 Err(Error::LockNotAvailable) => bail!(
                     LOCK_NOT_AVAILABLE,
@@ -45,7 +54,7 @@ impl<'p> Locking<'p> {
             };
             let Some(value) = value else { return Ok(false) };
             self.newest.resize(target.layout.width, Value::Null);
-            target.layout.decode(&key, &value, &mut self.newest)?;
+            target.layout.decode(key, &value, &mut self.newest)?;
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &self.newest[column]) {
                     row[at] = self.newest[column].clone();

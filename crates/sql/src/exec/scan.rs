@@ -183,6 +183,10 @@ impl<'p> Scanning<'p> {
             let Some(suffixes) = self.scan.range.suffixes(run).await? else { return Ok(()) };
             self.suffixes = suffixes;
         }
+        for (id, expr) in &self.scan.invariants {
+            let value = run.eval(expr, &[]).await?;
+            run.set_outer(*id, value);
+        }
         self.prefixes = self.scan.range.prefixes(run).await?;
         if self.scan.direction == Direction::Forward {
             self.prefixes.reverse();

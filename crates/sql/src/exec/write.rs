@@ -11,7 +11,7 @@ use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
-use crate::table::{Conflict, Target, Writing};
+use crate::table::{Conflict, Target, Writing, lock_newest};
 use crate::{EngineResult, Rows, engine_error};
 
 /// The buffers that a statement needs. A connection keeps them for its next one.
@@ -251,12 +251,18 @@ impl Writer<'_> {
             if run.cx.txn.wrote_since(run.snapshot(), layout.tree, key) {
                 continue;
             }
-            let locked = run.cx.txn.lock_row(layout.tree, key, target.lock, Wait::Block);
-            let Some(value) = locked.await.sql()? else { continue };
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
+            let locked =
+                lock_newest(run.cx, layout.tree, &mut writing.key, target.lock, Wait::Block);
+            let Some(value) = locked.await.sql()? else { continue };
+            if writing.key != **key
+                && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)
+            {
+                continue;
+            }
             old.resize(layout.width, Value::Null);
-            layout.decode(key, &value, old)?;
+            layout.decode(&writing.key, &value, old)?;
             old.extend_from_slice(others);
             let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
             if same || run.passes(change.recheck.as_ref(), old).await? {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::Direction;
-use ledgerline_value::{Comparison, Result, Type, Value};
+use ledgerline_value::{Comparison, Result, Type, Value, Volatility};
 
 use super::{KeyBound, KeyRange, KeyTerm, Need, Node, Op, Planner, SORT_COST, Scan};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
@@ -325,7 +325,17 @@ impl Planner<'_> {
         let mut layout: Vec<ColId> = given.iter().map(|&column| table.columns[column]).collect();
         layout.extend(with_key.then_some(table.key));
 
-        let (waiting, quick): (Vec<_>, Vec<_>) = rest.into_iter().partition(|filter| filter.waits);
+        let (waiting, mut quick): (Vec<_>, Vec<_>) =
+            rest.into_iter().partition(|filter| filter.waits);
+        let mut invariants = Vec::new();
+        let comparisons = quick.iter_mut().filter(|filter| matches!(filter.kind, Kind::Compare(_)));
+        for operand in comparisons.flat_map(|filter| &mut filter.args).filter(|_| !range.exact) {
+            if operand.volatility() == Volatility::Stable && operand.columns().is_empty() {
+                let id = ColId(self.fresh_id());
+                invariants.push((id, self.lower(operand, &[])?));
+                *operand = operand.stored_in(id);
+            }
+        }
         let scan = Scan {
             table: table.clone(),
             index: index.map(|index| index.name.clone()),
@@ -333,6 +343,7 @@ impl Planner<'_> {
             range: self.lower_range(range)?,
             direction: direction.unwrap_or(Direction::Forward),
             decoder,
+            invariants,
             filter: self.lower_condition(&quick, &layout)?,
         };
         let node =

@@ -23,7 +23,7 @@ pub enum Subject<'p> {
 pub struct Explain<'p> {
     pub cx: &'p Context,
     /// By [`ColId`].
-    pub names: &'p [String],
+    pub names: Vec<String>,
     pub costs: bool,
     pub timing: bool,
     pub actuals: Option<&'p FxHashMap<usize, Actual>>,
@@ -157,6 +157,11 @@ impl<'p> Explain<'p> {
                 let keys = index.iter().flat_map(|index| &index.keys);
                 let keys: Vec<_> = keys.map(|(key, _)| self.show(key, &[])).collect();
                 self.range(depth, &scan.range, &keys);
+                for (id, expr) in &scan.invariants {
+                    let text = self.show(expr, &[]);
+                    self.names.resize(self.names.len().max(id.0 + 1), "?column?".into());
+                    self.names[id.0] = text;
+                }
                 self.condition(depth, "Filter", scan.filter.as_ref(), &row);
             }
             Op::Filter(_, condition) => self.condition(depth, "Filter", Some(condition), &row),

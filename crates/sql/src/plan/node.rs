@@ -84,6 +84,9 @@ pub struct Scan {
     pub range: KeyRange,
     pub direction: Direction,
     pub decoder: Decoder,
+    /// The filter's operands that cannot change during a statement, such as `now() - $1`. They are
+    /// computed once, and read as outer columns.
+    pub invariants: Vec<(ColId, Expr)>,
     /// Never waits.
     pub filter: Option<Expr>,
 }

@@ -16,6 +16,7 @@ use crate::catalog::{CatalogCache, Oid};
 pub struct Node {
     pub engine: Arc<Engine>,
     pub catalogs: Arc<CatalogCache>,
+    pub(crate) moves: crate::table::Moves,
     pub max_connections: usize,
     pub started: i64,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
@@ -63,6 +64,7 @@ impl Node {
         Arc::new(Node {
             engine,
             catalogs: Arc::default(),
+            moves: Default::default(),
             max_connections,
             started: datetime::now(),
             backends: Mutex::default(),

@@ -96,7 +96,7 @@ impl Request {
         let elapsed = began.elapsed();
         let mut text = Explain {
             cx: run.cx,
-            names: &self.names,
+            names: self.names.clone(),
             costs: self.costs,
             timing: self.timing,
             actuals: run.state.actuals.as_deref(),
