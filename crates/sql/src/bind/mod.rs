@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, bail, error};
+pub use naming::output_name;
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 pub use scope::Place;

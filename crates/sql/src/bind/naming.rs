@@ -60,7 +60,7 @@ pub(super) fn kind(node: &NodeEnum) -> &'static str {
     }
 }
 
-pub(super) fn output_name(node: &Node) -> &str {
+pub fn output_name(node: &Node) -> &str {
     name_of(node).map_or("?column?", |(name, _)| name)
 }
 

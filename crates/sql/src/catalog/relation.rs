@@ -35,6 +35,7 @@ pub struct Relation {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most relations are tables, and each is in an Arc")]
 pub enum RelationKind {
     Table(Table),
     View(View),

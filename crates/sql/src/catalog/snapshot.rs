@@ -211,6 +211,11 @@ impl Catalog {
         name: &str,
     ) -> Result<&Arc<Relation>> {
         let Some(oid) = self.find_class(path, schema, name)? else {
+            let is_system = schema == "information_schema"
+                || matches!(schema, "" | "pg_catalog") && name.starts_with("pg_stat");
+            if is_system {
+                bail!(FEATURE_NOT_SUPPORTED, "the system view \"{name}\" is not supported");
+            }
             let dot = if schema.is_empty() { "" } else { "." };
             bail!(UNDEFINED_TABLE, "relation \"{schema}{dot}{name}\" does not exist");
         };

@@ -100,6 +100,21 @@ impl Context {
         self.lock_object(relation.oid, mode).await
     }
 
+    /// Runs `work` as a table's owner. Its indexes may call the owner's functions, which must not
+    /// get the rights of a superuser who only came to build one.
+    pub(super) async fn as_owner<T>(
+        &mut self,
+        owner: Oid,
+        work: impl AsyncFnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let outer = self.session.definer.replace(owner);
+        self.resolve_path();
+        let result = work(self).await;
+        self.session.definer = outer;
+        self.resolve_path();
+        result
+    }
+
     pub(super) fn find_role(&self, name: &str) -> Result<Oid> {
         let role = self.catalog.role_named(name).map(|role| role.oid);
         role.ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))

@@ -126,6 +126,12 @@ pub(super) async fn set_type(
     if serial {
         bail!(UNDEFINED_OBJECT, "type \"serial\" does not exist");
     }
+    if table.columns[id].generated && definition.raw_default.is_some() {
+        bail!(
+            INVALID_COLUMN_DEFINITION,
+            "cannot specify USING when altering type of generated column"
+        );
+    }
     for (dependent, _) in dependents(&cx.catalog, Item::Column(table.oid, id)) {
         let user = match dependent {
             Item::Relation(oid) if cx.draft(oid)?.view().is_some() => "a view or rule",
@@ -219,6 +225,14 @@ async fn recheck_foreign_keys(
     let incoming = incoming.filter(|key| key.parent_columns.contains(&id));
     let keys: Vec<ForeignKey> = outgoing.chain(incoming).cloned().collect();
     for key in keys {
+        // The checks that were put off hold values of the old type.
+        if values_changed && cx.exec.foreign_keys.has_deferred_for(key.oid) {
+            let name = &table.name;
+            bail!(
+                OBJECT_IN_USE,
+                "cannot ALTER TABLE \"{name}\" because it has pending trigger events"
+            );
+        }
         cx.lock_object(key.child, LockMode::ShareRowExclusive).await?;
         cx.lock_object(key.parent, LockMode::ShareRowExclusive).await?;
         let (child, parent) = (cx.draft(key.child)?, cx.draft(key.parent)?);

@@ -35,7 +35,8 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
             break;
         };
         let (start, before) = (cx.txn.savepoint(), after.clone());
-        match backfill_index(cx, table, index, &mut after).await {
+        let batch = async |cx: &mut Context| backfill_index(cx, table, index, &mut after).await;
+        match cx.as_owner(table.owner, batch).await {
             Ok(true) => {}
             Ok(false) => break,
             Err(error) if error.state == state::DEADLOCK_DETECTED => {

@@ -32,6 +32,11 @@ pub(super) async fn add_all(
     let mut keys: Vec<(Vec<&str>, bool)> = Vec::new();
     for constraint in &constraints {
         let name = &constraint.conname;
+        if matches!(constraint.contype(), ConstrPrimary | ConstrUnique)
+            && constraint.indexname.is_empty()
+        {
+            cx.require_free(table.schema, name)?;
+        }
         if table_of(table)?.constraint_names().any(|taken| taken == name) {
             let table = &table.name;
             bail!(

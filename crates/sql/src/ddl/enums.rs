@@ -99,6 +99,13 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
             neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
         };
         insert(cx, &mut ty, at, label)?;
+        // A statement that locks a row reads its newest version, which must not have a label that
+        // the statement's plan has never heard of.
+        for (user, _) in dependents(&cx.catalog, item) {
+            if let Item::Column(table, _) = user {
+                cx.lock_object(table, LockMode::Exclusive).await?;
+            }
+        }
     }
     cx.save(ty).await
 }

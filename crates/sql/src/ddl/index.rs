@@ -10,6 +10,7 @@ use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings};
 use super::table::check_collation;
 use super::{concurrently, rewrite, stored};
+use crate::bind::output_name;
 use crate::catalog::{ColumnId, Index, IndexKey, KeySource, Relation};
 use crate::parse::parse_expression;
 use crate::{Context, EngineResult, Scalar, build_index};
@@ -191,7 +192,7 @@ pub(super) async fn add(
         index.tree = cx.txn.create_tree().await.sql()?;
         table_mut(table)?.indexes.push(index.clone());
         if contents == Contents::Unknown {
-            build_index(cx, table, &index).await?;
+            cx.as_owner(table.owner, async |cx| build_index(cx, table, &index).await).await?;
         }
     }
     cx.save(table.clone()).await
@@ -227,11 +228,9 @@ pub(crate) fn column_names(table: &Relation, index: &Index) -> Vec<String> {
     let keys = index.keys.iter().map(|key| match &key.source {
         KeySource::Column(id) => table.columns[*id].name.clone(),
         KeySource::Expression(expression) => {
-            match parse_expression(&expression.sql).map(|n| n.node) {
-                Ok(Some(NodeEnum::FuncCall(call))) => {
-                    strings(&call.funcname).pop().unwrap_or("").into()
-                }
-                _ => "expr".into(),
+            match parse_expression(&expression.sql).as_ref().map(output_name) {
+                Ok("?column?") | Err(_) => "expr".into(),
+                Ok(name) => name.into(),
             }
         }
     });

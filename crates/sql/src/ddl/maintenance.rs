@@ -102,6 +102,6 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     table_of(&old)?;
     let mut new = old.clone();
     new.table_mut().into_iter().flat_map(|t| &mut t.indexes).for_each(|index| index.valid = true);
-    rewrite::rewrite(cx, &old, &mut new, None).await?;
+    cx.as_owner(old.owner, async |cx| rewrite::rewrite(cx, &old, &mut new, None).await).await?;
     cx.save(new).await
 }

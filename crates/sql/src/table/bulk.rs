@@ -86,7 +86,8 @@ impl TableWriter {
             return Ok(false);
         }
         target.insert(run, &mut self.writing, row, &[]).await?;
-        if cx.exec.open_statements() == 0 {
+        // No statement can be reading trees that the catalog does not name yet.
+        if !self.in_catalog || cx.exec.open_statements() == 0 {
             target.spill(cx).await?;
         }
         cx.breathe().await?;

@@ -59,6 +59,10 @@ impl ForeignKeys {
         !self.deferred.is_empty()
     }
 
+    pub fn has_deferred_for(&self, constraint: Oid) -> bool {
+        self.deferred.iter().any(|obligation| obligation.constraint == constraint)
+    }
+
     fn defers(&self, key: &ForeignKey) -> bool {
         let set = self.timing.iter().rfind(|(which, _)| which.is_none_or(|oid| oid == key.oid));
         key.deferrable && set.map_or(key.initially_deferred, |(_, deferred)| *deferred)

@@ -111,3 +111,12 @@ DROP ROLE IF EXISTS alice;
 DROP OWNED BY bob CASCADE;
 DROP ROLE bob, hr;
 SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1;
+
+-- An index's functions run as its table's owner, whoever builds it.
+CREATE ROLE mallory;
+CREATE FUNCTION who(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 / (current_user = ''mallory'')::int';
+CREATE TABLE bait AS SELECT 1 AS a;
+ALTER TABLE bait OWNER TO mallory;
+CREATE INDEX ON bait (who(a));
+REINDEX TABLE bait;
+SELECT current_user;

@@ -150,3 +150,9 @@ DROP TABLE c_pkey;
 DROP VIEW c;
 DROP TABLE pg_class;
 SELECT to_regclass('t'), to_regclass('t_f_seq'), to_regclass('c');
+
+CREATE TABLE gen (a int, b int GENERATED ALWAYS AS (a) STORED);
+ALTER TABLE gen ALTER b TYPE bigint USING 1;
+ALTER TABLE gen ALTER a SET DEFAULT nosuch(1);
+CREATE INDEX ON gen (coalesce(a, 0), (a + 1), (b::text));
+SELECT indexname FROM pg_indexes WHERE tablename = 'gen';
