@@ -175,10 +175,10 @@ impl Cache {
 
     /// Like `peek`, and the page stays until the applier's round ends.
     #[inline]
-    pub fn peek_and_pin<R>(&self, id: PageId, read: impl FnOnce(&Page) -> R) -> Option<R> {
+    pub fn peek_and_pin<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
         self.peek(id, |frame| {
             frame.pinned.store(self.round.load(Relaxed), Relaxed);
-            read(&frame.page)
+            read(frame)
         })
     }
 

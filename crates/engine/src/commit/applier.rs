@@ -1,20 +1,21 @@
-//! The one task that changes pages on the writer. Each round it takes every ordered commit, plans
+//! What changes pages on the writer. Each round it takes every ordered commit, plans
 //! their records, ships them, applies them, and publishes the new pages.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_host::Instant;
-use ledgerline_log::page::compare_keys;
 use ledgerline_log::port::Log;
-use ledgerline_log::{Lsn, ReadPoint, Record, prefetch};
+use ledgerline_log::{Lsn, ReadPoint, Record};
+use smallvec::SmallVec;
+use tokio::sync::Mutex;
 
+use super::lane::{Helper, Plan, Round};
 use super::progress::Shipped;
 use super::writer::Closed;
-use super::writes::Write;
-use super::{Chunk, Commit, RowKey, Task, Writer, Writes};
+use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{AsRow, CATALOG_STAMP, External, Hint, Merger, Records, Row, Space};
+use crate::tree::{CATALOG_STAMP, Hint, Space};
 use crate::{Error, Result, TreeId};
 
 /// When a round makes more new pages than this, they go ahead in batches of this size.
@@ -25,8 +26,12 @@ const PRELUDES_IN_FLIGHT: usize = 8;
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Buckets looked at for each page that the cache is over its bound.
 const EVICTION_EFFORT: usize = 32;
-/// How many commits early their memory is asked for.
-const LOOK_AHEAD: usize = 3;
+/// Lanes beside the applier's own, on a machine with [`MIN_CORES_FOR_HELPERS`].
+const HELPERS: usize = 2;
+const MIN_CORES_FOR_HELPERS: usize = 4;
+/// A smaller round is done in about the time that it takes to wake the helpers twice.
+const MIN_ROWS_FOR_HELPERS: usize = 640;
+const MAX_BUSY_TREES: usize = 8;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -34,70 +39,36 @@ pub(super) struct Applier {
     /// The last one published.
     base: Arc<Base>,
     log: Arc<dyn Log>,
-    space: Space,
+    space: Arc<Mutex<Space>>,
+    helpers: Vec<Helper>,
     next_lsn: Lsn,
     /// The last batch shipped.
     point: ReadPoint,
     last_close: Instant,
     last_commits: usize,
+    /// The last round's, which is the best guess for the next.
+    rows_by_tree: Vec<(TreeId, usize)>,
     /// Applied chunks with their sizes, oldest first.
     history: VecDeque<(Arc<Chunk>, usize)>,
     history_bytes: usize,
 }
 
-/// One write, with what most comparisons need at hand.
-#[derive(Clone, Copy)]
-struct Sortable<'a> {
-    /// The tree, and the key's first bytes.
-    prefix: u128,
-    writes: &'a Writes,
-    write: &'a Write,
-}
-
-impl<'a> Sortable<'a> {
-    #[inline]
-    fn new(writes: &'a Writes, write: &'a Write) -> Self {
-        let key = writes.key(write);
-        let start = key
-            .first_chunk()
-            .copied()
-            .unwrap_or_else(|| std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
-        let prefix = u128::from(write.tree.0) << 64 | u128::from(u64::from_be_bytes(start));
-        Self { prefix, writes, write }
-    }
-
-    #[inline]
-    fn compare(&self, other: &Self) -> std::cmp::Ordering {
-        let keys = || compare_keys(self.writes.key(self.write), other.writes.key(other.write));
-        self.prefix.cmp(&other.prefix).then_with(keys)
-    }
-}
-
-impl AsRow for Sortable<'_> {
-    #[inline]
-    fn as_row(&self) -> Row<'_> {
-        self.writes.row(self.write)
-    }
-
-    #[inline]
-    fn expect(&self) {
-        prefetch::for_reading(self.write);
-        prefetch::for_reading(self.writes);
-    }
-}
-
 impl Applier {
     pub fn new(writer: Arc<Writer>, cut: &Arc<Base>, log: Arc<dyn Log>, first: Lsn) -> Self {
+        let (host, cache) = (&writer.host, &cut.cache);
+        let helpers = if host.runtime.cores() >= MIN_CORES_FOR_HELPERS { HELPERS } else { 0 };
         Self {
+            helpers: (1..=helpers).map(|lane| Helper::start(host, cache.clone(), lane)).collect(),
             writer,
-            cache: cut.cache.clone(),
+            cache: cache.clone(),
             base: cut.clone(),
             log,
-            space: Space::new(cut.cache.clone()),
+            space: Arc::new(Mutex::new(Space::new(cache.clone()))),
             next_lsn: first,
             point: cut.point.clone(),
             last_close: Instant::default(),
             last_commits: 0,
+            rows_by_tree: Vec::new(),
             history: VecDeque::new(),
             history_bytes: 0,
         }
@@ -116,11 +87,8 @@ impl Applier {
                 Err(Error::Deposed) => return,
                 // Later commits may have read these, so there is no going on without them.
                 Err(error) => {
-                    return self
-                        .writer
-                        .host
-                        .runtime
-                        .halt(&format!("cannot apply commits: {error}"));
+                    let reason = format!("cannot apply commits: {error}");
+                    return self.writer.host.runtime.halt(&reason);
                 }
             }
         }
@@ -138,119 +106,155 @@ impl Applier {
     }
 
     async fn round(&mut self) -> Result<()> {
-        let closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
-        let commits: Vec<&Commit> =
-            closed.chunks.iter().flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        self.last_commits = commits.len();
+        let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
+        self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
+        self.writer.counters.commits.inc_by(self.last_commits as u64);
 
         self.cache.turn_round();
-        let (fresh, changes) = self.plan(&commits).await?;
-        let mut records = self.ship_preludes(&fresh).await?;
-        records.extend(changes.iter());
-        let lsn = if records.is_empty() { self.point.lsn() } else { self.next_lsn };
-        let Closed { last_commit, weight, .. } = closed;
-        self.writer.counters.commits.inc_by(commits.len() as u64);
-        self.writer.progress.ship(Shipped { lsn, last_commit, weight });
-        if !records.is_empty() {
-            self.ship(&records);
-        }
+        let plans = self.plan(&mut closed).await?;
+        let (last_commit, weight) = (closed.last_commit, closed.weight);
+        self.ship(&plans, |lsn| Shipped { lsn, last_commit, weight }).await?;
         self.cache.turn_round();
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
-        self.remember(closed.chunks);
+        self.remember(closed.chunks, closed.pending.bytes);
         Ok(())
     }
 
-    /// The records for new pages, and the others.
-    async fn plan(&mut self, commits: &[&Commit]) -> Result<(Records, Records)> {
-        let mut merger = Merger::new(&self.cache, &mut self.space);
-        let (mut own, mut large_values) = (Writes::default(), false);
-        let mut rows = Vec::with_capacity(commits.len() * 8);
-        let mut enlist = |list: TreeId, tree: TreeId| {
-            own.push(RowKey::new(list, &tree.key()), Some(&[]), Hint::default());
+    /// The plans of the helpers that took part, and then the applier's own.
+    async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Plan>>> {
+        let (mut chores, mut own) = (Plan::default(), Writes::default());
+        for task in std::mem::take(&mut closed.pending.tasks) {
+            self.plan_task(task, &mut chores, &mut own).await?;
+        }
+        if closed.pending.changes_catalog {
+            chores.changes.disown(CATALOG_STAMP);
+        }
+
+        let lanes = self.share_out(closed.pending.rows);
+        let helpers = lanes.iter().map(|&(_, lane)| lane).max().unwrap_or(0);
+        let (cache, space, chunks) = (self.cache.clone(), self.space.clone(), closed.chunks.clone());
+        let round = Arc::new(Round { cache, space, chunks, own, lanes });
+        let helping: Vec<_> = self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
+        let own = round.plan(0).await?;
+        let mut plans = futures::future::try_join_all(helping).await?;
+        self.space.lock().await.finish(&mut chores.changes).await?;
+        plans.extend([own, chores].map(Arc::new));
+        self.rows_by_tree = plans.iter().flat_map(|plan| &plan.rows_by_tree).copied().collect();
+        Ok(plans)
+    }
+
+    async fn plan_task(&self, task: Task, plan: &mut Plan, own: &mut Writes) -> Result<()> {
+        let mut space = self.space.lock().await;
+        match task {
+            Task::CreateTree(slot) => {
+                let tree = space.allocate_tree().await?;
+                plan.fresh.format(tree.root(), tree.0, 0, &[]);
+                own.push(RowKey::new(TreeId::DOOMED, &tree.key()), Some(&[]), Hint::default());
+                _ = slot.set(tree);
+            }
+            Task::Free { tree, extents } => {
+                tree.into_iter().for_each(|tree| plan.changes.disown(tree.root()));
+                extents.into_iter().for_each(|extent| space.free(extent));
+            }
+            Task::Prebuild { leaves, pages } => {
+                for leaf in leaves.iter() {
+                    let page = space.reserve(&pages).await?;
+                    plan.fresh.change(page, |change| change.0.extend_from_slice(leaf.change));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the busiest trees to the least busy lanes.
+    fn share_out(&mut self, rows: usize) -> SmallVec<[(TreeId, usize); 8]> {
+        if rows < MIN_ROWS_FOR_HELPERS || self.rows_by_tree.len() < 2 {
+            return SmallVec::new();
+        }
+        self.rows_by_tree.sort_by_key(|&(_, rows)| std::cmp::Reverse(rows));
+        // The applier's own lane also hands the batch to the log.
+        let mut loads = vec![0; 1 + self.helpers.len()];
+        loads[0] = self.rows_by_tree.iter().map(|(_, rows)| rows).sum::<usize>() / 5 + 1;
+        let assign = |&(tree, rows): &(TreeId, usize)| {
+            let lane = (0..loads.len()).min_by_key(|&lane| loads[lane]).unwrap_or(0);
+            loads[lane] += rows;
+            (tree, lane)
         };
-        for (index, commit) in commits.iter().enumerate() {
-            commits.get(index + 2 * LOOK_AHEAD).into_iter().for_each(|commit| commit.expect());
-            commits.get(index + LOOK_AHEAD).into_iter().for_each(|commit| commit.writes.expect());
-            match &commit.task {
-                None => {}
-                Some(Task::CreateTree(slot)) => {
-                    let tree = merger.create_tree().await?;
-                    enlist(TreeId::DOOMED, *slot.get_or_init(|| tree));
-                }
-                Some(Task::Free { root, extents }) => {
-                    root.iter().for_each(|tree| merger.disown(tree.root()));
-                    extents.iter().for_each(|&extent| merger.space.free(extent));
-                }
-            }
-            for write in commit.effective() {
-                let row = commit.writes.row(write);
-                if row.value.is_some_and(|value| External::is_needed(row.key, value)) {
-                    enlist(TreeId::WITH_EXTERNALS, row.tree);
-                    large_values = true;
-                }
-                rows.push(Sortable::new(&commit.writes, write));
-            }
-        }
-        rows.extend(own.all().iter().map(|write| Sortable::new(&own, write)));
-        rows.sort_by(Sortable::compare);
-        rows.dedup_by(|later, earlier| {
-            let same = later.compare(earlier).is_eq();
-            if same {
-                *earlier = *later;
-            }
-            same
-        });
-
-        merger.merge(&rows, large_values).await?;
-        if commits.iter().any(|commit| commit.changes_catalog) {
-            merger.disown(CATALOG_STAMP);
-        }
-        let Merger { fresh, mut changes, .. } = merger;
-        self.space.finish(&mut changes).await?;
-        Ok((fresh, changes))
+        self.rows_by_tree.iter().take(MAX_BUSY_TREES).map(assign).collect()
     }
 
-    /// Ships new pages ahead, and returns those that are left. Until the round's last batch nothing
-    /// refers to them and they count as free, so a cut in between loses nothing.
-    async fn ship_preludes<'r>(&mut self, fresh: &'r Records) -> Result<Vec<Record<'r>>> {
-        let (mut records, mut bytes, mut in_flight) = (Vec::new(), 0, VecDeque::new());
-        for record in fresh.iter() {
-            records.push(record);
-            bytes += record.change.len();
-            if bytes >= PRELUDE_BYTES {
-                in_flight.push_back(self.next_lsn);
-                self.ship(&records);
-                (records, bytes) = (Vec::new(), 0);
-                if in_flight.len() == PRELUDES_IN_FLIGHT {
-                    let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
-                    progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
-                    self.cache.trim(self.cache.excess() * EVICTION_EFFORT);
-                }
+    /// Logs the plans and applies them.
+    async fn ship(&mut self, plans: &[Arc<Plan>], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
+        let preluded = plans.iter().map(|plan| plan.fresh.bytes()).sum::<usize>() > PRELUDE_BYTES;
+        let mut records = Vec::new();
+        for plan in plans {
+            match preluded {
+                true => self.ship_preludes(plan).await?,
+                false => records.extend(plan.fresh.iter()),
             }
+            records.extend(plan.changes.iter());
         }
-        Ok(records)
+        if records.is_empty() {
+            self.writer.progress.ship(shipped(self.point.lsn()));
+            return Ok(());
+        }
+        let lsn = self.next_lsn;
+        self.writer.progress.ship(shipped(lsn));
+        if preluded {
+            self.append(&records);
+            self.cache.apply(lsn, &records);
+            return Ok(());
+        }
+        let (helped, own) = plans.split_at(plans.len() - 2);
+        let helping = self.helpers.iter().zip(helped).map(|(it, plan)| it.apply(plan.clone(), lsn));
+        let helping: Vec<_> = helping.collect();
+        self.append(&records);
+        own.iter().for_each(|plan| plan.apply(&self.cache, lsn));
+        futures::future::try_join_all(helping).await.map(|_| ())
     }
 
-    fn ship(&mut self, records: &[Record<'_>]) {
+    /// Ships a plan's new pages ahead. Until the round's last batch nothing refers to them and they
+    /// count as free, so a cut in between loses nothing.
+    async fn ship_preludes(&mut self, plan: &Plan) -> Result<()> {
+        let (mut fresh, mut in_flight) = (plan.fresh.iter().peekable(), VecDeque::new());
+        while fresh.peek().is_some() {
+            let mut bytes = 0;
+            let mut fits = |record: &Record<'_>| {
+                bytes += record.change.len();
+                bytes <= PRELUDE_BYTES
+            };
+            let records: Vec<_> = std::iter::from_fn(|| fresh.next_if(&mut fits)).collect();
+            in_flight.push_back(self.append(&records));
+            self.cache.apply(self.point.lsn(), &records);
+            if in_flight.len() == PRELUDES_IN_FLIGHT {
+                let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
+                progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
+                self.cache.trim(self.cache.excess() * EVICTION_EFFORT);
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, records: &[Record<'_>]) -> Lsn {
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
         self.point = self.log.append(lsn, records);
-        self.cache.apply(lsn, records);
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(records.iter().map(|record| record.change.len() as u64).sum());
+        lsn
     }
 
     /// Keeps each chunk while a snapshot holds it or an earlier one, within the bound.
-    fn remember(&mut self, chunks: Vec<Arc<Chunk>>) {
-        for chunk in chunks {
-            let commits = chunk.commits(chunk.len());
-            let bytes = commits.map(|commit| size_of::<Commit>() + commit.writes.memory());
-            let bytes = bytes.sum::<usize>() + chunk.memory();
+    fn remember(&mut self, chunks: Vec<Arc<Chunk>>, mut commit_bytes: usize) {
+        // The round's commits are charged to its last chunk, which is the last to go.
+        let start = self.history.len();
+        for chunk in chunks.into_iter().rev() {
+            let bytes = chunk.memory() + std::mem::take(&mut commit_bytes);
             self.history_bytes += bytes;
-            self.history.push_back((chunk, bytes));
+            self.history.insert(start, (chunk, bytes));
         }
         while let Some((oldest, bytes)) = self.history.front()
             && (Arc::strong_count(oldest) == 1 || self.history_bytes > MAX_HISTORY_BYTES)

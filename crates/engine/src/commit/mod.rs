@@ -3,6 +3,7 @@
 //! when their [`Ticket`] is ready.
 
 mod applier;
+mod lane;
 mod overlay;
 mod progress;
 mod reclaim;
@@ -10,8 +11,8 @@ mod ticket;
 mod writer;
 mod writes;
 
-pub(crate) use overlay::{Chunk, Commit, Overlay, Task, Written};
+pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub use ticket::Ticket;
-pub(crate) use writer::{Handle, Writer};
+pub(crate) use writer::{Handle, Task, Writer};
 pub(crate) use writes::{RowKey, Writes, keys_in};

@@ -3,14 +3,15 @@
 //! They lie in chunks that only grow, so readers take no lock and nothing is ever removed: a view
 //! just stops listing a chunk once it is applied.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use ledgerline_log::prefetch;
 
-use super::writes::{RowKey, Write, Writes, keys_in};
-use crate::tree::{Direction, Extent, KeyRange};
+use super::writes::{RowKey, Writes, keys_in};
+use crate::tree::{Direction, External, Graft, Hint, KeyRange};
 use crate::{Key, Padded, TreeId};
 
 /// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
@@ -21,46 +22,43 @@ const MIN_CHUNK_COMMITS: usize = 16;
 const MAX_CHUNK_COMMITS: usize = 1024;
 const BUCKETS_PER_COMMIT: usize = 8;
 
-/// Work that only the applier can do.
-pub(crate) enum Task {
-    /// Makes an empty tree, doomed until its creator commits.
-    CreateTree(Arc<OnceLock<TreeId>>),
-    Free {
-        root: Option<TreeId>,
-        extents: Vec<Extent>,
-    },
-}
-
 pub(crate) struct Commit {
     pub writes: Writes,
-    /// For a large commit, what [`Writes::sort`] gave.
-    pub sorted: Option<Vec<u32>>,
-    pub task: Option<Task>,
+    pub large: Option<Box<Large>>,
     pub changes_catalog: bool,
+    /// Whether some value must be external.
+    pub large_values: bool,
+}
+
+pub(crate) struct Large {
+    /// What [`Writes::sort`] gave.
+    pub sorted: Vec<u32>,
+    pub grafts: Vec<Graft>,
 }
 
 impl Commit {
     pub fn new(mut writes: Writes) -> Box<Self> {
-        let large =
-            writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
-        let sorted = large.then(|| writes.sort());
-        let changes_catalog = writes.all().iter().any(|write| write.tree == TreeId::CATALOG);
-        Box::new(Self { writes, sorted, task: None, changes_catalog })
+        let (mut changes_catalog, mut with_externals) = (false, BTreeSet::new());
+        for write in writes.all() {
+            let row = writes.row(write);
+            changes_catalog |= row.tree == TreeId::CATALOG;
+            if row.value.is_some_and(|value| External::is_needed(row.key, value)) {
+                with_externals.insert(row.tree.key());
+            }
+        }
+        for tree in &with_externals {
+            writes.push(RowKey::new(TreeId::WITH_EXTERNALS, tree), Some(&[]), Hint::default());
+        }
+        let large = writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
+        let large = large.then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new() }));
+        Box::new(Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() })
     }
 
     #[inline]
     pub fn expect(&self) {
         prefetch::for_reading(&self.writes);
-        prefetch::for_reading(&self.sorted);
-        prefetch::for_reading(&self.task);
-        prefetch::for_reading(&self.changes_catalog);
-    }
-
-    /// The writes in the order they were made, or else only the last of each key.
-    pub fn effective(&self) -> impl Iterator<Item = &Write> {
-        let all = self.writes.all();
-        let sorted = self.sorted.iter().flatten().map(move |&at| &all[at as usize]);
-        sorted.chain(if self.sorted.is_none() { all } else { &[] })
+        prefetch::for_reading(&self.large);
+        prefetch::for_reading(&self.large_values);
     }
 }
 
@@ -240,9 +238,9 @@ impl<'a> Overlay<'a> {
         keys: &mut Vec<Key>,
     ) {
         for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.buckets.is_empty()) {
-            for Commit { writes, sorted, .. } in chunk.commits(count) {
+            for Commit { writes, large, .. } in chunk.commits(count) {
                 let write = |at: u32| &writes.all()[at as usize];
-                let sorted = sorted.as_deref().unwrap_or_default();
+                let sorted = large.as_ref().map_or(&[][..], |large| &large.sorted);
                 let sorted = &sorted[sorted.partition_point(|&at| write(at).tree < tree)..];
                 let count = sorted.partition_point(|&at| write(at).tree == tree);
                 keys_in(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_log::Malformed;
 use tokio::sync::mpsc;
 
-use super::{Commit, RowKey, Task, Writer, Writes};
+use super::{RowKey, Task, Writer, Writes};
 use crate::cache::Base;
 use crate::tree::{Direction, Hint, KeyRange, Rows, Scan, list_pages, lookup};
 use crate::{Error, Result, TreeId};
@@ -82,10 +82,9 @@ async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result
         for list in [TreeId::DOOMED, TreeId::WITH_EXTERNALS] {
             writes.push(RowKey::new(list, &tree.key()), None, Hint::default());
         }
-        let mut commit = Commit::new(writes);
-        commit.task = Some(Task::Free { root: root.take(), extents: extents.to_vec() });
+        let task = Task::Free { tree: root.take(), extents: extents.to_vec() };
         writer.room().await?;
-        writer.progress.applied(writer.order(commit, || Ok(()))?).await?;
+        writer.progress.applied(writer.order_task(task, writes)?).await?;
     }
     Ok(())
 }

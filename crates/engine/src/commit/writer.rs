@@ -14,10 +14,11 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::progress::Progress;
-use super::{Chunk, Commit, Seen, reclaim};
+use super::{Chunk, Commit, Seen, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
 use crate::transaction::Sequences;
+use crate::tree::{Extent, Records, Reservation};
 use crate::view::{State, View, Views};
 use crate::{Error, Padded, Result, TreeId};
 
@@ -29,6 +30,8 @@ const BYTES_PER_WEIGHT: usize = 512;
 const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
 /// How long a commit waits at the bound before it is refused.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+/// Longer, as a load that is refused has much to do again.
+const MAX_STEP_WAIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Writer {
     /// Counts this process's terms.
@@ -59,7 +62,26 @@ struct Order {
     catalog_commit: u64,
     /// Whether the applier has taken every commit so far.
     idle: bool,
+    pending: Pending,
     refusing: bool,
+}
+
+/// Work that only the applier can do. It takes a place in the order like a commit.
+pub(crate) enum Task {
+    /// Makes an empty tree, doomed until its creator commits.
+    CreateTree(Arc<OnceLock<TreeId>>),
+    Free { tree: Option<TreeId>, extents: Vec<Extent> },
+    /// Logs some of a graft's leaves.
+    Prebuild { leaves: Records, pages: Arc<Reservation> },
+}
+
+/// About the commits that the applier has not taken yet.
+#[derive(Default)]
+pub(super) struct Pending {
+    pub tasks: Vec<Task>,
+    pub rows: usize,
+    pub bytes: usize,
+    pub changes_catalog: bool,
 }
 
 /// The commits that the applier takes in one round.
@@ -67,6 +89,7 @@ pub(super) struct Closed {
     pub chunks: Vec<Arc<Chunk>>,
     pub last_commit: u64,
     pub weight: u64,
+    pub pending: Pending,
 }
 
 /// One client's reference to the writer, so that tickets share no reference count across clients.
@@ -104,6 +127,7 @@ impl Writer {
             catalog_version: cut.catalog_version,
             catalog_commit: 0,
             idle: true,
+            pending: Pending::default(),
             refusing: false,
         };
         let (suspects, suspected) = mpsc::unbounded_channel();
@@ -146,6 +170,12 @@ impl Writer {
         self.progress.until(|| self.has_room()).await
     }
 
+    /// Paces work that a client has asked for by its own earlier steps.
+    pub async fn wait_for_durable(&self, commit: u64) -> Result<()> {
+        let durable = self.progress.until(|| self.progress.durable_commit() >= commit);
+        self.host.timeout(MAX_STEP_WAIT, durable).await.unwrap_or(Err(Error::Overloaded))
+    }
+
     /// For a client's commit, once `has_room` has said no.
     pub async fn admit(&self) -> Result<()> {
         self.host.timeout(MAX_ADMISSION_WAIT, self.room()).await.unwrap_or_else(|| {
@@ -161,15 +191,36 @@ impl Writer {
         commit: Box<Commit>,
         validate: impl FnOnce() -> Result<()>,
     ) -> Result<u64> {
+        self.order_with(commit, |_| validate())
+    }
+
+    /// Orders a task, together with some writes.
+    pub fn order_task(self: &Arc<Self>, task: Task, writes: Writes) -> Result<u64> {
+        self.order_with(Commit::new(writes), |pending| {
+            pending.tasks.push(task);
+            Ok(())
+        })
+    }
+
+    #[inline]
+    fn order_with(
+        self: &Arc<Self>,
+        commit: Box<Commit>,
+        first: impl FnOnce(&mut Pending) -> Result<()>,
+    ) -> Result<u64> {
+        let bytes = size_of::<Commit>() + commit.writes.memory();
         let writes = commit.writes.all().len();
-        let weight = (1 + writes + commit.writes.memory() / BYTES_PER_WEIGHT) as u64;
-        let (large, changes_catalog) = (commit.sorted.is_some(), commit.changes_catalog);
+        let weight = (1 + writes + bytes / BYTES_PER_WEIGHT) as u64;
+        let (large, changes_catalog) = (commit.large.is_some(), commit.changes_catalog);
 
         let mut order = self.order.lock();
         if order.refusing {
             return Err(Error::Deposed);
         }
-        validate()?;
+        first(&mut order.pending)?;
+        order.pending.rows += writes;
+        order.pending.bytes += bytes;
+        order.pending.changes_catalog |= changes_catalog;
         let number = order.last_commit + 1;
         order.weight += weight.min(MAX_COMMIT_WEIGHT);
         let open = order.chunks.last().expect("there is always a chunk");
@@ -232,7 +283,8 @@ impl Writer {
         let chunks = order.chunks.clone();
         self.start_chunk(&mut order, next);
         order.idle = true;
-        Closed { chunks, last_commit: order.last_commit, weight: order.weight }
+        let pending = std::mem::take(&mut order.pending);
+        Closed { chunks, last_commit: order.last_commit, weight: order.weight, pending }
     }
 
     /// `base` has the commits of `closed`.

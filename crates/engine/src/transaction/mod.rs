@@ -234,8 +234,9 @@ impl Transaction {
         if self.writes.is_empty() {
             return Ok(self.ticket());
         }
-        let commit = Commit::new(std::mem::take(&mut self.writes));
-        if commit.sorted.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
+        let mut commit = Commit::new(std::mem::take(&mut self.writes));
+        if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
+            Box::pin(self.prebuild(&mut commit)).await?;
             Box::pin(self.fetch_leaves(&commit)).await?;
         }
         self.writer()?;
@@ -260,8 +261,9 @@ impl Transaction {
     /// Brings back the leaves that were evicted since they were written, so that the wait is this
     /// transaction's and not the applier's.
     async fn fetch_leaves(&self, commit: &Commit) -> Result<()> {
-        let mut leaves: Vec<_> = commit.effective().filter_map(|write| write.hint.leaf()).collect();
-        leaves.dedup();
+        let hinted = commit.writes.all().iter().filter_map(|write| write.hint.leaf());
+        let mut previous = None;
+        let mut leaves: Vec<_> = hinted.filter(|&leaf| previous.replace(leaf) != Some(leaf)).collect();
         leaves.sort_unstable();
         leaves.dedup();
         if leaves.len() > MAX_CHANGED_LEAVES {

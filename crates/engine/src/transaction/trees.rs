@@ -5,14 +5,17 @@ use std::sync::{Arc, OnceLock};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use crate::commit::{Commit, RowKey, Task, Writes};
-use crate::tree::{Hint, estimate_size};
+use crate::commit::{Commit, Large, RowKey, Task, Writes};
+use crate::tree::{Graft, Hint, estimate_size};
 use crate::{Result, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for only a millisecond or two.
 const SPILL_BYTES: usize = 512 << 10;
 /// What a buffered write costs beyond its key and value, roughly.
 const WRITE_OVERHEAD: usize = 64;
+/// Leaves that are logged ahead in one step, which costs the applier about half a millisecond.
+const PREBUILD_LEAVES: usize = 24;
+const PREBUILDS_IN_FLIGHT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Trees {
@@ -48,9 +51,7 @@ impl Transaction {
         let handle = self.writer()?.clone();
         handle.admit().await?;
         let slot = Arc::new(OnceLock::new());
-        let mut commit = Commit::new(Writes::default());
-        commit.task = Some(Task::CreateTree(slot.clone()));
-        let number = handle.writer.order(commit, || Ok(()))?;
+        let number = handle.writer.order_task(Task::CreateTree(slot.clone()), Writes::default())?;
         self.trees.get_or_insert_default().suspects.push(slot.clone());
         handle.progress.applied(number).await?;
 
@@ -92,11 +93,33 @@ impl Transaction {
         self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
     }
 
+    /// Has the leaves for a large commit's long runs of new keys logged ahead of it.
+    pub(super) async fn prebuild(&mut self, commit: &mut Commit) -> Result<()> {
+        let Commit { writes, large: Some(large), .. } = commit else { return Ok(()) };
+        let Large { sorted, grafts } = &mut **large;
+        let row = |at: usize| writes.row(&writes.all()[sorted[at] as usize]);
+        *grafts = Graft::find(sorted.len(), row);
+
+        let (handle, mut in_flight) = (self.writer()?.clone(), [0; PREBUILDS_IN_FLIGHT]);
+        for graft in grafts {
+            let mut rest = graft.rows.clone();
+            while !rest.is_empty() {
+                let leaves = graft.pack(&mut rest, PREBUILD_LEAVES, row);
+                self.pause().await?;
+                handle.wait_for_durable(in_flight[0]).await?;
+                let task = Task::Prebuild { leaves, pages: graft.pages.clone() };
+                in_flight[0] = handle.writer.order_task(task, Writes::default())?;
+                in_flight.rotate_left(1);
+            }
+        }
+        Ok(())
+    }
+
     async fn spill_now(&mut self, tree: TreeId) -> Result<()> {
         let handle = self.writer()?.clone();
         // Two spills at a time, so that a load cannot use up the room of other commits.
         let trees = self.trees.as_mut().expect("the tree is its own");
-        handle.progress.until(|| handle.progress.durable_commit() >= trees.spills[0]).await?;
+        handle.wait_for_durable(trees.spills[0]).await?;
         handle.room().await?;
         let number = handle.writer.order(Commit::new(self.writes.extract(tree)), || Ok(()))?;
         trees.spills = [trees.spills[1], number];

@@ -1,21 +1,23 @@
 //! Merging a batch's sorted rows into the trees: first all the leaves, then their parents, and so on
 //! up. Only old pages are read and each is planned once, so a page gets one record.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_log::page::{CAPACITY, Cell, compare_keys};
 use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Page, PageId};
+use tokio::sync::Mutex;
 
 use super::plan::{Action, Edit, Edited, used_after, write_edits};
 use super::split::Child;
-use super::{Extent, External, Hint, NO_TREE, Records, Space, TreeId, child, route};
-use crate::cache::Cache;
+use super::{Anchored, Extent, External, Hint, NO_TREE, Records, Space, TreeId, child, route};
+use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
 
-/// Past this many bytes of changes in place, pages are moved instead. New pages can go in earlier
+/// Past this many bytes of changes in place in one lane, pages are moved instead. New pages can go in earlier
 /// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
-const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 2;
+const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 6;
 /// How many rows early a leaf's memory is asked for.
 const LOOK_AHEAD: usize = 6;
 
@@ -66,10 +68,13 @@ struct Spot {
 
 pub(crate) struct Merger<'a> {
     cache: &'a Arc<Cache>,
-    pub space: &'a mut Space,
+    pub(super) space: &'a Mutex<Space>,
     /// For pages that nothing refers to until `changes` are applied.
-    pub fresh: Records,
-    pub changes: Records,
+    pub(super) fresh: Records,
+    pub(super) changes: Records,
+    /// Those that go into the leaf being planned.
+    pub(super) grafts: VecDeque<Anchored<'a>>,
+    freed: Vec<Extent>,
     lifts: Vec<Lift>,
     /// The leaf that the last descent found, and the lowest key beyond it.
     last_leaf: Option<(Place, Option<Key>)>,
@@ -82,6 +87,11 @@ pub(super) async fn read_pinned<R>(
     id: PageId,
     mut read: impl FnMut(&Page) -> R,
 ) -> Result<R> {
+    read_frame(cache, id, |frame| read(&frame.page)).await
+}
+
+#[inline]
+async fn read_frame<R>(cache: &Arc<Cache>, id: PageId, mut read: impl FnMut(&Frame) -> R) -> Result<R> {
     loop {
         match cache.peek_and_pin(id, &mut read) {
             Some(answer) => return Ok(answer),
@@ -91,43 +101,57 @@ pub(super) async fn read_pinned<R>(
 }
 
 impl<'a> Merger<'a> {
-    pub fn new(cache: &'a Arc<Cache>, space: &'a mut Space) -> Self {
-        let (fresh, changes) = Default::default();
-        Self { cache, space, fresh, changes, lifts: Vec::new(), last_leaf: None }
+    pub fn new(cache: &'a Arc<Cache>, space: &'a Mutex<Space>) -> Self {
+        let (fresh, changes, grafts, freed, lifts) = Default::default();
+        Self { cache, space, fresh, changes, grafts, freed, lifts, last_leaf: None }
     }
 
-    pub async fn create_tree(&mut self) -> Result<TreeId> {
-        let tree = self.space.allocate_tree().await?;
-        self.fresh.format(tree.root(), tree.0, 0, &[]);
-        Ok(tree)
+    /// Whether the tree has no key from one end of the graft's run to the other, and one leaf is
+    /// responsible for all of that.
+    pub async fn is_gap(&self, Anchored { tree, ends, .. }: Anchored<'_>) -> Result<bool> {
+        let (place, beyond) = match self.descend(tree, ends[0], 0).await {
+            Err(Error::ConcurrentUpdate) => return Ok(false),
+            leaf => leaf?,
+        };
+        let spots = read_pinned(self.cache, place.id, |page| ends.map(|end| page.search(0, end))).await?;
+        Ok(spots[0].is_err() && spots[0] == spots[1] && beyond.is_none_or(|key| ends[1] < &key[..]))
     }
 
-    /// Marks a page as in no tree, so that no hint or stale id leads into it.
-    pub fn disown(&mut self, id: PageId) {
-        self.changes.format(id, NO_TREE, 0, &[]);
-    }
-
-    /// `rows` are in order of tree and key, and no key comes twice.
-    /// Unless `large_values`, none needs to be external.
-    pub async fn merge(&mut self, rows: &[impl AsRow], large_values: bool) -> Result<()> {
+    /// Gives the records for new pages, and the others. `rows` and `grafts` are in order of tree and
+    /// key, and no key comes twice. Unless `large_values`, none needs to be external.
+    pub async fn merge(
+        mut self,
+        rows: &[impl AsRow],
+        grafts: Vec<Anchored<'a>>,
+        large_values: bool,
+    ) -> Result<(Records, Records)> {
         let mut references = Vec::new();
         for row in if large_values { rows } else { &[] } {
             let row = row.as_row();
             if let Some(value) = row.value.filter(|value| External::is_needed(row.key, value)) {
-                let first = self.space.allocate(External::pages_for(value.len())).await?;
+                let first = self.allocate(External::pages_for(value.len())).await?;
                 references.push(External::write(first, value, &mut self.fresh).encode());
             }
         }
-        self.merge_leaves(rows, &references).await?;
+        self.merge_leaves(rows, &grafts, &references).await?;
         let mut level = 0;
         while !self.lifts.is_empty() {
             level += 1;
             self.merge_parents(level).await?;
         }
-        Ok(())
+        let mut space = self.space.lock().await;
+        self.freed.into_iter().for_each(|extent| space.free(extent));
+        for anchored in grafts {
+            space.claim(&anchored.graft.pages).await?;
+        }
+        Ok((self.fresh, self.changes))
     }
 
-    async fn merge_leaves(&mut self, rows: &[impl AsRow], references: &[[u8; 8]]) -> Result<()> {
+    pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
+        self.space.lock().await.allocate(pages).await
+    }
+
+    async fn merge_leaves(&mut self, rows: &[impl AsRow], mut grafts: &[Anchored<'a>], references: &[[u8; 8]]) -> Result<()> {
         let mut references = references.iter();
         let (mut edits, mut open) = (Vec::new(), None);
         let mut prefetched = false;
@@ -151,9 +175,12 @@ impl<'a> Merger<'a> {
                 edits.clear();
             }
             open.get_or_insert((place, row.key));
+            if grafts.first().is_some_and(|next| next.tree == row.tree && next.ends[0] == row.key) {
+                self.grafts.extend(grafts.split_off_first());
+            }
 
             if let Some(external) = spot.external {
-                self.space.free(external.extent());
+                self.freed.push(external.extent());
             }
             let mut push = |slot, action| edits.push(Edit { slot, action });
             match (cell, spot.present) {
@@ -231,7 +258,7 @@ impl<'a> Merger<'a> {
             None => {
                 if let Some(id) = hint.leaf()
                     && let Some(spot) =
-                        read_pinned(self.cache, id, |page| follow_hint(page, row)).await?
+                        read_frame(self.cache, id, |frame| follow_hint(frame, row)).await?
                 {
                     return Ok(Some((Place { tree, id }, spot?)));
                 }
@@ -274,7 +301,7 @@ impl<'a> Merger<'a> {
     /// `key` leads to the page.
     #[inline]
     async fn plan_page(&mut self, place: Place, key: &[u8], edits: &[Edit<'_>]) -> Result<()> {
-        let in_place = place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES;
+        let in_place = self.grafts.is_empty() && (place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES);
         let plan = |page: &Page| {
             if !edits.is_empty() {
                 if !in_place || !(1..=CAPACITY).contains(&used_after(page, edits)) {
@@ -314,8 +341,8 @@ impl<'a> Merger<'a> {
         } else if in_place && !emptied {
             (Fate::Stays, self.split(place, page, edits).await?)
         } else {
-            self.disown(id);
-            self.space.free(Extent::single(id));
+            self.changes.disown(id);
+            self.freed.push(Extent::single(id));
             let mut pages = self.pack(tree, page.level(), None, Edited::new(page, edits)).await?;
             (if emptied { Fate::Gone } else { Fate::Moved(pages.remove(0).1) }, pages)
         };
@@ -324,18 +351,12 @@ impl<'a> Merger<'a> {
     }
 }
 
-/// The row's spot, if the page alone shows that the row belongs in it.
+/// The row's spot, unless the leaf may have stopped being responsible for the key.
 #[inline]
-fn follow_hint(page: &Page, row: Row<'_>) -> Option<Result<Spot>> {
-    if page.tree() != row.tree.0 || page.level() != 0 {
-        return None;
-    }
-    if page.lsn() == row.hint.lsn {
-        return Some(spot(page, row.hint.slot.into(), row.hint.present));
-    }
-    match page.search(0, row.key) {
-        Ok(slot) => Some(spot(page, slot, true)),
-        Err(slot) => (slot > 0 && slot < page.len()).then(|| spot(page, slot, false)),
+fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
+    match frame.page.lsn() == hint.lsn {
+        true => Some(spot(&frame.page, hint.slot.into(), hint.present)),
+        false => (frame.reshaped <= hint.lsn).then(|| search_leaf(&frame.page, key)),
     }
 }
 

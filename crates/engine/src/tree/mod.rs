@@ -5,6 +5,7 @@
 //! leaf touches only the page and its parent.
 
 mod external;
+mod graft;
 mod lookup;
 mod merge;
 mod plan;
@@ -14,6 +15,7 @@ mod split;
 mod survey;
 
 pub(crate) use external::External;
+pub(crate) use graft::{Anchored, Graft, Reservation};
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{lookup, lookup_locked};

@@ -33,6 +33,11 @@ impl Records {
         }
     }
 
+    /// Marks a page as in no tree, so that no hint or stale id leads into it.
+    pub fn disown(&mut self, page: PageId) {
+        self.format(page, super::NO_TREE, 0, &[]);
+    }
+
     pub fn format(&mut self, page: PageId, tree: u64, level: u8, cells: &[Cell<'_>]) {
         self.change(page, |mut change| {
             change.format(tree, level);

@@ -1,14 +1,13 @@
 //! Which pages are in use. The volume is cut into regions, whose first page is a bitmap of the rest.
-//! Only the applier allocates, so this needs no locks.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Malformed, Page, PageId};
 
 use super::merge::read_pinned;
-use super::{NO_TREE, RESERVED_PAGES, Records, SPACE_HEADER, TreeId};
+use super::{NO_TREE, RESERVED_PAGES, Records, Reservation, SPACE_HEADER, TreeId};
 use crate::cache::Cache;
 use crate::{Error, Result};
 
@@ -47,6 +46,8 @@ pub(crate) struct Space {
     regions: BTreeMap<usize, Region>,
     /// Held back until the batch ends, as a batch has only one record for a page.
     freed: Vec<Extent>,
+    /// Pages that count as used here, and as free in the log; each list with whose it is.
+    reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
 }
 
 struct Region {
@@ -64,7 +65,7 @@ impl Space {
             header: None,
             longest: Vec::new(),
             regions: BTreeMap::new(),
-            freed: Vec::new(),
+            freed: Vec::new(), reservations: Vec::new(),
         }
     }
 
@@ -93,6 +94,29 @@ impl Space {
         Ok(TreeId(u64::from(header.trees_created) << 32 | root.0))
     }
 
+    /// Adds a page to a reservation, which lasts until it is claimed or dropped.
+    pub async fn reserve(&mut self, reservation: &Arc<Reservation>) -> Result<PageId> {
+        let page = self.allocate(1).await?;
+        reservation.0.lock().push(page);
+        let owner = Arc::downgrade(reservation);
+        match self.reservations.iter_mut().rev().find(|(other, _)| other.ptr_eq(&owner)) {
+            Some((_, pages)) => pages.push(page),
+            None => self.reservations.push((owner, vec![page])),
+        }
+        Ok(page)
+    }
+
+    /// Makes reserved pages used in the log too.
+    pub async fn claim(&mut self, reservation: &Arc<Reservation>) -> Result<()> {
+        let pages = reservation.0.lock().clone();
+        for page in pages {
+            self.region(locate(page).0).await?;
+        }
+        let owner = Arc::downgrade(reservation);
+        self.reservations.retain(|(other, _)| !other.ptr_eq(&owner));
+        Ok(())
+    }
+
     pub fn free(&mut self, extent: Extent) {
         self.freed.push(extent);
     }
@@ -100,23 +124,43 @@ impl Space {
     /// Ends the batch, with the records for what it allocated and freed.
     pub async fn finish(&mut self, records: &mut Records) -> Result<()> {
         for Extent { first, pages } in std::mem::take(&mut self.freed) {
-            let (index, offset) =
-                (first.0 as usize / REGION_PAGES, first.0 as usize % REGION_PAGES);
+            let (index, offset) = locate(first);
             self.region(index).await?.give_back(offset, pages as usize)?;
-            if let Some(longest) = self.longest.get_mut(index) {
-                *longest = u32::MAX;
-            }
-            let header = self.header().await?;
-            header.first_open = header.first_open.min(index as u32);
+            self.reopen(index).await?;
         }
-        for (index, region) in std::mem::take(&mut self.regions) {
+        for (index, mut region) in std::mem::take(&mut self.regions) {
+            self.reserved_in(index).for_each(|offset| region.flip(offset));
             region.log(PageId((index * REGION_PAGES) as u64), records);
         }
-        if let Some((logged, header)) = self.header.as_mut().filter(|(logged, now)| logged != now) {
+        let dropped = self.reservations.extract_if(.., |(owner, _)| owner.strong_count() == 0);
+        for page in dropped.flat_map(|(_, pages)| pages).collect::<Vec<_>>() {
+            self.reopen(locate(page).0).await?;
+        }
+
+        let Some((logged, mut header)) = self.header else { return Ok(()) };
+        for page in self.reservations.iter().filter_map(|(_, pages)| pages.iter().min()) {
+            header.first_open = header.first_open.min(locate(*page).0 as u32);
+        }
+        if header != logged {
             let words = [header.first_open, header.trees_created].map(u32::to_le_bytes);
             records.format(SPACE_HEADER, NO_TREE, 0, &[Cell::new(&[], words.as_flattened())]);
-            *logged = *header;
+            self.header.iter_mut().for_each(|(logged, _)| *logged = header);
         }
+        Ok(())
+    }
+
+    fn reserved_in(&self, region: usize) -> impl Iterator<Item = usize> {
+        let pages = self.reservations.iter().flat_map(|(_, pages)| pages).map(|&page| locate(page));
+        pages.filter(move |&(index, _)| index == region).map(|(_, offset)| offset)
+    }
+
+    /// Notes that a region has gained room.
+    async fn reopen(&mut self, index: usize) -> Result<()> {
+        if let Some(longest) = self.longest.get_mut(index) {
+            *longest = u32::MAX;
+        }
+        let header = self.header().await?;
+        header.first_open = header.first_open.min(index as u32);
         Ok(())
     }
 
@@ -146,10 +190,16 @@ impl Space {
             if region.logged.is_none() {
                 region.take(if index == 0 { RESERVED_PAGES } else { 1 });
             }
+            self.reserved_in(index).for_each(|offset| region.flip(offset));
             self.regions.insert(index, region);
         }
         Ok(self.regions.get_mut(&index).expect("just read"))
     }
+}
+
+/// A page's region, and its place in that.
+fn locate(page: PageId) -> (usize, usize) {
+    (page.0 as usize / REGION_PAGES, page.0 as usize % REGION_PAGES)
 }
 
 fn only_value(page: &Page) -> Option<Vec<u8>> {

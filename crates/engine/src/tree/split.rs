@@ -1,7 +1,7 @@
 //! Sharing cells out when they no longer fit one page.
 
 use ledgerline_log::page::{CAPACITY, Cell};
-use ledgerline_log::{Page, PageId};
+use ledgerline_log::Page;
 
 use super::merge::{Merger, Place};
 use super::plan::{Action, Edit, Edited, used_after, write_edits};
@@ -9,7 +9,7 @@ use super::{TreeId, child_bytes};
 use crate::{Key, Result};
 
 /// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
-const FILL_BYTES: usize = CAPACITY * 9 / 10;
+pub(super) const FILL_BYTES: usize = CAPACITY * 9 / 10;
 /// Shorter separators are left whole, as whole words compare fastest.
 const SHORT_KEY_BYTES: usize = 16;
 
@@ -66,7 +66,7 @@ impl Merger<'_> {
         }
     }
 
-    /// Fills new pages with `cells`, which follow `last_key`.
+    /// Fills new pages with `cells`, which follow `last_key`, and puts grafts in their places.
     pub(super) async fn pack<'c>(
         &mut self,
         tree: TreeId,
@@ -79,11 +79,13 @@ impl Merger<'_> {
             let mut bytes = first.size();
             filling.clear();
             filling.push(first);
-            while let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES) {
+            let anchor = self.grafts.front().map(|next| next.ends[0]);
+            let at_anchor = |filling: &[Cell<'_>]| filling.last().map(|cell| cell.key) == anchor;
+            while !at_anchor(&filling) && let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES) {
                 bytes += cell.size();
                 filling.push(cell);
             }
-            let id: PageId = self.space.allocate(1).await?;
+            let id = self.allocate(1).await?;
             self.fresh.format(id, tree.0, level, &filling);
             let key = match last_key {
                 Some(last_key) if level == 0 => separator(last_key, first.key),
@@ -91,6 +93,10 @@ impl Merger<'_> {
             };
             children.push((Key::from_slice(key), child_bytes(id)));
             last_key = filling.last().map(|cell| cell.key);
+            if at_anchor(&filling) && let Some(anchored) = self.grafts.pop_front() {
+                children.extend(anchored.graft.leaves());
+                last_key = None;
+            }
         }
         Ok(children)
     }

@@ -78,6 +78,42 @@ async fn a_row_goes_to_the_right_leaf_after_a_split_that_moved_no_old_row() {
     assert_eq!(get(&mut begin(&writer), tree, "z").await.unwrap().unwrap(), "1");
 }
 
+/// Two runs of new keys around an old one, with a rival that may write between a run's ends before
+/// the load commits or just after.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_whose_leaves_are_built_ahead_keeps_every_row() {
+    let key = |row: u32| (row * 2).to_be_bytes().to_vec();
+    let rivals = [None, Some(key(3_000)), Some(9_001u32.to_be_bytes().to_vec()), Some(key(0))];
+    for (rival, rival_first) in rivals.iter().flat_map(|rival| [(rival, true), (rival, false)]) {
+        let volume = MemoryVolume::new();
+        let writer = tiny_writer(&volume);
+        let tree = tree_with(&writer, &[]).await;
+        let mut model = std::collections::BTreeMap::new();
+        for rows in [5_000..5_001, 0..10_000, 20_000..30_000] {
+            let [mut loader, mut other] = [begin(&writer), begin(&writer)];
+            for key in rows.clone().map(key) {
+                loader.write_unlocked(tree, &key, Some(&[7; 40])).await.unwrap();
+            }
+            let rival = rival.as_ref().filter(|_| rows.start == 0);
+            if let Some(key) = rival {
+                other.put(tree, key, b"rival").await.unwrap();
+            }
+            let loaded: Rows = rows.map(|row| (key(row), vec![7; 40])).collect();
+            let rival = rival.map(|key| (key.clone(), b"rival".to_vec())).into_iter().collect();
+            let mut both = [(loader, loaded), (other, rival)];
+            both.rotate_left(rival_first.into());
+            for (transaction, rows) in both {
+                transaction.commit().await.unwrap();
+                model.extend(rows);
+            }
+        }
+        writer.connect(0).position().await.unwrap();
+        let successor = volume.writer();
+        fill(&mut begin(&successor)).await;
+        assert!(all_rows(&mut begin(&successor), tree).await.unwrap().into_iter().eq(model));
+    }
+}
+
 #[tokio::test]
 async fn a_queue_does_not_grow_the_volume() {
     let volume = MemoryVolume::new();
@@ -145,4 +181,28 @@ async fn the_longest_key_works_and_a_longer_one_is_refused() {
     }
     commit(transaction).await;
     assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len(), 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_batches_over_several_trees_lose_nothing() {
+    let volume = MemoryVolume::new();
+    let (writer, mut rng, mut trees) = (tiny_writer(&volume), StdRng::seed_from_u64(2), Vec::new());
+    for _ in 0..5 {
+        trees.push((tree_with(&writer, &[]).await, std::collections::BTreeMap::new()));
+    }
+    for _ in 0..20 {
+        let mut transaction = begin(&writer);
+        for _ in 0..1_000 {
+            let (tree, model) = trees.choose_mut(&mut rng).unwrap();
+            let key = rng.random_range(0..2_000u32).to_be_bytes().to_vec();
+            let value = vec![rng.random(); *[1, 9, 90, 400, 4_000].choose(&mut rng).unwrap()];
+            transaction.put(*tree, &key, &value).await.unwrap();
+            model.insert(key, value);
+        }
+        transaction.commit().await.unwrap();
+    }
+    writer.connect(0).position().await.unwrap();
+    for (tree, model) in trees {
+        assert!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().into_iter().eq(model));
+    }
 }

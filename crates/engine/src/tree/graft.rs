@@ -1,0 +1,94 @@
+//! Leaves that are built before their transaction commits.
+//!
+//! Commits are applied in order, so everyone waits while a large one is. But a bulk load is mostly
+//! long runs of new keys with no old key between them. The loader packs those into leaves itself,
+//! and they are logged a few at a time between other commits. Its commit then inserts only the two
+//! ends of each run, and links the leaves in between. If a key has come between those ends in the
+//! meantime, the leaves are discarded and the rows merged as usual.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_log::PageId;
+use ledgerline_log::page::Cell;
+use parking_lot::Mutex;
+
+use super::split::{Child, FILL_BYTES};
+use super::{External, Records, Row, TreeId, child_bytes};
+use crate::Key;
+
+/// A shorter run is merged in well under a millisecond.
+const MIN_GRAFT_ROWS: usize = 2048;
+
+/// Pages that are set aside in memory, and free as far as the log knows: a crash or a rollback
+/// gives them back without any work.
+#[derive(Default)]
+pub(crate) struct Reservation(pub Mutex<Vec<PageId>>);
+
+pub(crate) struct Graft {
+    /// Among the commit's sorted rows. The rows just outside are the run's two ends.
+    pub rows: Range<usize>,
+    /// Each leaf's first key.
+    keys: Vec<Key>,
+    pub pages: Arc<Reservation>,
+}
+
+/// A graft with the keys of its run's ends.
+#[derive(Clone, Copy)]
+pub(crate) struct Anchored<'a> {
+    pub graft: &'a Graft,
+    pub tree: TreeId,
+    pub ends: [&'a [u8]; 2],
+}
+
+impl Graft {
+    /// The long runs among `count` sorted rows, going by where their keys were found to be absent.
+    pub fn find<'r>(count: usize, row: impl Fn(usize) -> Row<'r>) -> Vec<Self> {
+        let gap = |at| {
+            let Row { key, value, hint, .. } = row(at);
+            let plain = value.is_some_and(|value| !External::is_needed(key, value));
+            hint.leaf().filter(|_| plain && !hint.present).map(|leaf| (leaf, hint.slot))
+        };
+        let (mut grafts, mut start) = (Vec::new(), 0);
+        while start < count {
+            let first = gap(start);
+            let end = (start + 1..count).find(|&at| gap(at) != first).unwrap_or(count);
+            if first.is_some() && end - start >= MIN_GRAFT_ROWS {
+                let rows = start + 1..end - 1;
+                grafts.push(Self { rows, keys: Vec::new(), pages: Arc::default() });
+            }
+            start = end;
+        }
+        grafts
+    }
+
+    /// Packs up to `leaves` more leaves from the start of `rest`. The records name no page yet.
+    pub fn pack<'r>(
+        &mut self,
+        rest: &mut Range<usize>,
+        leaves: usize,
+        row: impl Fn(usize) -> Row<'r>,
+    ) -> Records {
+        let (mut records, mut cells) = (Records::default(), Vec::new());
+        for _ in 0..leaves {
+            let mut bytes = 0;
+            cells.clear();
+            cells.extend(rest.clone().map(&row).map_while(|row| {
+                let cell = Cell::new(row.key, row.value?);
+                bytes += cell.size();
+                (bytes <= FILL_BYTES).then_some(cell)
+            }));
+            let Some(first) = cells.first() else { break };
+            self.keys.push(Key::from_slice(first.key));
+            records.format(PageId(0), row(rest.start).tree.0, 0, &cells);
+            rest.start += cells.len();
+        }
+        records
+    }
+
+    pub(super) fn leaves(&self) -> Vec<Child> {
+        let pages = self.pages.0.lock();
+        assert_eq!(pages.len(), self.keys.len(), "leaves are logged before their commit");
+        self.keys.iter().cloned().zip(pages.iter().copied().map(child_bytes)).collect()
+    }
+}
