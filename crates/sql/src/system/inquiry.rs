@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::{Counter, TreeId};
 use ledgerline_log::page::PAGE_SIZE;
-use ledgerline_value::{Field, ObjectNames, Result, Type, Value, bail, state};
+use ledgerline_value::{ObjectNames, Result, Type, Value, bail, state};
 
 use super::classes::PG_CLASS;
 use super::function::{oid, text};
@@ -23,14 +23,6 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "format_type" [(Oid, Int4)] -> Text = format_type(cx, &args[0], &args[1]);
     };
     all.extend(lenient.into_iter().map(Function::taking_nulls));
-    let options = builtins! { |cx, args|
-        Stable "pg_options_to_table" [(AnyArray)] -> Record = options_to_table(&args[0]);
-    };
-    all.extend(options.into_iter().map(|function| function.set_of(option_fields())));
-    let ancestors = builtins! { |cx, args|
-        Stable "pg_partition_ancestors" [(RegClass)] -> RegClass = Value::array([]);
-    };
-    all.extend(ancestors.into_iter().map(|function| Function { returns_set: true, ..function }));
     all
 }
 
@@ -209,19 +201,4 @@ async fn bytes(cx: &mut Context, trees: Vec<TreeId>) -> Result<i64> {
         pages += cx.txn.tree_size(tree).await.sql()?.pages as i64;
     }
     Ok(pages * PAGE_SIZE as i64)
-}
-
-fn option_fields() -> Arc<[Field]> {
-    Arc::new(
-        ["option_name", "option_value"].map(|name| Field { name: name.into(), ty: Type::Text }),
-    )
-}
-
-fn options_to_table(options: &Value) -> Value {
-    let items = options.as_array().into_iter().flat_map(|array| array.items());
-    Value::array(items.map(|item| {
-        let (name, value) =
-            text(item).split_once('=').map_or((text(item), None), |(n, v)| (n, Some(v)));
-        Value::record(option_fields(), vec![name.into(), value.into()])
-    }))
 }

@@ -14,6 +14,7 @@ mod inquiry;
 mod objects;
 mod relation;
 mod rights;
+mod sets;
 mod summaries;
 mod types;
 
@@ -53,6 +54,7 @@ static FUNCTIONS: LazyLock<FxHashMap<&str, Vec<Function>>> = LazyLock::new(|| {
         definitions::functions(),
         inquiry::functions(),
         rights::functions(),
+        sets::functions(),
         crate::session::functions(),
     ];
     for function in all.into_iter().flatten() {

@@ -80,3 +80,7 @@ DROP INDEX i;
 DROP INDEX nosuch;
 ALTER TABLE i DROP COLUMN a;
 SELECT indexname FROM pg_indexes WHERE tablename = 'i' ORDER BY 1;
+
+-- As JDBC's metadata calls ask.
+SELECT (information_schema._pg_expandarray(indkey)).* FROM pg_index WHERE indexrelid = 'i_key'::regclass;
+SELECT word, catcode FROM pg_get_keywords() WHERE word IN ('select', 'abort', 'left', 'int', 'ident') ORDER BY 1;
