@@ -6,7 +6,6 @@ use ledgerline_engine::{Error, Isolation, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
 use crate::catalog::{Catalog, CatalogCache, Namer, SearchPath};
-use crate::exec::Scratch;
 use crate::table::ForeignKeys;
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
@@ -36,8 +35,6 @@ pub struct ExecState {
     work: usize,
     /// Each statement that may have a scan open holds a clone.
     open: Arc<()>,
-    #[allow(clippy::vec_box, reason = "they are moved in and out for every statement")]
-    scratch: Vec<Box<Scratch>>,
 }
 
 impl ExecState {
@@ -54,20 +51,6 @@ impl ExecState {
 
     pub(crate) fn open_statements(&self) -> usize {
         Arc::strong_count(&self.open) - 1
-    }
-
-    #[inline]
-    pub(crate) fn take_scratch(&mut self) -> Box<Scratch> {
-        self.scratch.pop().unwrap_or_default()
-    }
-
-    #[inline]
-    pub(crate) fn return_scratch(&mut self, mut scratch: Box<Scratch>) {
-        /// Statements seldom nest more deeply.
-        const MOST_KEPT: usize = 4;
-        if scratch.tidy() && self.scratch.len() < MOST_KEPT {
-            self.scratch.push(scratch);
-        }
     }
 }
 

@@ -371,7 +371,7 @@ pub struct Write {
 
 pub enum Action {
     /// Each row has one expression for each of the table's columns, over a row of `source`.
-    Insert { source: Logical, rows: Vec<Vec<Expr>>, on_conflict: Option<OnConflict> },
+    Insert { source: Logical, rows: Vec<Vec<Expr>>, on_conflict: Option<Box<OnConflict>> },
     Change {
         /// The table, joined to `FROM` or `USING`, and filtered.
         source: Logical,

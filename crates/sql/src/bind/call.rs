@@ -109,16 +109,13 @@ impl Binder<'_> {
             args.splice(0..0, sorted.collect::<Result<Vec<_>>>()?);
         }
 
-        let bound = match self.plain_call(schema, name, args, &names) {
-            Err(_)
-                if is_builtin
-                    && call.over.is_none()
-                    && self.window_function(name, &[]).is_ok_and(|f| f.is_some()) =>
-            {
-                bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause")
-            }
-            bound => bound?,
-        };
+        if is_builtin
+            && call.over.is_none()
+            && self.window_function(name, &args).is_ok_and(|f| f.is_some())
+        {
+            bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        let bound = self.plain_call(schema, name, args, &names)?;
         if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
             return self.aggregate(call, function, bound.args, bound.ty);
         }

@@ -380,7 +380,9 @@ impl Binder<'_> {
     fn side(&mut self, node: &Node, nullable: bool) -> Result<Source> {
         let locking = &self.level().locking;
         let (targets, rechecks) = (locking.targets.len(), locking.recheck.len());
+        self.nesting.nullable_sides += usize::from(nullable);
         let mut side = self.source(node)?;
+        self.nesting.nullable_sides -= usize::from(nullable);
         if !nullable {
             return Ok(side);
         }

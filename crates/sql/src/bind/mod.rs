@@ -41,6 +41,9 @@ const MAX_EXPRESSION_NODES: usize = 2_000_000;
 /// The protocol counts parameters in sixteen bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
+/// Columns, each with its name.
+type Outputs = Vec<(String, Expr)>;
+
 pub struct Binder<'a> {
     cx: &'a Context,
     path: SearchPath,
@@ -51,7 +54,7 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     /// Set where no subquery is allowed, to the name of that place.
     forbids_subqueries: Option<&'static str>,
-    /// How many subqueries in expressions, and how many `WITH` queries, enclose this point.
+    /// What encloses this point, which decides whether a recursive query may refer to itself here.
     nesting: with::Nesting,
     /// The aggregates that were written in a subquery over only an enclosing query's columns, and
     /// so belong to that query: the column that stands for each, the query's level, and the call.

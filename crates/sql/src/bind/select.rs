@@ -105,7 +105,7 @@ impl Binder<'_> {
             self.level().items.push(Item::new("*VALUES*", query.outputs.clone()));
             query
         } else {
-            self.from_where_select(select)?
+            self.filtered_outputs(select)?
         };
         let (names, exprs) = outputs.into_iter().unzip();
         let mut targets = Targets { names, exprs };
@@ -179,7 +179,7 @@ impl Binder<'_> {
         Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
     }
 
-    fn from_where_select(&mut self, select: &SelectStmt) -> Result<Query> {
+    fn filtered_outputs(&mut self, select: &SelectStmt) -> Result<Query> {
         let from = self.from(Logical::unit(), &select.from_clause)?;
         for window in each!(select.window_clause, WindowDef) {
             if self.level().windows.iter().any(|other| other.name == window.name) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_value::{Result, Type, bail, builtin};
 use pg_query::protobuf::{SelectStmt, SetOperation};
 
-use super::{Binder, Place, Query, each, required};
+use super::{Binder, Outputs, Place, Query, each, required};
 use crate::expr::{AggregateCall, ColId, Expr, Kind};
 use crate::logical::{Branch, Logical, SetCall};
 
@@ -49,7 +49,7 @@ impl Binder<'_> {
         &mut self,
         operation: &str,
         [mut left, mut right]: [Query; 2],
-    ) -> Result<([Branch; 2], Vec<(String, Expr)>)> {
+    ) -> Result<([Branch; 2], Outputs)> {
         if left.outputs.len() != right.outputs.len() {
             bail!(SYNTAX_ERROR, "each {operation} query must have the same number of columns");
         }

@@ -11,9 +11,12 @@ use super::{Binder, Query, each, inner, required, strings};
 use crate::expr::{ColId, Expr};
 use crate::logical::{Cte, Logical};
 
+const MUTUAL: &str = "mutual recursion between WITH items is not implemented";
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Nesting {
     pub subqueries: usize,
+    pub nullable_sides: usize,
     ctes: usize,
 }
 
@@ -29,6 +32,8 @@ pub(super) struct NamedQuery {
 enum Meaning {
     Query(Arc<Cte>),
     WriteWithoutReturning,
+    /// Under `RECURSIVE`, one that has not been bound yet.
+    Later,
     /// A recursive query, where it may not refer to itself.
     Unfinished,
     WorkTable {
@@ -59,22 +64,44 @@ fn renamed(
 impl Binder<'_> {
     pub(super) fn with(&mut self, clause: Option<&WithClause>) -> Result<()> {
         let Some(clause) = clause else { return Ok(()) };
-        for definition in each!(clause.ctes, CommonTableExpr) {
+        let mut waiting: Vec<&CommonTableExpr> =
+            each!(clause.ctes, CommonTableExpr).map(|cte| &**cte).collect();
+        for (at, CommonTableExpr { ctename: name, location, .. }) in waiting.iter().enumerate() {
+            if waiting[..at].iter().any(|earlier| earlier.ctename == *name) {
+                return Err(error!(
+                    DUPLICATE_ALIAS,
+                    "WITH query name \"{name}\" specified more than once"
+                )
+                .at(*location));
+            }
+            self.count_from_item()?;
+            if clause.recursive {
+                let (name, meaning) = (name.clone(), Meaning::Later);
+                self.level().ctes.push(NamedQuery { name, columns: Vec::new(), meaning });
+            }
+        }
+        // Under RECURSIVE a query may read a later one. It is then put off until that is bound.
+        let (outside, mut at) = (self.nesting, 0);
+        while let Some(definition) = waiting.get(at) {
             self.nesting.ctes += 1;
             let named = self
                 .named_query(definition, clause.recursive)
-                .map_err(|e| e.at(definition.location))?;
-            self.nesting.ctes -= 1;
-            self.level().ctes.push(named);
+                .map_err(|e| e.at(definition.location));
+            self.nesting = outside;
+            match named {
+                Ok(named) => {
+                    self.level().ctes.push(named);
+                    waiting.remove(std::mem::take(&mut at));
+                }
+                Err(error) if error.message == MUTUAL && at + 1 < waiting.len() => at += 1,
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
 
     fn named_query(&mut self, definition: &CommonTableExpr, recursive: bool) -> Result<NamedQuery> {
         let name = definition.ctename.clone();
-        if self.level().ctes.iter().any(|other| other.name == name) {
-            bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
-        }
         if definition.search_clause.is_some() || definition.cycle_clause.is_some() {
             return Err(SqlError::unsupported("SEARCH or CYCLE"));
         }
@@ -230,6 +257,7 @@ impl Binder<'_> {
                 cte.mentions.fetch_add(1 + here.subqueries, Ordering::Relaxed);
                 Logical::Cte { cte, columns }
             }
+            Meaning::Later => bail!(FEATURE_NOT_SUPPORTED, "{MUTUAL}"),
             Meaning::WriteWithoutReturning => {
                 bail!(
                     FEATURE_NOT_SUPPORTED,
@@ -242,6 +270,9 @@ impl Binder<'_> {
             Meaning::WorkTable { mentioned: true, .. } => return Err(misplaced("more than once")),
             Meaning::WorkTable { nesting, .. } if nesting.subqueries != here.subqueries => {
                 return Err(misplaced("within a subquery"));
+            }
+            Meaning::WorkTable { nesting, .. } if nesting.nullable_sides != here.nullable_sides => {
+                return Err(misplaced("within an outer join"));
             }
             Meaning::WorkTable { nesting, .. } if nesting != here => {
                 return Err(SqlError::unsupported(

@@ -324,7 +324,7 @@ impl Binder<'_> {
         }
         let on_conflict =
             insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
-        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()? })
+        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()?.map(Box::new) })
     }
 
     /// Rows of values over a source. Each row of a plain `VALUES` is converted by itself.

@@ -2,7 +2,7 @@
 
 use ledgerline_value::{Body, Result, Type, Value, bail};
 
-use super::eval::Args;
+use super::evaluate::Args;
 use super::{Operator, Reader, Run};
 use crate::expr::{Expr, Kind};
 use crate::logical::SetCall;

@@ -4,8 +4,19 @@
 //! batches, so a portal is just an operator tree that nobody is pulling. The caller says how many rows
 //! it wants, and no operator that locks or calls functions works ahead of that.
 
+/// [`Run::eval`] with no future unless the expression waits, for the paths of single-row statements.
+macro_rules! eval {
+    ($run:ident, $expr:expr, $row:expr) => {
+        match $expr.waits {
+            true => $run.eval_waiting($expr, $row, &ledgerline_value::Value::Null).await,
+            false => $expr.eval(&$run.scope($row)),
+        }
+    };
+}
+pub(crate) use eval;
+
 mod aggregate;
-mod eval;
+mod evaluate;
 mod expand;
 mod join;
 mod key_table;
@@ -53,7 +64,7 @@ pub struct RunState {
     /// By [`crate::expr::ColId`].
     outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
-    answers: Vec<(usize, eval::Answer)>,
+    answers: Vec<(usize, evaluate::Answer)>,
     stored: Vec<stored::Stored>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,

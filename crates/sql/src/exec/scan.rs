@@ -19,7 +19,7 @@ impl KeyRange {
         out.clear();
         for (term, order) in self.equal.iter().zip(&self.orders) {
             match term {
-                KeyTerm::Value(expr) | KeyTerm::Any(expr) => match run.eval(expr, &[]).await? {
+                KeyTerm::Value(expr) | KeyTerm::Any(expr) => match eval!(run, expr, &[])? {
                     Value::Null => return Ok(false),
                     value => key::encode(out, &value, *order),
                 },
@@ -132,6 +132,11 @@ impl Scan {
                 self.decoder.row(row_key, &[], out)?;
             }
         }
+        self.filter_last(run, out)
+    }
+
+    #[inline]
+    fn filter_last(&self, run: &Run<'_>, out: &mut Rows) -> Result<()> {
         if let Some(filter) = &self.filter
             && filter.truth(&run.scope(out.last()))? != Some(true)
         {
@@ -208,12 +213,19 @@ impl Operator for Scanning<'_> {
             if let Some(cursor) = &mut self.cursor {
                 let mut work = 0;
                 while work < BATCH_ROWS && out.len() < want {
+                    work += row_cost;
+                    if !scan.decoder.reads_index()
+                        && let Some((key, value)) = cursor.try_next()
+                    {
+                        scan.decoder.row(key, value, out)?;
+                        scan.filter_last(run, out)?;
+                        continue;
+                    }
                     let Some((key, value)) = cursor.next(&mut run.cx.txn).await.sql()? else {
                         self.cursor = None;
                         break;
                     };
                     scan.emit(run, key, value, out).await?;
-                    work += row_cost;
                 }
                 run.cx.spend(work).await?;
                 continue;

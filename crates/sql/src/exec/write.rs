@@ -4,6 +4,8 @@
 //! version. If that differs, the statement's condition is tested again, as in PostgreSQL's READ
 //! COMMITTED; at the other levels the engine has refused the lock by then.
 
+use std::cell::RefCell;
+
 use ledgerline_engine::{Isolation, Wait};
 use ledgerline_value::{Result, Value, error};
 
@@ -14,7 +16,7 @@ use crate::plan::{Change, Insert, KeyRange, Node, Victims, WriteAction, WritePla
 use crate::table::{Conflict, Target, Writing, lock_newest};
 use crate::{EngineResult, Rows, engine_error};
 
-/// The buffers that a statement needs. A connection keeps them for its next one.
+/// The buffers that a statement needs.
 #[derive(Default)]
 pub struct Scratch {
     pub writing: Writing,
@@ -24,14 +26,34 @@ pub struct Scratch {
     pub rows: Rows,
 }
 
+thread_local! {
+    /// Kept by thread and not by connection, so that they are in the processor's cache.
+    #[allow(clippy::vec_box, reason = "they are moved in and out for every statement")]
+    static SPARE: RefCell<Vec<Box<Scratch>>> = const { RefCell::new(Vec::new()) };
+}
+
 impl Scratch {
-    /// Lets go of the values that it holds. False if it has grown too large to keep.
-    pub fn tidy(&mut self) -> bool {
-        const MOST_BYTES: usize = 4096;
+    const MOST_SPARE: usize = 64;
+    const MOST_BYTES: usize = 4096;
+
+    #[inline]
+    pub fn take() -> Box<Scratch> {
+        SPARE.with_borrow_mut(Vec::pop).unwrap_or_default()
+    }
+
+    /// Only after its statement has succeeded, so that it holds nothing unfinished.
+    #[inline]
+    pub fn put_back(mut self: Box<Scratch>) {
         self.old.clear();
         self.new.clear();
         self.rows.clear();
-        self.writing.buffer_bytes() <= MOST_BYTES
+        SPARE.with_borrow_mut(|spare| {
+            if spare.len() < Scratch::MOST_SPARE
+                && self.writing.buffer_bytes() <= Scratch::MOST_BYTES
+            {
+                spare.push(self);
+            }
+        });
     }
 }
 
@@ -56,7 +78,7 @@ impl WritePlan {
                 Box::pin(target.fire_for_statement(run, true)).await?;
             }
         }
-        scratch.new.resize(self.target.layout.width, Value::Null);
+        scratch.new.resize_with(self.target.layout.width, Value::default);
         let mut writer = Writer { plan: self, scratch, returned, count: 0 };
         match &self.action {
             WriteAction::Insert(insert) => match &insert.source {
@@ -128,7 +150,7 @@ impl Writer<'_> {
     ) -> Result<()> {
         let target = &self.plan.target;
         for (value, expr) in self.scratch.new.iter_mut().zip(exprs) {
-            *value = run.eval(expr, input).await?;
+            *value = eval!(run, expr, input)?;
         }
         if !target.prepare(run, None, &mut self.scratch.new).await? {
             return Ok(());
@@ -211,7 +233,7 @@ impl Writer<'_> {
         {
             return Ok(());
         }
-        old.resize(layout.width, Value::Null);
+        old.resize_with(layout.width, Value::default);
         let mut seen = None;
         if let Some(condition) = &change.recheck {
             seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
@@ -294,7 +316,7 @@ impl Writer<'_> {
         let (width, Scratch { writing, old, new, .. }) = (target.layout.width, &mut *self.scratch);
         new.clone_from_slice(&old[..width]);
         for (id, expr) in assignments {
-            new[*id] = run.eval(expr, old).await?;
+            new[*id] = eval!(run, expr, old)?;
         }
         if !target.prepare(run, Some(&old[..width]), new).await? {
             return Ok(());

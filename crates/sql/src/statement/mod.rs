@@ -77,12 +77,12 @@ pub struct Plan {
 }
 
 enum Bound {
-    Query(Branch),
+    Query(Box<Branch>),
     Write(Box<Write>),
 }
 
 enum Body {
-    Query(Node),
+    Query(Box<Node>),
     Write(Box<WritePlan>),
 }
 
@@ -145,7 +145,7 @@ fn compile_with(
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;
             let (branch, outputs) = binder.branch(query)?;
-            (Bound::Query(branch), Some(outputs))
+            (Bound::Query(Box::new(branch)), Some(outputs))
         }
         statement => {
             let (write, outputs) = binder.write(statement)?;
@@ -171,7 +171,9 @@ fn compile_with(
         writes.push((id, plan_write(&mut planner, write)?));
     }
     let (command, body) = match bound {
-        Bound::Query(query) => (Command::Select, Body::Query(planner.plan_branch(&query)?)),
+        Bound::Query(query) => {
+            (Command::Select, Body::Query(Box::new(planner.plan_branch(&query)?)))
+        }
         Bound::Write(write) => {
             (write.target.event, Body::Write(Box::new(plan_write(&mut planner, *write)?)))
         }

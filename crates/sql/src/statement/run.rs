@@ -1,7 +1,7 @@
 //! Running a compiled statement.
 //!
 //! A write with no `RETURNING`, a `SELECT` without `FROM` and a read of one key are run in place, in
-//! buffers that the connection keeps. Only other queries build a tree of operators.
+//! pooled buffers. Only other queries build a tree of operators.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Body, Plan};
-use crate::exec::{self, BATCH_ROWS, Run, RunState, Source, Spool, SpoolReader};
+use crate::exec::{self, BATCH_ROWS, Run, RunState, Scratch, Source, Spool, SpoolReader};
 use crate::plan::{Node, Op, WritePlan};
 use crate::{Context, EngineResult, Rows};
 
@@ -120,7 +120,7 @@ impl Plan {
     ) -> Result<u64> {
         let mut unfinished = Vec::new();
         for (id, write) in &self.writes {
-            let (mut scratch, mut returned) = (run.cx.exec.take_scratch(), Spool::new(run.cx));
+            let (mut scratch, mut returned) = (Scratch::take(), Spool::new(run.cx));
             write.run(run, &mut scratch, Some(&mut returned)).await?;
             run.state.store(*id, Vec::new(), returned.finish()?);
             unfinished.push((write, scratch));
@@ -128,7 +128,7 @@ impl Plan {
         let mut count = 0;
         match &self.body {
             Body::Write(write) => {
-                let mut scratch = run.cx.exec.take_scratch();
+                let mut scratch = Scratch::take();
                 count = write.run(run, &mut scratch, result).await?;
                 unfinished.push((write, scratch));
             }
@@ -145,7 +145,7 @@ impl Plan {
         }
         for (write, mut scratch) in unfinished {
             write.finish(run, &mut scratch).await?;
-            run.cx.exec.return_scratch(scratch);
+            scratch.put_back();
         }
         Ok(count)
     }
@@ -155,10 +155,10 @@ async fn write_in_place(run: &mut Run<'_>, write: &WritePlan) -> Result<u64> {
     if write.reads_in_bulk() {
         run.state.open = Some(run.cx.exec.open_statement());
     }
-    let mut scratch = run.cx.exec.take_scratch();
+    let mut scratch = Scratch::take();
     let count = write.run(run, &mut scratch, None).await?;
     write.finish(run, &mut scratch).await?;
-    run.cx.exec.return_scratch(scratch);
+    scratch.put_back();
     Ok(count)
 }
 
@@ -171,14 +171,14 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
     match (op, outputs) {
         (Op::Values(rows), None) if rows.len() == 1 => run.project(&rows[0], &[], out).await?,
         (Op::Scan(scan), _) if scan.is_one_key() => {
-            let mut scratch = run.cx.exec.take_scratch();
+            let mut scratch = Scratch::take();
             let (key, found) = (&mut scratch.writing.key, &mut scratch.rows);
             exec::read_one(run, scan, key, if outputs.is_some() { &mut *found } else { &mut *out })
                 .await?;
             if let Some(outputs) = outputs.filter(|_| !found.is_empty()) {
                 run.project(outputs, found.last(), out).await?;
             }
-            run.cx.exec.return_scratch(scratch);
+            scratch.put_back();
         }
         _ => return Ok(false),
     }

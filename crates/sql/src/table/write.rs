@@ -8,7 +8,7 @@ use ledgerline_value::{Result, SqlError, Value};
 use super::foreign_key::{self, Obligation};
 use super::target::{IndexRule, TriggerRule};
 use super::{Target, violation};
-use crate::exec::Run;
+use crate::exec::{Run, eval};
 use crate::expr::identical;
 use crate::{EngineResult, routine};
 
@@ -16,8 +16,8 @@ use crate::{EngineResult, routine};
 /// beyond the OIDs, which name the counters of sequences.
 const ROW_IDS: u64 = 1 << 32;
 
-/// What one statement's writes to one table carry from row to row. Connections pool these, so that
-/// the buffers are allocated once.
+/// What one statement's writes to one table carry from row to row. These are pooled, so that the
+/// buffers are allocated once.
 #[derive(Default)]
 pub struct Writing {
     /// The key of the row to update or delete, and after an insert, that of the new row.
@@ -91,7 +91,7 @@ impl Target {
             return Err(violation::not_null(run.cx, &self.relation, id, new));
         }
         for (name, condition) in &self.checks {
-            if run.truth(condition, new).await? == Some(false) {
+            if matches!(eval!(run, condition, new)?, Value::Bool(false)) {
                 return Err(violation::check(run.cx, &self.relation, name, new));
             }
         }

@@ -39,10 +39,7 @@ impl Run<'_> {
 
     #[inline]
     pub async fn eval(&mut self, expr: &Expr, row: &[Value]) -> Result<Value> {
-        if expr.waits {
-            return self.eval_waiting(expr, row, &Value::Null).await;
-        }
-        expr.eval(&self.scope(row))
+        eval!(self, expr, row)
     }
 
     #[inline]
@@ -66,7 +63,7 @@ impl Run<'_> {
     #[inline]
     pub async fn project(&mut self, exprs: &[Expr], row: &[Value], out: &mut Rows) -> Result<()> {
         for expr in exprs {
-            out.push_value(self.eval(expr, row).await?);
+            out.push_value(eval!(self, expr, row)?);
         }
         out.end_row();
         Ok(())
@@ -87,7 +84,7 @@ impl Run<'_> {
         expr.eval(&Scope { operand, ..self.scope(row) })
     }
 
-    fn eval_waiting<'a>(
+    pub fn eval_waiting<'a>(
         &'a mut self,
         expr: &'a Expr,
         row: &'a [Value],
@@ -143,7 +140,10 @@ impl Run<'_> {
     async fn eval_eagerly(&mut self, expr: &Expr, row: &[Value], operand: &Value) -> Result<Value> {
         let mut args = Args::new();
         for arg in &expr.args {
-            args.push(self.eval_in(arg, row, operand).await?);
+            args.push(match arg.waits {
+                true => self.eval_waiting(arg, row, operand).await?,
+                false => arg.eval(&Scope { operand, ..self.scope(row) })?,
+            });
         }
         match &expr.kind {
             Kind::Routine(function) => {
