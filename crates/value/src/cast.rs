@@ -6,8 +6,8 @@ use crate::builtin::{narrow_float, out_of_range};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::value::unpadded;
 use crate::{
-    Category, Context, Field, Interval, Jsonb, Numeric, Result, Type, Value, Volatility, bail,
-    error, wire,
+    Category, CompositeType, Context, Interval, Jsonb, Numeric, Result, Type, Value, Volatility,
+    bail, error, wire,
 };
 
 /// How freely a cast is applied. Each allows all that those before it do.
@@ -34,7 +34,7 @@ enum Method {
     /// By writing the value and reading it as the other type.
     Text,
     Items(Box<Cast>),
-    Fields(Arc<[Field]>, Coercion),
+    Fields(Arc<CompositeType>, Coercion),
 }
 
 impl Cast {
@@ -89,9 +89,10 @@ impl Cast {
         &self,
         context: &Context,
         value: &Value,
-        fields: &Arc<[Field]>,
+        target: &CompositeType,
         allowed: Coercion,
     ) -> Result<Value> {
+        let fields = &target.fields;
         let record = value.as_record().ok_or_else(|| value.mistyped())?;
         let refused = || error!(CANNOT_COERCE, "cannot cast type record to {}", self.to);
         if record.values.len() != fields.len() {
@@ -104,7 +105,7 @@ impl Cast {
                 .ok_or_else(refused)?
                 .apply(context, value.clone()),
         });
-        Ok(Value::record(fields.clone(), values.collect::<Result<_>>()?))
+        target.record(values.collect::<Result<_>>()?, allowed == Coercion::Explicit)
     }
 }
 
@@ -144,7 +145,7 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
         }
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => (Direct, Explicit),
         (Record | Composite(_), Composite(target)) if from.oid() == Record.oid() => {
-            (Method::Fields(target.fields.clone(), allowed), Implicit)
+            (Method::Fields(target.clone(), allowed), Implicit)
         }
         (Array(_) | Int2Vector | OidVector, Array(element)) => {
             let cast = Cast::find(from.element()?, element, allowed)?;

@@ -203,6 +203,7 @@ impl Type {
             array_oid: Type::Record.array_oid(),
             name: "record".into(),
             fields: fields.into(),
+            typmods: Vec::new(),
         }))
     }
 
@@ -262,6 +263,19 @@ pub struct CompositeType {
     pub array_oid: Oid,
     pub name: String,
     pub fields: Arc<[Field]>,
+    /// Each field's modifier; empty if none has one.
+    pub typmods: Vec<i32>,
+}
+
+impl CompositeType {
+    /// A value of this type, from fields that have its types but not yet its modifiers.
+    pub(crate) fn record(&self, mut values: Vec<Value>, explicit: bool) -> Result<Value> {
+        for ((value, field), typmod) in values.iter_mut().zip(self.fields.iter()).zip(&self.typmods)
+        {
+            *value = crate::apply_typmod(std::mem::take(value), &field.ty, *typmod, explicit)?;
+        }
+        Ok(Value::record(self.fields.clone(), values))
+    }
 }
 
 /// Two versions of one enum type, before and after `ALTER TYPE`, are equal.

@@ -214,8 +214,21 @@ impl Binder<'_> {
             Ok(chosen) => chosen,
             Err(error) => return self.cast_by_name(schema, name, args)?.ok_or(error),
         };
-        let args = self.coerce_all(args, &chosen.args)?;
+        let mut args = self.coerce_all(args, &chosen.args)?;
+        if name.contains("json") && matches!(candidates[chosen.target].0, Some(Callee::Builtin(_)))
+        {
+            // JSON shows an `oid` as a string, and only its type tells one from an integer.
+            for arg in
+                args.iter_mut().filter(|arg| *arg.ty.element().unwrap_or(&arg.ty) == Type::Oid)
+            {
+                let text = if arg.ty == Type::Oid { Type::Text } else { Type::Text.array() };
+                *arg = self.coerce(arg.clone(), &text, Coercion::Explicit)?;
+            }
+        }
         let call = match candidates[chosen.target].0.take().ok_or_else(malformed)? {
+            Callee::Builtin(function) if function.refused => {
+                return Err(SqlError::unsupported(format!("{name} with these arguments")));
+            }
             Callee::Builtin(function) => {
                 applied(function, args, row_type(&function.columns, chosen.returns))
             }

@@ -46,6 +46,18 @@ impl Binder<'_> {
         {
             bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
         }
+        if let [Type::Composite(left), Type::Composite(right)] = &chosen.args[..]
+            && !left
+                .fields
+                .iter()
+                .map(|field| &field.ty)
+                .eq(right.fields.iter().map(|field| &field.ty))
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot compare records whose columns differ in type or number"
+            );
+        }
         Ok((chosen.target, self.coerce_all(args, &chosen.args)?, chosen.returns))
     }
 

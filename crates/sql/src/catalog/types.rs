@@ -24,7 +24,13 @@ pub(super) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok
 /// A user's type comes back as a shell with just its oid, until [`Catalog::link_types`].
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
     let oid = Oid::deserialize(deserializer)?;
-    let shell = || CompositeType { oid, array_oid: 0, name: String::new(), fields: Arc::new([]) };
+    let shell = || CompositeType {
+        oid,
+        array_oid: 0,
+        name: String::new(),
+        fields: Arc::new([]),
+        typmods: Vec::new(),
+    };
     Ok(Type::from_oid(oid).unwrap_or_else(|| Type::Composite(Arc::new(shell()))))
 }
 
@@ -57,7 +63,14 @@ impl Relation {
             return Type::record_of(fields);
         }
         let (oid, array_oid) = (self.oid + 1, self.oid + 2);
-        Type::Composite(Arc::new(CompositeType { oid, array_oid, name: self.name.clone(), fields }))
+        let typmods = self.live_columns().map(|(_, column)| column.typmod).collect();
+        Type::Composite(Arc::new(CompositeType {
+            oid,
+            array_oid,
+            name: self.name.clone(),
+            fields,
+            typmods,
+        }))
     }
 }
 

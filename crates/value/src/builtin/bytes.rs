@@ -52,6 +52,7 @@ pub(super) fn register(r: &mut Registry) {
     })
     .stable();
 
+    r.scalar("hashtext(text) int4", |_, a| Ok((lookup3(a.str(0)?.as_bytes()) as i32).into()));
     r.scalar("md5(text) text", |_, a| Ok(wire::hex(&Md5::digest(a.str(0)?)).into()));
     r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&Md5::digest(a.bytes(0)?)).into()));
     r.scalar("sha224(bytea) bytea", |_, a| concat(&[&sha2::Sha224::digest(a.bytes(0)?)]));
@@ -67,6 +68,33 @@ pub(super) fn register(r: &mut Registry) {
         Ok(Value::Uuid(bytes))
     })
     .volatile();
+}
+
+/// Bob Jenkins's hash, seeded as PostgreSQL seeds it. Applications name advisory locks with it.
+fn lookup3(bytes: &[u8]) -> u32 {
+    let mut state = [0x9e37_79b9u32.wrapping_add(bytes.len() as u32).wrapping_add(3_923_095); 3];
+    let absorb = |state: &mut [u32; 3], block: &[u8; 12]| {
+        for (word, bytes) in state.iter_mut().zip(block.as_chunks().0) {
+            *word = word.wrapping_add(u32::from_le_bytes(*bytes));
+        }
+    };
+    let (blocks, tail) = bytes.as_chunks();
+    for block in blocks {
+        absorb(&mut state, block);
+        for turn in [4, 6, 8, 16, 19, 4] {
+            let [a, b, c] = state;
+            state = [b, c.wrapping_add(b), a.wrapping_sub(c) ^ c.rotate_left(turn)];
+        }
+    }
+    // The last word's lowest byte stays empty.
+    let mut last = [0; 12];
+    tail.iter().enumerate().for_each(|(at, &byte)| last[at + at / 8] = byte);
+    absorb(&mut state, &last);
+    for turn in [14, 11, 25, 16, 4, 14, 24] {
+        let [a, b, c] = state;
+        state = [b, (c ^ b).wrapping_sub(b.rotate_left(turn)), a];
+    }
+    state[1]
 }
 
 fn concat(parts: &[&[u8]]) -> Result<Value> {

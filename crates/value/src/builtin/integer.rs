@@ -66,6 +66,11 @@ pub(super) fn register(r: &mut Registry) {
     register_width::<16>(r, "int2", &[]);
     register_width::<32>(r, "int4", &["int2"]);
     register_width::<64>(r, "int8", &["int2", "int4"]);
+    r.scalar("pg_size_pretty(int8) text", |_, a| Ok(pretty_size(a.int(0)?).into()));
+    r.scalar("pg_size_pretty(numeric) text", |_, a| match a.numeric(0)?.as_small() {
+        Some((bytes, 0)) => Ok(pretty_size(bytes).into()),
+        _ => Err(SqlError::unsupported("pg_size_pretty of a fraction or of more than a bigint")),
+    });
     r.scalar("to_hex(int4) text", |_, a| Ok(format!("{:x}", a.int(0)? as u32).into()));
     r.scalar("to_hex(int8) text", |_, a| Ok(format!("{:x}", a.int(0)?).into()));
 }
@@ -120,6 +125,17 @@ fn register_width<const BITS: u8>(r: &mut Registry, ty: &str, narrower: &[&str])
             fit(multiple.and_then(|multiple| multiple.try_into().ok()), BITS).map(Value::Int)
         });
     }
+}
+
+/// In the smallest unit that keeps the number under 10,240.
+fn pretty_size(bytes: i64) -> String {
+    let (mut size, mut unit) = (bytes, "bytes");
+    for (power, larger) in (1..).zip(["kB", "MB", "GB", "TB", "PB"]) {
+        if size.unsigned_abs() >= 10_240 {
+            (size, unit) = ((bytes / (1 << (10 * power - 1)) + bytes.signum()) / 2, larger);
+        }
+    }
+    format!("{size} {unit}")
 }
 
 fn gcd(a: i64, b: i64) -> u64 {

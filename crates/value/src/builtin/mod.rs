@@ -73,6 +73,8 @@ pub struct Builtin {
     pub comparison: Option<Comparison>,
     /// Set if this operator is integer arithmetic, which an executor may do in line.
     pub int_op: Option<IntOp>,
+    /// An overload of PostgreSQL's that is listed only so that a call of it fails with 0A000.
+    pub refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,6 +131,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         json_build::register,
         array::register,
         series::register,
+        missing::register,
         crate::aggregate::register,
     ] {
         register(&mut registry);

@@ -2,14 +2,12 @@
 
 use std::rc::Rc;
 
-use regex::{Captures, Regex};
-
 use super::array::collect;
-use super::regex::{Flags, compile};
+use super::regex::{Flags, Match, Regex, compile};
 use super::series::rows;
 use super::{Args, Registry};
 use crate::value::check_size;
-use crate::{Result, SqlError, Value, bail, error};
+use crate::{Result, Value, bail, error};
 
 pub(super) fn register(r: &mut Registry) {
     for ty in ["text", "name", "bpchar"] {
@@ -37,28 +35,19 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("regexp_like(text, text, text?) bool", |_, a| Ok(once(a)?.is_match(a.str(0)?).into()));
     r.scalar("regexp_substr(text, text) text", |_, a| {
-        Ok(once(a)?.find(a.str(0)?).map(|found| found.as_str()).into())
+        Ok(once(a)?.matches(a.str(0)?).next().map(|found| found.groups[0]).into())
     });
     r.scalar("regexp_count(text, text) int4", |_, a| {
-        Ok((matches(&*once(a)?, a.str(0)?).count() as i64).into())
+        Ok((once(a)?.matches(a.str(0)?).count() as i64).into())
     });
     r.scalar("regexp_match(text, text, text?) text[]", |_, a| {
-        Ok(once(a)?.captures(a.str(0)?).map(groups).into())
+        Ok(once(a)?.matches(a.str(0)?).next().map(groups).into())
     });
     r.set("regexp_matches(text, text, text?) text[]", |_, a| {
         let (regex, limit) = repeated(a, 2)?;
-        collect(matches(&regex, a.str(0)?).take(limit).map(groups)).map(rows)
+        collect(regex.matches(a.str(0)?).take(limit).map(groups)).map(rows)
     });
     r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a));
-    for declaration in [
-        "regexp_count(text, text, int4, text?) int4",
-        "regexp_substr(text, text, int4, int4?, text?, int4?) text",
-        "regexp_replace(text, text, text, int4, int4?, text?) text",
-    ] {
-        r.scalar(declaration, |_, _| {
-            Err(SqlError::unsupported("a start position for a regular expression"))
-        });
-    }
     r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| split(a).map(Value::array));
     r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a).map(rows));
 }
@@ -177,38 +166,22 @@ fn once(args: &[Value]) -> Result<Rc<Regex>> {
     compile(args.str(1)?, flags)
 }
 
-/// Unlike the library's own iterator, this allows an empty match just after another.
-fn matches<'a>(regex: &Regex, text: &'a str) -> impl Iterator<Item = Captures<'a>> {
-    let mut from = Some(0);
-    std::iter::from_fn(move || {
-        let captures = regex.captures_at(text, from?)?;
-        let whole = captures.get(0)?;
-        from = match whole.is_empty() {
-            true => text[whole.end()..].chars().next().map(|c| whole.end() + c.len_utf8()),
-            false => Some(whole.end()),
-        };
-        Some(captures)
-    })
-}
-
-fn groups(captures: Captures) -> Value {
-    let groups = captures.iter().skip(usize::from(captures.len() > 1));
-    Value::array(groups.map(|group| group.map(|group| group.as_str()).into()))
+/// The groups, or the whole match if there are none.
+fn groups(found: Match) -> Value {
+    Value::array(
+        found.groups.iter().skip(usize::from(found.groups.len() > 1)).map(|&group| group.into()),
+    )
 }
 
 fn first_group(text: &str, pattern: &str) -> Result<Value> {
-    let captures = compile(pattern, Flags::default())?.captures(text);
-    Ok(captures
-        .and_then(|all| all.get(usize::from(all.len() > 1)))
-        .map(|group| group.as_str())
-        .into())
+    let found = compile(pattern, Flags::default())?.matches(text).next();
+    Ok(found.and_then(|found| found.groups[usize::from(found.groups.len() > 1)]).into())
 }
 
 fn replace(args: &[Value]) -> Result<Value> {
     let (text, replacement, (regex, limit)) = (args.str(0)?, args.str(2)?, repeated(args, 3)?);
     let (mut out, mut copied) = (String::new(), 0);
-    for captures in matches(&regex, text).take(limit) {
-        let whole = captures.get(0).map_or(0..0, |whole| whole.range());
+    for Match { range: whole, groups } in regex.matches(text).take(limit) {
         out.push_str(&text[copied..whole.start]);
         copied = whole.end;
         let mut chars = replacement.chars().peekable();
@@ -216,8 +189,8 @@ fn replace(args: &[Value]) -> Result<Value> {
             match chars.next_if(|next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
                 None | Some('\\') => out.push(c),
                 Some(group) => {
-                    let group = captures.get(group.to_digit(10).unwrap_or(0) as usize);
-                    out.push_str(group.map_or("", |group| group.as_str()));
+                    let group = groups.get(group.to_digit(10).unwrap_or(0) as usize);
+                    out.push_str(group.copied().flatten().unwrap_or(""));
                 }
             }
             check_size(out.len())?;
@@ -229,8 +202,10 @@ fn replace(args: &[Value]) -> Result<Value> {
 /// Empty matches split nothing at either end, or just after another match.
 fn split(args: &[Value]) -> Result<Vec<Value>> {
     let (text, regex) = (args.str(0)?, once(args)?);
-    let separators = regex.find_iter(text).map(|found| found.range());
-    let separators = separators.filter(|found| found.start < text.len() && found.end > 0);
+    let mut last_end = 0;
+    let separators = regex.matches(text).map(|found| found.range).filter(|found| {
+        found.end > std::mem::replace(&mut last_end, found.end) && found.start < text.len()
+    });
     let mut start = 0;
     collect(separators.chain(std::iter::once(text.len()..text.len())).map(|separator| {
         text[std::mem::replace(&mut start, separator.end)..separator.start].into()

@@ -1,13 +1,15 @@
-//! PostgreSQL's regular expressions, translated for the `regex` crate, which runs in linear time
+//! PostgreSQL's regular expressions, translated for `regex-automata`, which runs in linear time
 //! whatever the pattern. What it cannot do (back references, look-around) is refused.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::iter::Peekable;
+use std::ops::Range;
 use std::rc::Rc;
 use std::str::Chars;
 
-use regex::{Regex, RegexBuilder};
+use regex_automata::util::syntax;
+use regex_automata::{Anchored, Input, MatchKind, meta};
 
 use crate::{Result, SqlError, bail, error};
 
@@ -66,20 +68,69 @@ fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
         (pattern, flags.ignore_case) = (rest, true);
     }
     let mut translator =
-        Translator { input: pattern.chars().peekable(), out: String::new(), flags };
+        Translator { input: pattern.chars().peekable(), out: String::new(), flags, lazy: false };
     translator.run()?;
-    RegexBuilder::new(&translator.out)
-        .multi_line(flags.by_line)
-        .dot_matches_new_line(!flags.by_line)
-        .size_limit(MAX_COMPILED_BYTES)
-        .build()
-        .map_err(|_| invalid())
+    let engine = |kind| {
+        meta::Builder::new()
+            .configure(
+                meta::Config::new().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES)),
+            )
+            .syntax(
+                syntax::Config::new()
+                    .multi_line(flags.by_line)
+                    .dot_matches_new_line(!flags.by_line),
+            )
+            .build(&translator.out)
+            .map_err(|_| invalid())
+    };
+    let longest = (!translator.lazy).then(|| engine(MatchKind::All)).transpose()?;
+    Ok(Regex { leftmost: engine(MatchKind::LeftmostFirst)?, longest })
+}
+
+pub(super) struct Regex {
+    leftmost: meta::Regex,
+    /// Of the matches that start at one place PostgreSQL takes the longest, and not, like Perl, the
+    /// first alternative that fits.
+    longest: Option<meta::Regex>,
+}
+
+pub(super) struct Match<'a> {
+    pub range: Range<usize>,
+    /// The whole match, then each group.
+    pub groups: Vec<Option<&'a str>>,
+}
+
+impl Regex {
+    pub fn is_match(&self, text: &str) -> bool {
+        self.leftmost.is_match(text)
+    }
+
+    /// One after another. An empty match may come just after another.
+    pub fn matches<'a>(&self, text: &'a str) -> impl Iterator<Item = Match<'a>> {
+        let engine = self.longest.as_ref().unwrap_or(&self.leftmost);
+        let (mut from, mut captures) = (Some(0), engine.create_captures());
+        std::iter::from_fn(move || {
+            let start = self.leftmost.find(Input::new(text).range(from?..))?.start();
+            engine.captures(Input::new(text).range(start..).anchored(Anchored::Yes), &mut captures);
+            let range = captures.get_match()?.range();
+            from = match range.is_empty() {
+                true => text[range.end..].chars().next().map(|c| range.end + c.len_utf8()),
+                false => Some(range.end),
+            };
+            Some(Match {
+                range,
+                groups: captures.iter().map(|span| text.get(span?.range())).collect(),
+            })
+        })
+    }
 }
 
 struct Translator<'a> {
     input: Peekable<Chars<'a>>,
     out: String,
     flags: Flags,
+    /// Whether any quantifier takes as little as it can.
+    lazy: bool,
 }
 
 impl Translator<'_> {
@@ -96,7 +147,10 @@ impl Translator<'_> {
                     while is_bound && !self.out.ends_with('}') {
                         self.out.push(self.input.next().ok_or_else(invalid)?);
                     }
-                    self.out.extend(self.input.next_if_eq(&'?'));
+                    if let Some(mark) = self.input.next_if_eq(&'?') {
+                        self.out.push(mark);
+                        self.lazy = true;
+                    }
                 }
                 '(' if self.input.next_if_eq(&'?').is_some() => match self.input.next() {
                     Some(':') => self.out.push_str("(?:"),

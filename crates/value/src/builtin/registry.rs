@@ -25,7 +25,7 @@ impl Registry {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Builtin> {
-        self.by_name.values().flatten()
+        self.by_name.values().flatten().filter(|builtin| !builtin.refused)
     }
 
     pub fn scalar(&mut self, declaration: impl Into<String>, body: ScalarFn) -> Declared<'_> {
@@ -68,6 +68,7 @@ impl Registry {
                 columns: columns.clone().into(),
                 comparison: None,
                 int_op: None,
+                refused: false,
             });
         }
         Declared { registry: self, names }

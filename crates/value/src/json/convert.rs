@@ -19,7 +19,10 @@ pub(crate) fn write_value(context: &Context, value: &Value, out: &mut String) ->
                     if index > 0 { "," } else { "" },
                     Quoted(&field.name)
                 ));
-                write_value(context, value, out)?;
+                match (&field.ty, value) {
+                    (crate::Type::Oid, Value::Int(oid)) => out.push_str(&format!("\"{oid}\"")),
+                    _ => write_value(context, value, out)?,
+                }
             }
             out.push('}');
         }

@@ -60,7 +60,7 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
                 take_oid(input, &field.ty)?;
                 read_item(context, &field.ty, input)
             });
-            Value::record(composite.fields.clone(), values.collect::<Result<_>>()?)
+            composite.record(values.collect::<Result<_>>()?, false)?
         }
         _ if ty.is_reg() => reg_value(context, ty, u32::from_be_bytes(take(input)?)),
         _ => parse_text(context, ty, check_text(std::mem::take(input))?)?,

@@ -1,10 +1,8 @@
 //! The text forms of arrays and records.
 
-use std::sync::Arc;
-
 use super::{is_space, parse_text, show, to_text, trim, write_text};
 use crate::array::{MAX_DIMENSIONS, MAX_ITEMS, too_large};
-use crate::{Array, Context, Dimension, Field, Record, Result, Type, Value, bail, error};
+use crate::{Array, CompositeType, Context, Dimension, Record, Result, Type, Value, bail, error};
 
 pub(super) fn parse_array(context: &Context, element: &Type, text: &str) -> Result<Array> {
     let malformed = || error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{text}\"");
@@ -176,7 +174,8 @@ pub(super) fn write_record(context: &Context, record: &Record, out: &mut Vec<u8>
     out.push(b')');
 }
 
-pub(super) fn parse_record(context: &Context, fields: &Arc<[Field]>, text: &str) -> Result<Value> {
+pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) -> Result<Value> {
+    let fields = &ty.fields;
     let Some(parts) = split_record(trim(text), fields.len()) else {
         bail!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"");
     };
@@ -184,7 +183,7 @@ pub(super) fn parse_record(context: &Context, fields: &Arc<[Field]>, text: &str)
         Some(text) => parse_text(context, &field.ty, text),
         None => Ok(Value::Null),
     });
-    Ok(Value::record(fields.clone(), values.collect::<Result<_>>()?))
+    ty.record(values.collect::<Result<_>>()?, false)
 }
 
 fn split_record(text: &str, count: usize) -> Option<Vec<Option<String>>> {

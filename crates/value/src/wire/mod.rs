@@ -44,7 +44,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         Jsonb => self::Jsonb::parse(text)?.into(),
         Enum(ty) => ty.by_name(text)?,
         Array(element) => container::parse_array(context, element, text)?.into(),
-        Composite(composite) => container::parse_record(context, &composite.fields, text)?,
+        Composite(composite) => container::parse_record(context, composite, text)?,
         Int2Vector | OidVector => {
             let element = ty.element().unwrap_or(ty);
             let items = text.split_whitespace().map(|item| parse_text(context, element, item));

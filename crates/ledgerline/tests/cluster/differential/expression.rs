@@ -55,10 +55,6 @@ impl Expressions {
             .filter(|f| {
                 !matches!(f.body, Body::Aggregate(_)) && f.volatility != Volatility::Volatile
             })
-            // A start position is refused.
-            .filter(|f| {
-                !(f.name.starts_with("regexp_") && f.signature.params.contains(&Type::Int4))
-            })
             .filter(|f| !INEXACT.contains(&f.name) && f.signature.returns != Type::Record)
             .filter(|f| !OF_THE_CLOCK.contains(&f.name) && f.signature.params.iter().all(can_make))
             .collect();
@@ -138,8 +134,7 @@ impl Expressions {
                 ty if ty.is_polymorphic() => element.clone(),
                 ty => ty.clone(),
             };
-            // An `oid` is a number in our JSON, and a string in PostgreSQL's.
-            let ty = if ty == Type::Oid && name.contains("json") { Type::Int8 } else { ty };
+
             let special = match &ty {
                 Type::Text | Type::Name => argument(rng, name, position, &signature.params[0]),
                 Type::Array(element)

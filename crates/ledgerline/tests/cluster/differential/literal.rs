@@ -186,7 +186,10 @@ pub fn argument(
         (_, 1) if is_regex => {
             return Some(
                 (0..rng.random_range(1..4))
-                    .map(|_| pick(rng, r"a|b+|.|^|$|[a-c]|[^a ]|\d+|\s*|(\w)|(a)?|é|\\|x{1,2}|("))
+                    .map(|_| {
+                        pick(rng, r"a|b+|.|^|$|[a-c]|[^a ]|\d+|\s*|(\w)|(a)?|é|\\|x{1,2}|(|a/ab")
+                            .replace('/', "|")
+                    })
                     .collect(),
             );
         }
