@@ -13,6 +13,9 @@ use ledgerline_sim::{Outcome, run_seed};
 use parking_lot::Mutex;
 use tracing::Level;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Seeds run in child processes, so that a hang or an abort is one seed's failure. Each child takes
 /// this many, which also bounds what a leak can cost.
 const SEEDS_PER_CHILD: u64 = 20;

@@ -13,7 +13,8 @@ use tokio::sync::oneshot;
 use super::message::{Answer, Ask, CallId, Reply, Request};
 use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
 
-/// Doubles with each repeat, so that a slow server is not buried.
+/// Doubles with each repeat, and stays doubled from call to call until an answer comes. Otherwise a
+/// thousand clients' repeats keep a server that has fallen behind from ever catching up.
 const FIRST_REPEAT: Duration = Duration::from_millis(50);
 
 type Waiting = Mutex<FxHashMap<CallId, oneshot::Sender<Answer>>>;
@@ -23,6 +24,7 @@ pub struct Client {
     address: String,
     link: Link,
     waiting: Arc<Waiting>,
+    patience: Mutex<Duration>,
 }
 
 /// Forgets a call when it ends, however it ends.
@@ -47,7 +49,13 @@ impl Client {
             }
         };
         let link = host.network.dial(address, Arc::new(inbox));
-        Self { host: host.clone(), address: address.to_owned(), link, waiting }
+        Self {
+            host: host.clone(),
+            address: address.to_owned(),
+            link,
+            waiting,
+            patience: Mutex::new(FIRST_REPEAT),
+        }
     }
 
     async fn ask(&self, ask: Ask) -> Answer {
@@ -56,13 +64,15 @@ impl Client {
         self.waiting.lock().insert(id, sender);
         let _call = Call(&self.waiting, id);
         let request = codec::encode(&Request { id, ask });
-        let mut patience = FIRST_REPEAT;
+        let mut patience = *self.patience.lock();
         loop {
             self.link.send(request.clone());
             if let Some(answer) = self.host.timeout(patience, &mut receiver).await {
+                *self.patience.lock() = FIRST_REPEAT;
                 return answer.unwrap_or(Answer::Forgotten);
             }
-            patience *= 2;
+            patience = 2 * CALL_TIMEOUT.min(patience);
+            *self.patience.lock() = patience;
         }
     }
 

@@ -94,6 +94,16 @@ fn a_thousand_nodes_register_at_once() {
 }
 
 #[test]
+fn a_silent_server_is_not_buried_in_repeats() {
+    let (sim, server, client) = served(1);
+    server.pause();
+    for _ in 0..20 {
+        sim.run(client.get("key")).unwrap_err();
+    }
+    assert!(sim.net().messages() < 30);
+}
+
+#[test]
 fn rewriting_a_large_value_does_not_fill_the_disk() {
     let (sim, server, client) = served(1);
     sim.run(async {

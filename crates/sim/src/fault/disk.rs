@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_simhost::{DiskConditions, DiskImage, FailedSync};
 
-use super::Strike;
 use super::harm::Loss;
+use super::{LONGEST_BURST, Strike};
 use crate::cluster::{Kind, Node};
 
 pub async fn slow(mut strike: Strike<'_>) {
@@ -87,6 +87,35 @@ pub async fn roll_back(mut strike: Strike<'_>) {
         }
         strike.take_down(&nodes, |node| put_in(node, &image)).await;
     }
+}
+
+/// One zone misses the last commits, one node then loses them, the writer dies, and the copies that
+/// have them are the last to answer.
+pub async fn hide_the_last_commits(mut strike: Strike<'_>) {
+    let (world, node) = (strike.world, strike.any(Kind::Storage));
+    let lagging = world.storage_in((node.zone() + 1) % 3);
+    let informed: Vec<Node> = world
+        .of_kind(Kind::Storage)
+        .into_iter()
+        .filter(|it| *it != node && !lagging.contains(it))
+        .collect();
+    let (image, loss) = match strike.rng.chance(0.7) {
+        true => (node.drive().image(), Loss::Stealthy),
+        false => (DiskImage::default(), Loss::Evident),
+    };
+    lagging.iter().for_each(|node| node.pause());
+    world.workloads.burst(world.sim.now() + LONGEST_BURST);
+    world.sim.sleep(LONGEST_BURST).await;
+    if strike.may_harm(slice::from_ref(&node), loss) {
+        strike.announce(&node);
+        informed.iter().for_each(|node| node.pause());
+        put_in(&node, &image);
+        for node in [&[node, strike.holder()], &lagging[..]].concat() {
+            strike.chaos.restart(&node);
+        }
+        strike.linger().await;
+    }
+    informed.iter().chain(&lagging).for_each(|node| node.resume());
 }
 
 /// The node runs on an empty disk for a while, and then gets its own back.

@@ -74,6 +74,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     disk::flip_bits,
     disk::wipe,
     disk::roll_back,
+    disk::hide_the_last_commits,
     disk::swap_and_put_back,
     disk::lose_zone_and_node,
     operator::switch_over,
@@ -191,6 +192,11 @@ impl Chaos {
         if !self.is_kept_down(node) {
             self.world.boot(node);
         }
+    }
+
+    fn restart(&self, node: &Node) {
+        self.keep_down(node);
+        self.let_up(node);
     }
 
     fn is_kept_down(&self, node: &Node) -> bool {

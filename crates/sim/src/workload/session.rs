@@ -198,6 +198,8 @@ pub(super) fn number(bytes: &[u8]) -> u64 {
 /// `id`, and then `padding` bytes that follow from it, so that a reader can check them all.
 pub(super) fn padded(id: u64, padding: usize) -> Vec<u8> {
     let mut rng = Rng::new(id);
-    let filler = std::iter::repeat_with(|| rng.next_u64().to_le_bytes()).flatten();
-    id.to_be_bytes().into_iter().chain(filler.take(padding)).collect()
+    let mut bytes = id.to_be_bytes().to_vec();
+    (0..padding.div_ceil(8)).for_each(|_| bytes.extend_from_slice(&rng.next_u64().to_le_bytes()));
+    bytes.truncate(8 + padding);
+    bytes
 }

@@ -1,6 +1,11 @@
 //! The random seeds that every build runs.
 
+use std::thread::Builder;
+
 use ledgerline_sim::run_seed;
+use parking_lot::Mutex;
+
+const THREADS: usize = 4;
 
 /// Every seed that has ever failed; see `journal/bugs-found.md`.
 const ONCE_FAILED: &str = include_str!("../../seeds-that-failed.txt");
@@ -18,8 +23,23 @@ fn a_seed_replays_exactly() {
 #[test]
 fn every_seed_that_once_failed_passes() {
     let lines = ONCE_FAILED.lines().filter(|line| !line.starts_with('#'));
-    for seed in lines.flat_map(str::split_whitespace) {
-        println!("seed {seed}");
-        run_seed(seed.parse().unwrap(), None);
-    }
+    run_side_by_side(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+}
+
+#[test]
+fn the_first_two_hundred_seeds_pass() {
+    run_side_by_side(0..200);
+}
+
+/// A seed that fails is named by its thread.
+fn run_side_by_side(seeds: impl Iterator<Item = u64> + Send) {
+    let seeds = Mutex::new(seeds);
+    let run =
+        |seed| Builder::new().name(format!("seed {seed}")).spawn(move || run_seed(seed, None));
+    let work = || {
+        while let Some(seed) = { seeds.lock().next() } {
+            assert!(run(seed).unwrap().join().is_ok(), "seed {seed} failed");
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(work)));
 }
