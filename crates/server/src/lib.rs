@@ -14,6 +14,7 @@ mod replies;
 mod requests;
 mod socket;
 mod stats;
+mod watcher;
 
 use std::io;
 use std::net::SocketAddr;

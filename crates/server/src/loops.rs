@@ -9,12 +9,13 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use ledgerline_engine::Ticket;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::stats::Counters;
+use crate::watcher::Watcher;
 
-/// A request that has had this much of its loop's time moves to the slow lane.
+/// A request that has had this much of its loop's time moves to the slow lane. It takes several
+/// turns, since one long turn may only mean that the thread was preempted.
 const LONG_REQUEST: Duration = Duration::from_millis(1);
 /// Only address space, until deeply nested SQL needs it.
 const STACK_BYTES: usize = 16 << 20;
@@ -30,6 +31,8 @@ pub struct Loops {
 pub struct Loop {
     pub handle: Handle,
     pub counters: Counters,
+    pub watcher: Watcher,
+    pub direct: bool,
     connections: AtomicUsize,
 }
 
@@ -50,6 +53,9 @@ pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
             .thread_name(name)
             .thread_stack_size(STACK_BYTES)
             .enable_all();
+        if let Ok(ticks) = std::env::var("LEDGERLINE_TICKS") {
+            builder.global_queue_interval(ticks.parse().unwrap_or(1));
+        }
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         threads.0.push(runtime);
@@ -57,13 +63,14 @@ pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
     };
     let slow_lane = spawn("sql-slow", count)?;
     let mut each = Vec::new();
+    let shared = std::env::var_os("LEDGERLINE_STEAL").map(|_| spawn("sql", count)).transpose()?;
     for _ in 0..count {
-        let handle = spawn("sql", 1)?;
-        each.push(Arc::new(Loop {
-            handle,
-            counters: Counters::default(),
-            connections: AtomicUsize::new(0),
-        }));
+        let handle = shared.clone().map_or_else(|| spawn("sql", 1), Ok)?;
+        let (counters, watcher, connections) = Default::default();
+        let direct = std::env::var_os("LEDGERLINE_DIRECT").is_some();
+        let new = Arc::new(Loop { handle, counters, watcher, direct, connections });
+        each.push(new.clone());
+        new.handle.clone().spawn(async move { new.watcher.run().await });
     }
     Ok((threads, Loops { each, slow_lane }))
 }
@@ -92,7 +99,11 @@ impl Loops {
                     return Poll::Ready(false);
                 }
                 let same = std::mem::replace(&mut request, odometer.read()) == request;
-                spent = if same { spent + started.elapsed() } else { Duration::ZERO };
+                spent = if same {
+                    spent + started.elapsed().min(LONG_REQUEST / 3)
+                } else {
+                    Duration::ZERO
+                };
                 if spent > LONG_REQUEST { Poll::Ready(true) } else { Poll::Pending }
             });
             if !is_long.await {
@@ -109,13 +120,6 @@ impl Loops {
             let Ok(Some(returned)) = lent.await else { return };
             connection = returned;
         }
-    }
-}
-
-impl Loop {
-    pub fn wait_for(&self, ticket: &Ticket) -> BoxFuture<'static, ledgerline_engine::Result<()>> {
-        let ticket = ticket.clone();
-        Box::pin(async move { ticket.wait().await })
     }
 }
 

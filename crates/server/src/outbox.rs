@@ -115,10 +115,16 @@ impl Outbox {
     fn poll_first(&mut self, task: &mut Context) -> Poll<Result<()>> {
         let first = &mut self.holds[0];
         let ticket = &first.clearance.ticket;
-        let verdict = ticket.check().map_or_else(
-            || self.waiting.get_or_insert_with(|| self.home.wait_for(ticket)).as_mut().poll(task),
-            Poll::Ready,
-        );
+        let verdict = ticket.check().map(Poll::Ready).unwrap_or_else(|| {
+            let waiting = self.waiting.get_or_insert_with(|| {
+                if !self.home.direct && self.home.watcher.watch(ticket, &self.backend) {
+                    return Box::pin(std::future::pending());
+                }
+                let ticket = ticket.clone();
+                Box::pin(async move { ticket.wait().await })
+            });
+            waiting.as_mut().poll(task)
+        });
         if verdict.is_ready() {
             return verdict.map_err(engine_error);
         }

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_log::Lsn;
-
 use super::{Handle, Seen};
 use crate::{Error, Result};
 
@@ -50,10 +48,11 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Stale { lag: writer.lag() })))
     }
 
-    /// The term, commit and batch that it waits for. A ticket that is lower in both of the last two
-    /// becomes durable no later.
-    pub fn rank(&self) -> (u64, u64, Lsn) {
-        (self.writer.as_ref().map_or(0, |writer| writer.term), self.seen.commit, self.seen.lsn)
+    /// The term and the commit, if a commit is all that it waits for. Such tickets are settled in
+    /// this order, and no two clients' are equal.
+    pub fn commit_rank(&self) -> Option<(u64, u64)> {
+        let writer = self.writer.as_ref().filter(|_| self.commits && !self.reads)?;
+        Some((writer.term, self.seen.commit))
     }
 
     /// Makes this ticket cover `other` too.
