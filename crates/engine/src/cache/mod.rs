@@ -225,17 +225,33 @@ impl Cache {
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
-        let mut page = Page::zeroed();
-        page.apply(lsn, record.change).expect("a new page's cells fit");
         bucket.retain(|entry| entry.id != record.page);
+        self.add_afresh(&mut bucket, lsn, record).expect("a new page's cells fit");
+    }
+
+    fn add_afresh(
+        &self,
+        bucket: &mut SmallVec<[Entry; 1]>,
+        lsn: Lsn,
+        record: Record<'_>,
+    ) -> Result<(), Malformed> {
+        let mut page = Page::zeroed();
+        page.apply(lsn, record.change)?;
         bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
         self.cached.fetch_add(1, Relaxed);
+        Ok(())
     }
 
     #[inline]
     fn follow_record(&self, lsn: Lsn, record: Record<'_>) {
         let mut bucket = self.bucket(record.page).write();
-        let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else { return };
+        let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
+            // Free room is better used to be warm for readers, and for taking over.
+            if starts_afresh(record.change) && self.has_room() && !self.is_closed() {
+                _ = self.add_afresh(&mut bucket, lsn, record);
+            }
+            return;
+        };
         match &mut entry.state {
             State::Loading(load) => load.missed.push((lsn, record.change.to_vec())),
             State::Ready(frame) => {

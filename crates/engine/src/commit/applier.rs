@@ -134,9 +134,11 @@ impl Applier {
 
         let lanes = self.share_out(closed.pending.rows);
         let helpers = lanes.iter().map(|&(_, lane)| lane).max().unwrap_or(0);
-        let (cache, space, chunks) = (self.cache.clone(), self.space.clone(), closed.chunks.clone());
+        let (cache, space, chunks) =
+            (self.cache.clone(), self.space.clone(), closed.chunks.clone());
         let round = Arc::new(Round { cache, space, chunks, own, lanes });
-        let helping: Vec<_> = self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
+        let helping: Vec<_> =
+            self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
         let own = round.plan(0).await?;
         let mut plans = futures::future::try_join_all(helping).await?;
         self.space.lock().await.finish(&mut chores.changes).await?;

@@ -103,7 +103,8 @@ impl Round {
             for graft in &large.grafts {
                 let ends = [write(graft.rows.start - 1), write(graft.rows.end)];
                 let tree = ends[0].tree;
-                if lane_of(tree) == lane && !spoiled.iter().any(|it| std::ptr::eq(it.graft, graft)) {
+                if lane_of(tree) == lane && !spoiled.iter().any(|it| std::ptr::eq(it.graft, graft))
+                {
                     (start..graft.rows.start).for_each(|at| add(writes, write(at)));
                     start = graft.rows.end;
                     grafts.push(Anchored { graft, tree, ends: ends.map(|end| writes.key(end)) });

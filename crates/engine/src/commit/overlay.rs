@@ -49,7 +49,8 @@ impl Commit {
         for tree in &with_externals {
             writes.push(RowKey::new(TreeId::WITH_EXTERNALS, tree), Some(&[]), Hint::default());
         }
-        let large = writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
+        let large =
+            writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
         let large = large.then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new() }));
         Box::new(Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() })
     }

@@ -70,9 +70,15 @@ struct Order {
 pub(crate) enum Task {
     /// Makes an empty tree, doomed until its creator commits.
     CreateTree(Arc<OnceLock<TreeId>>),
-    Free { tree: Option<TreeId>, extents: Vec<Extent> },
+    Free {
+        tree: Option<TreeId>,
+        extents: Vec<Extent>,
+    },
     /// Logs some of a graft's leaves.
-    Prebuild { leaves: Records, pages: Arc<Reservation> },
+    Prebuild {
+        leaves: Records,
+        pages: Arc<Reservation>,
+    },
 }
 
 /// About the commits that the applier has not taken yet.

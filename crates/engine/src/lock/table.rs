@@ -19,6 +19,8 @@ use crate::Padded;
 const SHARDS: usize = 4096;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
 const MAX_IDLE_CAPACITY: usize = 32;
+/// [`Queue::boldness`] after a waiter was woken in vain, and at most.
+const BOLDNESS: [i32; 2] = [-8, 32];
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -42,6 +44,7 @@ pub(super) enum Outcome {
 pub(super) enum Stance {
     Leave,
     Queue,
+    InsistIfFirst,
     Insist,
     /// Insists, and passes other waiters, as they are waiting for this owner.
     Jump,
@@ -58,6 +61,10 @@ struct Queue {
     waiters: VecDeque<Waiter>,
     /// How many of the waiters insist.
     insisting: usize,
+    /// How many waiters for an exclusive lock are awake at once, if above one. It grows while those
+    /// woken get the lock, so the queue behind a holder that was descheduled clears in a few
+    /// wake-ups' time; and a lock that is held for long has few waiters woken in vain.
+    boldness: i32,
 }
 
 struct Waiter {
@@ -246,13 +253,18 @@ impl Queue {
         } else {
             if let Some(place) = place {
                 self.remove_waiter(place);
+                self.boldness = (self.boldness + 1).min(BOLDNESS[1]);
             }
             return self.grant(owner.id, mode.bit(request.session));
         };
         if stance != Stance::Leave {
-            let insists = stance != Stance::Queue;
+            let insists =
+                stance != Stance::Queue && (stance != Stance::InsistIfFirst || ahead == 0);
             let waiter = Waiter { owner: owner.clone(), mode, insists, woken: false };
             if let Some(place) = place {
+                if self.waiters[place].woken {
+                    self.boldness = BOLDNESS[0];
+                }
                 self.remove_waiter(place);
             }
             self.waiters.insert(ahead, waiter);
@@ -274,6 +286,7 @@ impl Queue {
     /// The waiters that could have the lock now, and have not been told.
     fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
         let (mut woken, mut claimed) = (SmallVec::new(), 0);
+        let mut rivals = self.boldness;
         for place in 0..self.waiters.len() {
             let Waiter { owner, mode, .. } = &self.waiters[place];
             let blocked = mode.conflicts_with(claimed)
@@ -282,12 +295,14 @@ impl Queue {
             if !blocked && !std::mem::replace(&mut waiter.woken, true) {
                 woken.push(waiter.owner.clone());
             }
-            if !blocked || waiter.insists {
-                claimed |= waiter.mode.bit(false);
-            }
-            // The usual case on a busy row. Whoever is behind is woken by that waiter's release.
             if !blocked && waiter.mode >= LockMode::Exclusive {
-                break;
+                rivals -= 1;
+                // Whoever is behind is woken by that waiter's release.
+                if rivals <= 0 || waiter.insists {
+                    break;
+                }
+            } else if !blocked || waiter.insists {
+                claimed |= waiter.mode.bit(false);
             }
         }
         woken

@@ -12,8 +12,8 @@ use crate::{Error, Result};
 /// A holder that is running is done in a few microseconds, which is less than a sleep costs.
 const SPINS: usize = 48;
 const PAUSES_PER_SPIN: usize = 12;
-/// How long a row's waiter lets others overtake it.
-const PATIENCE: Duration = Duration::from_millis(2);
+/// How often a row's waiter is woken in vain before it lets nobody overtake it.
+const MAX_SETBACKS: usize = 2;
 /// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
 /// it, as the others have backed off.
 const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
@@ -75,6 +75,7 @@ impl Locks {
         let mut queued = Queued { locks: self, owner, key: Some(request.key) };
         let mut stance = if name.is_some() { Stance::Insist } else { Stance::Queue };
         let (mut interval, mut next_check) = (DEADLOCK_CHECKS[0], started + DEADLOCK_CHECKS[0]);
+        let mut setbacks = 0;
         let mut outcome = self.table.attempt(owner, request, stance, false);
         while matches!(outcome, Outcome::Busy | Outcome::Behind) {
             owner.check_cancelled()?;
@@ -85,8 +86,9 @@ impl Locks {
                 if matches!(outcome, Outcome::Granted | Outcome::AlreadyHeld) {
                     break;
                 }
-                if stance == Stance::Queue && self.host.now().since(started) > PATIENCE {
-                    stance = Stance::Insist;
+                setbacks += 1;
+                if stance == Stance::Queue && setbacks >= MAX_SETBACKS {
+                    stance = Stance::InsistIfFirst;
                 }
             }
             let now = self.host.now();

@@ -263,7 +263,8 @@ impl Transaction {
     async fn fetch_leaves(&self, commit: &Commit) -> Result<()> {
         let hinted = commit.writes.all().iter().filter_map(|write| write.hint.leaf());
         let mut previous = None;
-        let mut leaves: Vec<_> = hinted.filter(|&leaf| previous.replace(leaf) != Some(leaf)).collect();
+        let mut leaves: Vec<_> =
+            hinted.filter(|&leaf| previous.replace(leaf) != Some(leaf)).collect();
         leaves.sort_unstable();
         leaves.dedup();
         if leaves.len() > MAX_CHANGED_LEAVES {

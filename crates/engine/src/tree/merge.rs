@@ -91,7 +91,11 @@ pub(super) async fn read_pinned<R>(
 }
 
 #[inline]
-async fn read_frame<R>(cache: &Arc<Cache>, id: PageId, mut read: impl FnMut(&Frame) -> R) -> Result<R> {
+async fn read_frame<R>(
+    cache: &Arc<Cache>,
+    id: PageId,
+    mut read: impl FnMut(&Frame) -> R,
+) -> Result<R> {
     loop {
         match cache.peek_and_pin(id, &mut read) {
             Some(answer) => return Ok(answer),
@@ -113,7 +117,8 @@ impl<'a> Merger<'a> {
             Err(Error::ConcurrentUpdate) => return Ok(false),
             leaf => leaf?,
         };
-        let spots = read_pinned(self.cache, place.id, |page| ends.map(|end| page.search(0, end))).await?;
+        let spots =
+            read_pinned(self.cache, place.id, |page| ends.map(|end| page.search(0, end))).await?;
         Ok(spots[0].is_err() && spots[0] == spots[1] && beyond.is_none_or(|key| ends[1] < &key[..]))
     }
 
@@ -151,7 +156,12 @@ impl<'a> Merger<'a> {
         self.space.lock().await.allocate(pages).await
     }
 
-    async fn merge_leaves(&mut self, rows: &[impl AsRow], mut grafts: &[Anchored<'a>], references: &[[u8; 8]]) -> Result<()> {
+    async fn merge_leaves(
+        &mut self,
+        rows: &[impl AsRow],
+        mut grafts: &[Anchored<'a>],
+        references: &[[u8; 8]],
+    ) -> Result<()> {
         let mut references = references.iter();
         let (mut edits, mut open) = (Vec::new(), None);
         let mut prefetched = false;
@@ -301,7 +311,8 @@ impl<'a> Merger<'a> {
     /// `key` leads to the page.
     #[inline]
     async fn plan_page(&mut self, place: Place, key: &[u8], edits: &[Edit<'_>]) -> Result<()> {
-        let in_place = self.grafts.is_empty() && (place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES);
+        let in_place = self.grafts.is_empty()
+            && (place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES);
         let plan = |page: &Page| {
             if !edits.is_empty() {
                 if !in_place || !(1..=CAPACITY).contains(&used_after(page, edits)) {

@@ -65,7 +65,8 @@ impl Space {
             header: None,
             longest: Vec::new(),
             regions: BTreeMap::new(),
-            freed: Vec::new(), reservations: Vec::new(),
+            freed: Vec::new(),
+            reservations: Vec::new(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Sharing cells out when they no longer fit one page.
 
-use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::Page;
+use ledgerline_log::page::{CAPACITY, Cell};
 
 use super::merge::{Merger, Place};
 use super::plan::{Action, Edit, Edited, used_after, write_edits};
@@ -81,7 +81,9 @@ impl Merger<'_> {
             filling.push(first);
             let anchor = self.grafts.front().map(|next| next.ends[0]);
             let at_anchor = |filling: &[Cell<'_>]| filling.last().map(|cell| cell.key) == anchor;
-            while !at_anchor(&filling) && let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES) {
+            while !at_anchor(&filling)
+                && let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES)
+            {
                 bytes += cell.size();
                 filling.push(cell);
             }
@@ -93,7 +95,9 @@ impl Merger<'_> {
             };
             children.push((Key::from_slice(key), child_bytes(id)));
             last_key = filling.last().map(|cell| cell.key);
-            if at_anchor(&filling) && let Some(anchored) = self.grafts.pop_front() {
+            if at_anchor(&filling)
+                && let Some(anchored) = self.grafts.pop_front()
+            {
                 children.extend(anchored.graft.leaves());
                 last_key = None;
             }
