@@ -14,11 +14,10 @@ use tokio::sync::oneshot;
 
 use crate::background::{flush, merge, scrub};
 use crate::door::Door;
-use crate::files::{
-    self, IDENTITY, Identity, LoadError, Manifest, Orders, read_small, replace_small,
-};
+use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
 use crate::node::Node;
+use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::store::{Known, Store, WRITE_RETRY};
@@ -266,7 +265,7 @@ impl Process {
     async fn write_empty_files(&self, identity: &Identity) -> io::Result<()> {
         let (host, disk) = (&self.host, &*self.disk);
         files::synced(host, disk.create(&identity.journal_file()).await?.sync().await).await;
-        replace_small(host, disk, &identity.orders_file(), &Orders::default()).await?;
+        OrdersFiles::create(host, disk, identity).await?;
         replace_small(host, disk, &identity.manifest_file(), &Manifest::default()).await?;
         replace_small(host, disk, IDENTITY, identity).await.map(drop)
     }
@@ -277,7 +276,8 @@ impl Process {
         loaded: Loaded,
         boot: u64,
     ) -> Result<(Arc<Store>, Node), LoadError> {
-        let Loaded { orders, manifest, replayed, segments, headers, durable, floor } = loaded;
+        let Loaded { orders, orders_files, manifest, replayed, segments, headers, durable, floor } =
+            loaded;
         let history = Arc::new(orders.history.clone());
         let known = Known { epoch: orders.epoch, history, durable, floor };
         let (host, disk, limits) =
@@ -289,11 +289,12 @@ impl Process {
 
         // What was read may have been only in the kernel's cache, and is about to be reported.
         replayed.journal.secure_last_frame(&store).await?;
+        orders_files.secure(&self.host, orders.generation).await?;
         files::synced(&self.host, self.disk.sync_names().await).await;
         store.remove_stray_files().await?;
 
         let store = Arc::new(store);
-        Ok((store.clone(), Node::new(store, boot, orders, replayed.journal, headers)))
+        Ok((store.clone(), Node::new(store, boot, orders, orders_files, replayed.journal, headers)))
     }
 
     /// Repeats a call until the metadata store answers it.

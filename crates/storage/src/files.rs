@@ -1,14 +1,13 @@
-//! The node's folder: what each file is called, and the three small ones that are replaced whole.
+//! The node's folder: what each file is called, and the small ones that are replaced whole.
 //!
 //! Every name but `identity` starts with the disk's id, so that a condemned disk's files can lie
 //! beside those of its successor.
 
 use std::io;
 
-use ledgerline_host::{Disk, Host};
-use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::message::Assign;
-use ledgerline_protocol::{History, NodeId, SegmentId, codec};
+use ledgerline_host::{Disk, File, Host};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::{NodeId, SegmentId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +18,7 @@ use crate::layer::LayerInfo;
 pub const DISK_VERSION: u8 = 1;
 pub const IDENTITY: &str = "identity";
 /// Bounds what a damaged small file can make us allocate.
-const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
+pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
 
 /// Written last when a disk is formatted, and never again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,15 +29,6 @@ pub struct Identity {
     pub id: NodeId,
     pub journal_bytes: u64,
     pub journal_block: u64,
-}
-
-/// What the epoch's holder has decreed. Written only by the journal's task.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Orders {
-    pub generation: u64,
-    pub epoch: Epoch,
-    pub history: History,
-    pub assignment: Option<Assign>,
 }
 
 /// Which layers each segment has, and where the journal takes over from them.
@@ -69,8 +59,8 @@ impl Identity {
             && self.journal_bytes.is_multiple_of(self.journal_block)
     }
 
-    pub fn orders_file(&self) -> String {
-        format!("{:016x}-orders", self.id.0)
+    pub fn orders_file(&self, turn: u64) -> String {
+        format!("{:016x}-orders-{turn}", self.id.0)
     }
 
     pub fn manifest_file(&self) -> String {
@@ -126,15 +116,28 @@ impl LoadError {
     }
 }
 
+/// A length, the format version, the value and a checksum. Anything may follow.
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    let body = [&[DISK_VERSION][..], &codec::encode(value)].concat();
+    [&(body.len() as u32).to_le_bytes()[..], &body, &crc32c::crc32c(&body).to_le_bytes()].concat()
+}
+
+fn unseal(bytes: &[u8]) -> Option<(&u8, &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    let checksum = u32::from_le_bytes(*rest.first_chunk()?);
+    body.split_first().filter(|_| crc32c::crc32c(body) == checksum)
+}
+
 pub async fn read_small<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<T, LoadError> {
-    let failed = |error| LoadError::of_file(name, error);
-    let file = disk.open(name).await.map_err(failed)?;
+    let file = disk.open(name).await.map_err(|error| LoadError::of_file(name, error))?;
+    read_sealed(&*file, name).await
+}
+
+pub async fn read_sealed<T: DeserializeOwned>(file: &dyn File, name: &str) -> Result<T, LoadError> {
     let mut bytes = vec![0; file.size().await?.min(MAX_SMALL_FILE_BYTES) as usize];
-    file.read_at(0, &mut bytes).await.map_err(failed)?;
-    let checked = bytes.split_last_chunk().and_then(|(body, checksum)| {
-        body.split_first().filter(|_| crc32c::crc32c(body) == u32::from_le_bytes(*checksum))
-    });
-    match checked {
+    file.read_at(0, &mut bytes).await.map_err(|error| LoadError::of_file(name, error))?;
+    match unseal(&bytes) {
         Some((&DISK_VERSION, body)) => {
             codec::decode(body).map_err(|_| LoadError::Version(name.to_owned()))
         }
@@ -150,8 +153,7 @@ pub async fn replace_small(
     name: &str,
     value: &(impl Serialize + Sync),
 ) -> io::Result<u64> {
-    let mut bytes = [&[DISK_VERSION][..], &codec::encode(value)].concat();
-    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    let bytes = seal(value);
     let draft = format!("{name}.new");
     let file = disk.create(&draft).await?;
     file.write_at(0, &bytes).await?;

@@ -16,6 +16,7 @@ mod layer;
 mod load;
 mod metrics;
 mod node;
+mod orders;
 mod peer;
 mod queue;
 mod read;

@@ -9,15 +9,17 @@ use ledgerline_log::{BatchHeader, Lsn, Malformed};
 use ledgerline_protocol::{History, SegmentId};
 use rustc_hash::FxHashMap;
 
-use crate::files::{Identity, LoadError, Manifest, Orders, StoredLayer, read_small};
+use crate::files::{Identity, LoadError, Manifest, StoredLayer, read_small};
 use crate::journal::{self, Linked, Replayed};
 use crate::layer::{Layer, LayerFile};
+use crate::orders::{Orders, OrdersFiles};
 use crate::segment::Segment;
 use crate::stack::Stack;
 use crate::tail;
 
 pub struct Loaded {
     pub orders: Orders,
+    pub orders_files: OrdersFiles,
     pub manifest: Manifest,
     pub replayed: Replayed,
     pub segments: Vec<Arc<Segment>>,
@@ -33,7 +35,7 @@ pub async fn load(
     identity: &Identity,
     history: &History,
 ) -> Result<Loaded, LoadError> {
-    let mut orders: Orders = read_small(disk, &identity.orders_file()).await?;
+    let (orders_files, mut orders) = OrdersFiles::open(disk, identity).await?;
     let manifest: Manifest = read_small(disk, &identity.manifest_file()).await?;
     if history.cuts().len() > orders.history.cuts().len() {
         orders.history = history.clone();
@@ -76,7 +78,7 @@ pub async fn load(
     let floor = manifest.floor.max(stamp.floor);
     headers.retain(|&lsn, _| lsn > durable);
     segments.iter().for_each(|segment| segment.set_complete(segment.end()));
-    Ok(Loaded { orders, manifest, replayed, segments, headers, durable, floor })
+    Ok(Loaded { orders, orders_files, manifest, replayed, segments, headers, durable, floor })
 }
 
 fn relink(segment: &Segment, slice: &Linked<'_>) -> Result<(), Malformed> {

@@ -220,6 +220,13 @@ impl Store {
             self.measure();
             self.journal_freed.notify_one();
             self.stacks_changed.notify_one();
+        } else {
+            // A segment that is no longer assigned is not loaded, whatever the manifest says. So a
+            // full disk can be drained, though it has no room for a new manifest.
+            files.append(&mut installed.files);
+            let stacks: Vec<_> = self.segments().values().map(|it| it.stack()).collect();
+            let layers = stacks.iter().flat_map(|stack| stack.layers());
+            installed.files = layers.map(|layer| layer.file.number).collect();
         }
         files.retain(|number| !installed.files.contains(number));
         drop(installed);

@@ -3,7 +3,10 @@
 //! Adding a slice is a copy to the end of two vectors. The index by page is built only when a read
 //! needs it, so a copy that serves no reads never pays for one.
 
+use std::iter::successors;
+
 use ledgerline_log::{Lsn, PageId, Record, Records, varint};
+use rustc_hash::FxHashMap;
 
 use crate::changes::Changes;
 
@@ -18,12 +21,23 @@ pub struct Tail {
     index: PageIndex,
 }
 
-/// For each record of the first `slices`, the low bits of its page, and its slice and offset.
+/// Where each page's records are, in the first `slices`.
 #[derive(Default)]
 struct PageIndex {
     slices: usize,
-    tags: Vec<u32>,
-    places: Vec<(u32, u32)>,
+    newest: FxHashMap<PageId, u32>,
+    places: Vec<Place>,
+    /// Kept only for its allocation.
+    found: Vec<Place>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    lsn: Lsn,
+    /// Of the encoded record.
+    offset: u32,
+    /// The place of the page's record before this one; out of range if there is none.
+    previous: u32,
 }
 
 impl Tail {
@@ -113,37 +127,30 @@ impl Tail {
 
     /// Adds the page's records in `after < lsn <= upto`.
     pub fn read(&mut self, page: PageId, after: Lsn, upto: Lsn, out: &mut Changes) {
-        /// Tags are compared this many at a time, which the compiler does with vector instructions.
-        const STRIDE: usize = 32;
-        let wanted = self.count_upto(after) as u32..self.count_upto(upto) as u32;
-        self.extend_index(wanted.end as usize);
-        let PageIndex { tags, places, .. } = &self.index;
-        let first = places.partition_point(|&(slice, _)| slice < wanted.start);
-        let tag = page.0 as u32;
-        for (tags, places) in tags[first..].chunks(STRIDE).zip(places[first..].chunks(STRIDE)) {
-            if !tags.iter().fold(false, |found, &other| found | (other == tag)) {
-                continue;
-            }
-            for (_, &(slice, offset)) in tags.iter().zip(places).filter(|(it, _)| **it == tag) {
-                let record = records(&self.bytes[offset as usize..]).next();
-                if let Some(record) = record.filter(|it| it.page == page && slice < wanted.end) {
-                    out.push(self.slices[slice as usize].0, record.change);
-                }
+        self.extend_index(upto);
+        let PageIndex { newest, places, found, .. } = &mut self.index;
+        let at = |place: u32| places.get(place as usize).copied();
+        let chain = successors(newest.get(&page).copied().and_then(at), |place| at(place.previous));
+        found.clear();
+        found.extend(chain.take_while(|place| place.lsn > after).filter(|place| place.lsn <= upto));
+        for place in found.iter().rev() {
+            if let Some(record) = records(&self.bytes[place.offset as usize..]).next() {
+                out.push(place.lsn, record.change);
             }
         }
     }
 
-    fn extend_index(&mut self, slices: usize) {
-        for slice in self.index.slices..slices {
-            let end = self.slices[slice].1;
-            let mut rest = Records(&self.bytes[self.start(slice)..end]);
+    fn extend_index(&mut self, upto: Lsn) {
+        while let Some(&(lsn, end)) = self.slices.get(self.index.slices).filter(|it| it.0 <= upto) {
+            let mut rest = Records(&self.bytes[self.start(self.index.slices)..end]);
             let mut offset = end - rest.0.len();
+            let PageIndex { newest, places, .. } = &mut self.index;
             while let Some(Ok(record)) = rest.next() {
-                self.index.tags.push(record.page.0 as u32);
-                self.index.places.push((slice as u32, offset as u32));
+                let previous = newest.insert(record.page, places.len() as u32).unwrap_or(u32::MAX);
+                places.push(Place { lsn, offset: offset as u32, previous });
                 offset = end - rest.0.len();
             }
-            self.index.slices = slice + 1;
+            self.index.slices += 1;
         }
     }
 

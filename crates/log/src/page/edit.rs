@@ -108,20 +108,45 @@ impl Page {
 
     /// Squeezes out dead space. Cells keep their order in the heap, and so their ages.
     fn compact(&mut self) -> Result<(), Malformed> {
-        self.check()?;
-        let mut cells = Vec::with_capacity(self.len());
+        // No two cells start within two bytes, so halves of offsets sort them without comparing.
+        const HALVES: usize = PAGE_SIZE / 2;
+        let mut starts = [0_u64; HALVES / 64];
+        let mut cells = [(0_u16, 0_u16); HALVES];
+        self.check_header()?;
         for slot in 0..self.len() {
             let place = self.heap_place(slot)?;
-            cells.push((place.start as u16, place.value.end as u16, slot as u16));
+            let (half, bit) = (place.start / 2, 1 << (place.start / 2 % 64));
+            if starts[half / 64] & bit != 0 {
+                return Err(BAD_PAGE);
+            }
+            starts[half / 64] |= bit;
+            cells[half] = (slot as u16, place.value.end as u16);
         }
-        cells.sort_unstable();
-        let mut top = PAGE_SIZE;
-        for &(start, end, slot) in cells.iter().rev() {
-            top -= usize::from(end - start);
-            self.0.copy_within(usize::from(start)..usize::from(end), top);
-            self.set_field(slot_at(slot.into()), top);
+        // Neighbours move together: `run` has yet to be moved to `top`.
+        let (mut run, mut top) = (PAGE_SIZE..PAGE_SIZE, PAGE_SIZE);
+        for (word, mut bits) in starts.into_iter().enumerate().rev() {
+            while let Some(bit) = bits.checked_ilog2() {
+                bits ^= 1 << bit;
+                let (slot, end) = cells[word * 64 + bit as usize];
+                let (slot, end) = (slot_at(slot.into()), usize::from(end));
+                if end > run.start {
+                    return Err(BAD_PAGE);
+                }
+                if end < run.start {
+                    self.0.copy_within(run, top);
+                    run = end..end;
+                }
+                run.start = self.field(slot);
+                top -= end - run.start;
+                self.set_field(slot, top);
+            }
         }
-        self.0[slot_at(cells.len())..top].fill(0);
+        self.0.copy_within(run, top);
+        if PAGE_SIZE - top + self.field(DEAD) != self.field(HEAP) {
+            return Err(BAD_PAGE);
+        }
+        let slots_end = slot_at(self.len());
+        self.0[slots_end..top].fill(0);
         self.set_field(HEAP, PAGE_SIZE - top);
         self.set_field(DEAD, 0);
         Ok(())

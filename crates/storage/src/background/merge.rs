@@ -1,7 +1,10 @@
 //! Merges layers, folding pages as it goes, and removes files that nothing needs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+
+use ledgerline_protocol::SegmentId;
 
 use super::finish_file;
 use super::fold::Folder;
@@ -20,10 +23,11 @@ pub async fn run(store: Arc<Store>) {
         if !predecessors_removed && !ids.is_empty() {
             predecessors_removed = remove_other_disks(&store).await.is_ok();
         }
-        let mut outcome = merge_some(&store).await;
-        if installed_ids.iter().any(|id| !ids.contains(id)) {
-            outcome = store.install(Vec::new(), None).await.map(|()| true);
-        }
+        let removed = !installed_ids.is_subset(&ids);
+        let outcome = match removed {
+            true => store.install(Vec::new(), None).await.map(|()| true),
+            false => merge_some(&store).await,
+        };
         match outcome {
             Ok(busy) => {
                 installed_ids = ids;
@@ -34,6 +38,7 @@ pub async fn run(store: Arc<Store>) {
                 }
             }
             Err(error) => {
+                installed_ids.extend(ids);
                 store.write_refused(&error);
                 store.host.sleep(5 * WRITE_RETRY).await;
             }
@@ -41,8 +46,8 @@ pub async fn run(store: Arc<Store>) {
     }
 }
 
-fn segment_ids(store: &Store) -> std::collections::BTreeSet<u32> {
-    store.segments().values().map(|segment| segment.id.0).collect()
+fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
+    store.segments().values().map(|segment| segment.id).collect()
 }
 
 /// A condemned disk's files are kept for an operator until its successor has work of its own.

@@ -38,5 +38,14 @@ pub async fn run(store: Arc<Store>) {
             }
         }
         host.sleep(limits.scrub_pause).await;
+        if journal_is_gone(&store).await && !store.is_stopped() {
+            return host.runtime.halt("the journal has been removed from the data folder");
+        }
     }
+}
+
+/// A file that is open can still be written and synced, but nothing in it would be found again.
+async fn journal_is_gone(store: &Store) -> bool {
+    let opened = store.disk.open(&store.identity.journal_file()).await;
+    opened.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
 }

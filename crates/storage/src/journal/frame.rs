@@ -147,3 +147,23 @@ pub fn read_body(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn nonsense_in_a_body_is_an_error_and_no_panic(
+            body in prop::collection::vec(prop_oneof![0..6_u8, Just(0xff), any::<u8>()], 0..80),
+        ) {
+            let in_order = |_, slice: Linked<'_>| {
+                assert!(slice.previous <= slice.lsn);
+                Ok(())
+            };
+            read_body(&body, in_order).ok();
+        }
+    }
+}

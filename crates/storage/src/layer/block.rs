@@ -157,3 +157,47 @@ pub fn take_index(input: &mut &[u8], bytes: u64) -> Result<Box<[Entry]>, Malform
     }
     Ok(entries.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Mostly small numbers and continuation bytes, which get furthest into a parser.
+    fn bytes() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop_oneof![0..6_u8, Just(0xff), any::<u8>()], 0..80)
+    }
+
+    proptest! {
+        #[test]
+        fn nonsense_behind_a_good_checksum_is_an_error_and_no_panic(
+            kind in PLAIN..=COMPRESSED,
+            body in bytes(),
+        ) {
+            let mut stored = [&[kind][..], &body].concat();
+            stored.extend(checksum(Key::default(), &stored));
+            let mut plain = Vec::new();
+            open(Key::default(), &stored, &mut plain).ok();
+            prop_assert!(plain.len() <= body.len() * MAX_RATIO);
+
+            let (mut input, mut key) = (&body[..], Key::default());
+            while let Ok((next, _)) = take_record(&mut input, key) {
+                key = next;
+            }
+            if let Ok(entries) = take_index(&mut &body[..], 1000) {
+                prop_assert!(entries.iter().all(|entry| entry.end() <= 1000));
+            }
+        }
+
+        #[test]
+        fn a_block_opens_only_under_its_own_key(plain in bytes(), page in 1..u64::MAX) {
+            let (key, mut stored, mut opened) = (Key::default(), Vec::new(), Vec::new());
+            seal(key, &plain, &mut stored);
+            prop_assert_eq!(open(key, &stored, &mut opened), Ok(()));
+            prop_assert_eq!(&opened, &plain);
+            let other = Key { page: PageId(page), ..key };
+            prop_assert!(open(other, &stored, &mut opened).is_err());
+        }
+    }
+}

@@ -14,7 +14,7 @@ use crate::segment::Segment;
 use crate::store::Store;
 use crate::tail;
 
-/// A flush copies a tail under its lock and a read scans it, so one may not take all the memory.
+/// A flush copies a tail under its lock, so one may not take all the memory.
 const TAIL_SHARE_OF_FLUSH: u64 = 8;
 
 pub struct Intake {

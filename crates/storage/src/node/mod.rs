@@ -22,8 +22,9 @@ use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
 
 use crate::door;
-use crate::files::Orders;
+
 use crate::journal::{Journal, NotSaved, Stamp};
+use crate::orders::{Orders, OrdersFiles};
 use crate::peer::copy::CopyError;
 use crate::store::{Known, Store, WRITE_RETRY};
 
@@ -46,6 +47,7 @@ pub struct Node {
     store: Arc<Store>,
     boot: Boot,
     orders: Orders,
+    orders_files: OrdersFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
     admitted: bool,
     condemned: bool,
@@ -77,6 +79,7 @@ impl Node {
         store: Arc<Store>,
         boot: u64,
         orders: Orders,
+        orders_files: OrdersFiles,
         journal: Journal,
         headers: BTreeMap<Lsn, BatchHeader>,
     ) -> Self {
@@ -84,6 +87,7 @@ impl Node {
         Self {
             boot: Boot { number: boot, position },
             orders,
+            orders_files,
             admitted: false,
             condemned: false,
             intake: Intake::new(store.clone(), journal, headers),

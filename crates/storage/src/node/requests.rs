@@ -12,8 +12,9 @@ use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Descrip
 
 use super::intake::Taken;
 use super::{Holder, Node};
-use crate::files::{Orders, replace_small};
+
 use crate::journal::Linked;
+use crate::orders::Orders;
 use crate::read::{self, Query};
 use crate::segment::Segment;
 use crate::stack::Stack;
@@ -101,9 +102,8 @@ impl Node {
     async fn store_orders(&mut self, mut orders: Orders) -> bool {
         let store = &*self.store;
         orders.generation += 1;
-        let name = store.identity.orders_file();
-        match replace_small(&store.host, &*store.disk, &name, &orders).await {
-            Ok(_) => self.orders = orders,
+        match self.orders_files.write(&store.host, &orders).await {
+            Ok(()) => self.orders = orders,
             Err(error) => {
                 store.write_refused(&error);
                 return false;

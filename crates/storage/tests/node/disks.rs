@@ -155,6 +155,49 @@ fn a_full_disk_is_reported_and_acknowledges_nothing_until_there_is_room() {
 }
 
 #[test]
+fn a_full_disk_can_still_be_fenced_and_drained() {
+    simulate(10, 1, async |fleet| {
+        fleet.churn(100, &[0]).await;
+        fleet.machines[0].drive().change_conditions(|disk| disk.full = true);
+        fleet.claim().await;
+        fleet.fence(0).await;
+        let mut assign = fleet.assignment(0);
+        assign.segments.clear();
+        fleet.impose(0, assign).await;
+        fleet.until("removal", || {}, || fleet.files(0, "layers").is_empty().then_some(())).await;
+        fleet.machines[0].power_off();
+        assert!(!condemned_at_start(fleet).await);
+    });
+}
+
+#[test]
+fn orders_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
+    simulate(11, 1, async |fleet| {
+        fleet.ship(1, &[0]).await;
+        fleet.machines[0].power_off();
+        let image = fleet.machines[0].drive().image();
+        let mut verdicts = 0;
+        for name in fleet.files(0, "orders") {
+            fleet.machines[0].drive().flip_bit(&name, 9, 0);
+            let disk = fleet.machines[0].start().disk();
+            verdicts += usize::from(inspect(&*disk, false).await.is_err());
+            fleet.machines[0].kill();
+            fleet.machines[0].drive().restore(&image);
+        }
+        assert_eq!(verdicts, 1, "only the older file may be bad");
+    });
+}
+
+#[test]
+fn a_node_whose_journal_is_removed_from_under_it_halts() {
+    simulate(12, 1, async |fleet| {
+        let machine = fleet.machines[0].clone();
+        machine.process().unwrap().disk().remove(&fleet.files(0, "journal")[0]).await.unwrap();
+        fleet.until("a halt", || {}, || machine.halted()).await;
+    });
+}
+
+#[test]
 fn a_failed_fsync_halts_and_what_it_left_in_the_cache_is_saved_before_it_is_acknowledged() {
     for seed in 0..20 {
         simulate(seed, 1, async |fleet| {

@@ -1,6 +1,7 @@
 //! The same node on real threads, sockets and files.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_host::real::{self, Folder};
@@ -17,8 +18,10 @@ fn free_address() -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
-    let root = tempfile::tempdir().unwrap();
-    let folder = |name: &str| Arc::new(Folder::lock(&root.path().join(name)).unwrap());
+    // Nodes run until the process ends, and halt if their files go, so the next run cleans up.
+    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("storage-real-files");
+    std::fs::remove_dir_all(&root).ok();
+    let folder = |name: &str| Arc::new(Folder::lock(&root.join(name)).unwrap());
     let (host, address) = (real::host(None), free_address());
     embedded::serve(&host, folder("meta"), &address).unwrap();
     let meta = Arc::new(embedded::Client::new(&host, &address));
@@ -38,7 +41,7 @@ async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
     holder.check_pages(1, head).await;
 
     // The node is still running, so a merge may remove a file from under the first tries.
-    let disk = Folder::read_only(&root.path().join(node_name(1))).unwrap();
+    let disk = Folder::read_only(&root.join(node_name(1))).unwrap();
     let mut inspection = ledgerline_storage::inspect(&disk, true).await;
     for _ in 0..600 {
         if inspection.is_ok() {
