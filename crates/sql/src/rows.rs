@@ -9,6 +9,8 @@ pub struct Rows {
     /// Kept apart from `values` because a row may have no columns.
     len: usize,
     width: usize,
+    /// What the rows added since it was last empty hold beyond their own words.
+    heap_bytes: usize,
 }
 
 impl Rows {
@@ -25,7 +27,14 @@ impl Rows {
     #[inline]
     pub fn clear(&mut self) {
         self.values.clear();
-        self.len = 0;
+        (self.len, self.heap_bytes) = (0, 0);
+    }
+
+    /// Whether a batch that may have `want` rows can take another. Large values make for few rows.
+    #[inline]
+    pub fn has_room(&self, want: usize) -> bool {
+        const BATCH_BYTES: usize = 1 << 20;
+        self.len < want && self.heap_bytes < BATCH_BYTES
     }
 
     #[inline]
@@ -67,12 +76,17 @@ impl Rows {
         }
         self.len += 1;
         assert_eq!(self.values.len(), self.len * self.width, "rows of differing widths");
+        let others = self.last().iter().filter(|value| !matches!(value, Value::Int(_)));
+        self.heap_bytes += others.map(Value::heap_bytes).sum::<usize>();
     }
 
     #[inline]
     pub fn truncate(&mut self, len: usize) {
         self.len = self.len.min(len);
         self.values.truncate(self.len * self.width);
+        if self.len == 0 {
+            self.heap_bytes = 0;
+        }
     }
 
     /// Moves all of `other`'s rows to the end.
@@ -82,6 +96,7 @@ impl Rows {
         } else {
             self.values.append(&mut other.values);
             self.len += other.len;
+            self.heap_bytes += other.heap_bytes;
         }
         other.clear();
     }

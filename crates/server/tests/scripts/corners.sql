@@ -80,3 +80,8 @@ SET CONSTRAINTS ALL IMMEDIATE;
 ROLLBACK TO s;
 COMMIT;
 SELECT count(*) FROM t;
+SELECT g, g IN (16, 15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 2, 1, 0), g NOT IN (16, 15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 2, 1, 0) FROM (VALUES (2), (3), (NULL)) v (g);
+CREATE FUNCTION touch_next(n int) RETURNS int LANGUAGE sql AS 'UPDATE t SET v = ''touched'' WHERE id = n + 1 RETURNING 0';
+UPDATE t SET g = touch_next(id) WHERE id IN (10, 11);
+-- Large values come a few to a batch.
+SELECT count(*), sum(length(a || b)) FROM (SELECT repeat('x', 300000 + g) a FROM generate_series(1, 20) g OFFSET 0) x LEFT JOIN (SELECT repeat('y', 300000 + g) b FROM generate_series(1, 9) g OFFSET 0) y ON length(a) > length(b);

@@ -133,7 +133,7 @@ async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) 
 
 impl Operator for Streaming<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want && self.input.has_row(run, BATCH_ROWS).await? {
+        while out.has_room(want) && self.input.has_row(run, BATCH_ROWS).await? {
             self.had_input = true;
             self.start_group(run);
             while self.accumulate(run)? && self.input.has_row(run, BATCH_ROWS).await? {
@@ -276,7 +276,7 @@ impl Groups<'_> {
 impl Operator for Groups<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         let calls = self.plan.calls.len();
-        while out.len() < want && self.held > 0 {
+        while out.has_room(want) && self.held > 0 {
             let group = self.table.keys.len() - self.held;
             self.held -= 1;
             self.table.keys.take_row(group).for_each(|key| out.push_value(key));
@@ -298,7 +298,7 @@ struct Interleave<'p> {
 impl Operator for Interleave<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         let [a, b] = &mut self.sides;
-        while out.len() < want {
+        while out.has_room(want) {
             match (a.has_row(run, BATCH_ROWS).await?, b.has_row(run, BATCH_ROWS).await?) {
                 (false, false) => break,
                 (true, false) => out.push(a.take()),

@@ -64,7 +64,7 @@ impl<'p> Expand<'p> {
 
 impl Operator for Expand<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want {
+        while out.has_room(want) {
             if self.sets.is_empty() {
                 if !self.input.has_row(run, want - out.len()).await? {
                     break;

@@ -146,7 +146,7 @@ impl LookingUp<'_> {
         out: &mut Rows,
         want: usize,
     ) -> Result<bool> {
-        while out.len() < want && left.rows.has_row(run, want - out.len()).await? {
+        while out.has_room(want) && left.rows.has_row(run, want - out.len()).await? {
             if self.right.is_none() && !self.may_go_on(run, left.plan).await? {
                 return Ok(false);
             }
@@ -159,7 +159,7 @@ impl LookingUp<'_> {
                 while right.has_row(run, want - out.len()).await? {
                     out.push(left.rows.row().iter().cloned().chain(right.take()));
                     left.matched = true;
-                    if out.len() == want {
+                    if !out.has_room(want) {
                         return Ok(true);
                     }
                 }
@@ -240,7 +240,7 @@ impl Partners {
         want: usize,
     ) -> Result<()> {
         while let Some(at) = self.trying
-            && out.len() < want
+            && out.has_room(want)
         {
             if at == END || (left.matched && !left.wants_every_partner()) {
                 self.trying = None;
@@ -265,7 +265,7 @@ impl Partners {
     /// Gives a full join's rows that found no partner. False if `out` filled up first.
     fn sweep(&mut self, left: &Left<'_>, out: &mut Rows, want: usize) -> bool {
         while left.plan.kind == JoinKind::Full && self.swept < self.rows.len() {
-            if out.len() == want {
+            if !out.has_room(want) {
                 return false;
             }
             if !self.matched[self.swept] {
@@ -332,7 +332,7 @@ impl Hashed {
         out: &mut Rows,
         want: usize,
     ) -> Result<()> {
-        while out.len() < want {
+        while out.has_room(want) {
             if self.partners.trying.is_none() {
                 if !left.rows.has_row(run, want).await? {
                     self.partners.sweep(left, out, want);
@@ -367,7 +367,7 @@ impl Merging<'_> {
         let order = |left: &[Value], right: &[Value]| {
             key(left, &bulk.left_keys).cmp(key(right, &bulk.right_keys))
         };
-        while out.len() < want {
+        while out.has_room(want) {
             if partners.trying.is_some() {
                 partners.pair_up(run, left, bulk, out, want).await?;
                 continue;

@@ -12,7 +12,9 @@ pub(super) struct Values<'p>(pub std::slice::Iter<'p, Vec<Expr>>);
 
 impl Operator for Values<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        for row in self.0.by_ref().take(want) {
+        while out.has_room(want)
+            && let Some(row) = self.0.next()
+        {
             run.project(row, &[], out).await?;
         }
         Ok(())
@@ -62,33 +64,33 @@ impl Operator for Filter<'_> {
 }
 
 pub(super) struct Project<'p> {
-    input: Source<'p>,
+    input: Reader<'p>,
     exprs: &'p [Expr],
-    batch: Rows,
 }
 
 impl<'p> Project<'p> {
     pub fn new(input: &'p Node, exprs: &'p [Expr]) -> Self {
-        Project { input: Source::open(input), exprs, batch: Rows::default() }
+        Project { input: Reader::open(input), exprs }
     }
 }
 
 impl Operator for Project<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        self.input.pull(run, &mut self.batch, want).await?;
-        if self.exprs.iter().any(|expr| expr.waits) {
-            for at in 0..self.batch.len() {
-                run.project(self.exprs, self.batch.row(at), out).await?;
+        let Project { input, exprs } = self;
+        input.has_row(run, want).await?;
+        let waits = exprs.iter().any(|expr| expr.waits);
+        while input.at < input.batch.len() && out.has_room(want) {
+            if waits {
+                run.project(exprs, input.row(), out).await?;
                 run.cx.breathe().await?;
+            } else {
+                let scope = run.scope(input.row());
+                for expr in *exprs {
+                    out.push_value(expr.eval(&scope)?);
+                }
+                out.end_row();
             }
-            return Ok(());
-        }
-        for row in self.batch.iter() {
-            let scope = run.scope(row);
-            for expr in self.exprs {
-                out.push_value(expr.eval(&scope)?);
-            }
-            out.end_row();
+            input.advance();
         }
         Ok(())
     }
@@ -116,7 +118,7 @@ impl<'p> FirstOfRun<'p> {
 
 impl Operator for FirstOfRun<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want && self.input.has_row(run, BATCH_ROWS).await? {
+        while out.has_room(want) && self.input.has_row(run, BATCH_ROWS).await? {
             let row = self.input.row();
             if self.last.as_ref().is_some_and(|last| has_keys(row, self.slots, last)) {
                 self.input.advance();

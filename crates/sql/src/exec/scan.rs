@@ -209,10 +209,10 @@ impl Operator for Scanning<'_> {
             self.start(run).await?;
         }
         let row_cost = if scan.decoder.reads_index() { SEEK_ROWS } else { 1 };
-        while out.len() < want {
+        while out.has_room(want) {
             if let Some(cursor) = &mut self.cursor {
                 let mut work = 0;
-                while work < BATCH_ROWS && out.len() < want {
+                while work < BATCH_ROWS && out.has_room(want) {
                     work += row_cost;
                     if !scan.decoder.reads_index()
                         && let Some((key, value)) = cursor.try_next()

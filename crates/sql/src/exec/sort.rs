@@ -68,7 +68,7 @@ impl Operator for Sort<'_> {
 
 impl Operator for Sorted {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want
+        while out.has_room(want)
             && let Some((_, payload)) = Sorted::next(self)?
         {
             spill::decode_row(payload, out)?;

@@ -84,12 +84,12 @@ impl SpoolReader {
 
     /// Adds rows until `out` has `want`, or there are no more.
     pub fn read(&mut self, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want && self.next < self.spool.rows.len() {
+        while out.has_room(want) && self.next < self.spool.rows.len() {
             out.push(self.spool.rows.row(self.next).iter().cloned());
             self.next += 1;
         }
         while let Some(rest) = &mut self.rest
-            && out.len() < want
+            && out.has_room(want)
             && rest.advance()?
         {
             spill::decode_row(rest.payload(), out)?;

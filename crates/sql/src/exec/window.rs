@@ -119,7 +119,7 @@ impl<'p> Windowing<'p> {
 
 impl Operator for Windowing<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.len() < want && (self.at < self.held.rows.len() || self.load(run).await?) {
+        while out.has_room(want) && (self.at < self.held.rows.len() || self.load(run).await?) {
             if self.at == self.held.groups[self.group + 1] {
                 self.group += 1;
             }

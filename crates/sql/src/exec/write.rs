@@ -8,12 +8,13 @@ use std::cell::RefCell;
 
 use ledgerline_engine::{Isolation, Wait};
 use ledgerline_value::{Result, Value, error};
+use rustc_hash::FxHashSet;
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
-use crate::table::{Conflict, Target, Writing, lock_newest};
+use crate::table::{Conflict, Target, Writing, changed_by_trigger, lock_newest};
 use crate::{EngineResult, Rows, engine_error};
 
 /// The buffers that a statement needs.
@@ -264,13 +265,18 @@ impl Writer<'_> {
     ) -> Result<()> {
         let target = &self.plan.target;
         let (layout, mut source) = (&target.layout, Reader::open(source));
+        let mut found = FxHashSet::default();
         while source.has_row(run, BATCH_ROWS).await? {
             source.advance();
             run.cx.breathe().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { continue };
+            let is_first = self.plan.calls_out && found.insert(key.clone());
             // A join may find a row twice, and only the first finding counts.
             if run.cx.txn.wrote_since(run.snapshot(), layout.tree, key) {
+                if is_first {
+                    return Err(changed_by_trigger(target.event));
+                }
                 continue;
             }
             let Scratch { writing, old, .. } = self.scratch;

@@ -66,6 +66,8 @@ pub enum Kind {
         operator: &'static Builtin,
         all: bool,
     },
+    /// `IN` these values, which are sorted and not null.
+    Among(Arc<[Value]>),
     Int(IntOp, &'static Builtin),
     Call(&'static Builtin),
     Cast(Cast),
@@ -284,6 +286,7 @@ impl PartialEq for Expr {
             (Param(a), Param(b)) | (Slot(a), Slot(b)) | (Field(a), Field(b)) => a == b,
             (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
             (Is(a), Is(b)) => a == b,
+            (Among(a), Among(b)) => a == b,
             (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
             (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,
             (Distinct(a), Distinct(b)) | (Call(a), Call(b)) | (Int(_, a), Int(_, b)) => {

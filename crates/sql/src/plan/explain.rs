@@ -242,6 +242,7 @@ impl<'p> Explain<'p> {
                 let (left, right) = args.split_at(args.len() / 2);
                 format!("(({}) {} ({}))", left.join(", "), symbol(*comparison), right.join(", "))
             }
+            Kind::Among(items) => format!("({} IN {} values)", args[0], items.len()),
             Kind::Distinct(_) => infix("IS DISTINCT FROM"),
             Kind::Quantified { operator, all } => {
                 format!(

@@ -9,6 +9,10 @@ use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, 
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, Logical, SortKey};
 
+/// How far ahead in `FROM` the next side is looked for. Planning cannot be cancelled, and would
+/// otherwise take time that grows with the cube of the number of tables.
+const MAX_CANDIDATES: usize = 24;
+
 /// One side of a join.
 struct Side<'q> {
     query: &'q Logical,
@@ -134,15 +138,18 @@ impl Planner<'_> {
         }
         let (mut later, mut steps) = (all, Vec::new());
         while !sides.is_empty() {
+            let reads: Vec<_> = terms.iter().map(Expr::columns).collect();
             let joins = |side: &Side<'_>| {
                 let unknown = later.without(&side.made);
                 move |read: &ColumnSet| !read.intersects(&unknown)
             };
             let on = |side: &Side<'_>| -> Vec<Expr> {
-                terms.iter().filter(|term| joins(side)(&term.columns())).cloned().collect()
+                let (joins, both) = (joins(side), terms.iter().zip(&reads));
+                both.filter(|(_, read)| joins(read)).map(|(term, _)| term.clone()).collect()
             };
+            let candidates = 0..sides.len().min(MAX_CANDIDATES);
             let mut ready: Vec<_> =
-                (0..sides.len()).filter(|&at| !sides[at].free.intersects(&later)).collect();
+                candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
             if !steps.is_empty() && ready.iter().any(|&at| !on(&sides[at]).is_empty()) {
                 ready.retain(|&at| !on(&sides[at]).is_empty());
             }

@@ -11,6 +11,7 @@ mod access;
 mod explain;
 mod group;
 mod join;
+mod lower;
 mod node;
 mod write;
 
@@ -18,15 +19,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Subject};
-use ledgerline_value::{Result, Value, Volatility};
+use ledgerline_value::{Result, Value};
+pub use lower::lower_over_table;
 pub use node::*;
 use rustc_hash::FxHashMap;
-pub use write::{Change, Insert, Victims, WriteAction, WritePlan};
+pub use write::{Change, Company, Insert, Victims, WriteAction, WritePlan};
 
 use crate::Context;
 use crate::catalog::Relation;
-use crate::expr::{ColId, ColumnSet, Expr, Kind, Scope};
-use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey, Subquery};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
 use crate::parse::{too_deep, with_stack};
 use crate::table::Layout;
 
@@ -115,27 +117,6 @@ fn passed_on(id: ColId) -> (ColId, Expr) {
     (id, Expr::column(id, ledgerline_value::Type::Unknown))
 }
 
-/// Prepares an expression whose columns are numbered by their place in the row, and which holds no
-/// subquery.
-pub fn lower_over_table(cx: &Context, expr: &Expr) -> Expr {
-    let kind = expr.as_column().map_or_else(|| expr.kind.clone(), |id| Kind::Slot(id.0));
-    let args = with_stack(|| expr.args.iter().map(|arg| lower_over_table(cx, arg)).collect());
-    folded(cx, expr.with_kind(kind, args))
-}
-
-/// Computes a node whose arguments are constants. One that fails is left to fail if it is reached.
-fn folded(cx: &Context, expr: Expr) -> Expr {
-    let foldable = !expr.args.is_empty()
-        && !expr.waits
-        && expr.args.iter().all(|arg| arg.as_constant().is_some())
-        && expr.own_volatility() == Volatility::Immutable
-        && !expr.returns_set();
-    match foldable.then(|| expr.eval(&Scope::empty(&cx.env))) {
-        Some(Ok(value)) => expr.with_kind(Kind::Const(value), Vec::new()),
-        _ => expr,
-    }
-}
-
 impl<'c> Planner<'c> {
     /// `next_id` is above all the ids that the binder gave out.
     pub fn new(cx: &'c Context, next_id: usize) -> Planner<'c> {
@@ -153,41 +134,6 @@ impl<'c> Planner<'c> {
         let node =
             self.plan(&branch.query, Need::columns(branch.columns.iter().copied().collect()))?;
         self.project(node, branch.columns.iter().copied().map(passed_on).collect())
-    }
-
-    fn lower(&mut self, expr: &Expr, layout: &[ColId]) -> Result<Expr> {
-        let kind = match &expr.kind {
-            Kind::Column(id) => {
-                layout.iter().position(|other| other == id).map_or(Kind::Outer(*id), Kind::Slot)
-            }
-            Kind::Subquery(query) => Kind::Subplan(self.subplan(query)?),
-            other => other.clone(),
-        };
-        let args = with_stack(|| self.lower_all(&expr.args, layout))?;
-        Ok(folded(self.cx, expr.with_kind(kind, args)))
-    }
-
-    fn lower_all(&mut self, exprs: &[Expr], layout: &[ColId]) -> Result<Vec<Expr>> {
-        exprs.iter().map(|expr| self.lower(expr, layout)).collect()
-    }
-
-    /// The terms that never wait are tested first.
-    fn lower_condition(&mut self, terms: &[Expr], layout: &[ColId]) -> Result<Option<Expr>> {
-        let mut terms = self.lower_all(terms, layout)?;
-        terms.retain(|term| !term.as_constant().is_some_and(Value::is_true));
-        terms.sort_by_key(|term| term.waits);
-        Ok(Expr::all_of(terms))
-    }
-
-    fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
-        if let Some(subplan) = self.subplans.get(&query.id) {
-            return Ok(subplan.clone());
-        }
-        self.depth += 1;
-        let node = self.plan_branch(&query.body)?;
-        self.depth -= 1;
-        let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
-        Ok(self.subplans.entry(id).or_insert(Arc::new(Subplan { id, node, test, params })).clone())
     }
 
     fn filter(&mut self, input: Node, terms: &[Expr]) -> Result<Node> {

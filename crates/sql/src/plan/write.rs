@@ -17,6 +17,8 @@ pub struct WritePlan {
     pub returning: Option<Vec<Expr>>,
     /// Whether a function, a trigger or another part of the statement may write the same rows.
     pub meets_own_writes: bool,
+    /// Whether only a function or a trigger may, which is an error.
+    pub calls_out: bool,
 }
 
 impl WritePlan {
@@ -62,13 +64,21 @@ pub enum Victims {
     },
 }
 
+/// What else a statement has beside a write.
+#[derive(Clone, Copy)]
+pub struct Company {
+    pub other_writes: bool,
+    pub routines: bool,
+    /// Of the same table.
+    pub other_mentions: bool,
+}
+
 impl Planner<'_> {
-    /// `alone` says that the statement mentions the table only once, and `has_others` that it has
-    /// another write or calls a user's function.
-    pub fn plan_write(&mut self, write: Write, alone: bool, has_others: bool) -> Result<WritePlan> {
+    pub fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
         let Write { table, target, action, returning } = write;
         let mut layout = table.columns.clone();
-        let mut meets_own_writes = has_others || !target.before_row.is_empty();
+        let mut meets_own_writes =
+            company.other_writes || company.routines || !target.before_row.is_empty();
         let action = match action {
             Action::Insert { source, rows, on_conflict } => {
                 let source = match source.is_unit() {
@@ -86,7 +96,8 @@ impl Planner<'_> {
                     update.condition = self.lower_condition(update.condition.as_slice(), &both)?;
                     meets_own_writes |= !update.target.before_row.is_empty();
                 }
-                let is_plain_load = alone && arbiters.is_empty() && !meets_own_writes;
+                let is_plain_load =
+                    !company.other_mentions && arbiters.is_empty() && !meets_own_writes;
                 WriteAction::Insert(Box::new(Insert {
                     source,
                     rows,
@@ -115,7 +126,13 @@ impl Planner<'_> {
             }
         };
         let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
-        Ok(WritePlan { target, action, returning, meets_own_writes })
+        Ok(WritePlan {
+            target,
+            action,
+            returning,
+            meets_own_writes,
+            calls_out: meets_own_writes && !company.other_writes,
+        })
     }
 
     fn lower_assignments(&mut self, assignments: &mut Assignments, layout: &[ColId]) -> Result<()> {

@@ -15,7 +15,7 @@ use crate::bind::{Binder, Found};
 use crate::catalog::{Oid, SearchPath};
 use crate::expr::Expr;
 use crate::logical::{Branch, Write};
-use crate::plan::{Node, Planner, WritePlan};
+use crate::plan::{Company, Node, Planner, WritePlan};
 
 /// The names that a function's body can use beside columns.
 pub trait Variables: Sync {
@@ -159,12 +159,12 @@ fn compile_with(
 
     let mut planner = Planner::new(cx, found.names.len());
     let side_writes = std::mem::take(&mut found.writes);
-    let has_others = found.calls_routines || !side_writes.is_empty();
+    let (other_writes, routines) = (!side_writes.is_empty(), found.calls_routines);
     let plan_write = |planner: &mut Planner<'_>, write: Write| {
         let mentions =
             found.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
-        let alone = mentions.count() == 1;
-        planner.plan_write(write, alone, has_others)
+        let other_mentions = mentions.count() > 1;
+        planner.plan_write(write, Company { other_writes, routines, other_mentions })
     };
     let mut writes = Vec::new();
     for (id, write) in side_writes {

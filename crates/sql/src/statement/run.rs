@@ -279,7 +279,7 @@ impl Open {
             Remaining::Stored(reader) => reader.read(out, want)?,
             Remaining::Computed(operators) => {
                 let (run, batch) = (&mut Run::new(cx, params, &mut self.state), &mut self.batch);
-                while out.len() < want {
+                while out.has_room(want) {
                     let (run, rest) = (&mut *run, want - out.len());
                     let pull = operators.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {
                         Box::pin(source.pull(run, batch, rest))
@@ -293,6 +293,6 @@ impl Open {
         }
         cx.spend(out.len()).await?;
         self.count += out.len() as u64;
-        Ok((out.len() < want).then_some(self.count))
+        Ok((out.has_room(want)).then_some(self.count))
     }
 }

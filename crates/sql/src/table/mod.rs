@@ -16,4 +16,5 @@ pub use foreign_key::ForeignKeys;
 pub use layout::{Decoder, Layout};
 pub use moves::{Moves, lock_newest};
 pub use target::Target;
+pub use violation::changed_by_trigger;
 pub use write::{Conflict, Writing};

@@ -161,5 +161,8 @@ pub fn function(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>>
 
 /// Chooses among [`operators`] alone.
 pub fn operator(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>> {
-    crate::resolve_operator(name, operators(name).iter().map(|f| (f, &f.signature)), args)
+    // An exact match always wins, and weighing all of `=`'s overloads is a large part of binding.
+    let all = operators(name);
+    let exact = all.iter().find(|f| f.signature.params == args).map(std::slice::from_ref);
+    crate::resolve_operator(name, exact.unwrap_or(all).iter().map(|f| (f, &f.signature)), args)
 }

@@ -1,0 +1,95 @@
+//! Making expressions ready to run: columns become positions, subqueries are planned, and what is
+//! constant is computed.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Comparison, Result, Value, Volatility};
+
+use super::{Planner, Subplan};
+use crate::Context;
+use crate::expr::{ColId, Expr, Kind, Scope};
+use crate::logical::Subquery;
+use crate::parse::with_stack;
+
+/// Prepares an expression whose columns are numbered by their place in the row, and which holds no
+/// subquery.
+pub fn lower_over_table(cx: &Context, expr: &Expr) -> Expr {
+    let kind = expr.as_column().map_or_else(|| expr.kind.clone(), |id| Kind::Slot(id.0));
+    let args = with_stack(|| expr.args.iter().map(|arg| lower_over_table(cx, arg)).collect());
+    folded(cx, expr.with_kind(kind, args))
+}
+
+/// Computes a node whose arguments are constants. One that fails is left to fail if it is reached.
+fn folded(cx: &Context, mut expr: Expr) -> Expr {
+    if let Some(search) = as_search(&expr) {
+        expr = search;
+    }
+    let foldable = !expr.args.is_empty()
+        && !expr.waits
+        && expr.args.iter().all(|arg| arg.as_constant().is_some())
+        && expr.own_volatility() == Volatility::Immutable
+        && !expr.returns_set();
+    match foldable.then(|| expr.eval(&Scope::empty(&cx.env))) {
+        Some(Ok(value)) => expr.with_kind(Kind::Const(value), Vec::new()),
+        _ => expr,
+    }
+}
+
+/// `IN` or `NOT IN` a long list of constants, as a binary search.
+fn as_search(expr: &Expr) -> Option<Expr> {
+    const LEAST_ITEMS: usize = 16;
+    let Kind::Quantified { operator, all } = expr.kind else { return None };
+    let items = expr.args[1].as_constant()?.as_array()?.items();
+    let membership = if all { Comparison::Ne } else { Comparison::Eq };
+    if operator.comparison != Some(membership)
+        || items.len() < LEAST_ITEMS
+        || items.contains(&Value::Null)
+    {
+        return None;
+    }
+    let mut items = items.to_vec();
+    items.sort_unstable();
+    let search = Expr::test(Kind::Among(items.into()), vec![expr.args[0].clone()]);
+    Some(if all { search.negated() } else { search })
+}
+
+impl Planner<'_> {
+    pub(super) fn lower(&mut self, expr: &Expr, layout: &[ColId]) -> Result<Expr> {
+        let kind = match &expr.kind {
+            Kind::Column(id) => {
+                layout.iter().position(|other| other == id).map_or(Kind::Outer(*id), Kind::Slot)
+            }
+            Kind::Subquery(query) => Kind::Subplan(self.subplan(query)?),
+            other => other.clone(),
+        };
+        let args = with_stack(|| self.lower_all(&expr.args, layout))?;
+        Ok(folded(self.cx, expr.with_kind(kind, args)))
+    }
+
+    pub(super) fn lower_all(&mut self, exprs: &[Expr], layout: &[ColId]) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.lower(expr, layout)).collect()
+    }
+
+    /// The terms that never wait are tested first.
+    pub(super) fn lower_condition(
+        &mut self,
+        terms: &[Expr],
+        layout: &[ColId],
+    ) -> Result<Option<Expr>> {
+        let mut terms = self.lower_all(terms, layout)?;
+        terms.retain(|term| !term.as_constant().is_some_and(Value::is_true));
+        terms.sort_by_key(|term| term.waits);
+        Ok(Expr::all_of(terms))
+    }
+
+    fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
+        if let Some(subplan) = self.subplans.get(&query.id) {
+            return Ok(subplan.clone());
+        }
+        self.depth += 1;
+        let node = self.plan_branch(&query.body)?;
+        self.depth -= 1;
+        let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
+        Ok(self.subplans.entry(id).or_insert(Arc::new(Subplan { id, node, test, params })).clone())
+    }
+}
