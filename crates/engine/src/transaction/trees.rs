@@ -9,8 +9,8 @@ use crate::commit::{Commit, Large, RowKey, Task, Writes};
 use crate::tree::{Graft, Hint, estimate_size};
 use crate::{Result, TreeId, TreeSize};
 
-/// Small, so that one spill keeps the applier from other commits for only a millisecond or two.
-const SPILL_BYTES: usize = 512 << 10;
+/// Small, so that one spill keeps the applier from other commits for under a millisecond.
+const SPILL_BYTES: usize = 192 << 10;
 /// What a buffered write costs beyond its key and value, roughly.
 const WRITE_OVERHEAD: usize = 64;
 /// Leaves that are logged ahead in one step, which costs the applier about half a millisecond.
