@@ -48,7 +48,7 @@ impl Db {
             volume_config(cluster, node, url),
         );
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
-        let engine_config = ledgerline_engine::Config { cache_bytes, ..Default::default() };
+        let engine_config = ledgerline_engine::Config { cache_bytes };
         let engine = Engine::new(host.clone(), engine_config, volume.pages());
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
