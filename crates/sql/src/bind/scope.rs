@@ -245,13 +245,13 @@ impl Binder<'_> {
     }
 
     fn unknown_column(&self, qualifier: &[&str], name: &str) -> SqlError {
+        if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax") {
+            return SqlError::unsupported(format!("the system column \"{name}\""));
+        }
         let Some(table) = qualifier.last() else {
             return error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         };
         if self.find_item(qualifier).is_some() {
-            if matches!(name, "ctid" | "xmin" | "xmax" | "cmin" | "cmax") {
-                return SqlError::unsupported(format!("the system column \"{name}\""));
-            }
             return error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
         }
         match self.find_variable(qualifier).map(|variable| variable.ty) {
