@@ -184,7 +184,8 @@ impl World {
 
     /// The node that has claimed the latest epoch, whatever has become of it.
     pub fn holder(&self) -> Option<Node> {
-        Some(self.named(&self.recorded()?.holder.name))
+        let state = self.recorded()?;
+        self.nodes.read().iter().find(|node| node.name() == state.holder.name).cloned()
     }
 
     /// The holder, if it has opened the latest epoch and still runs.

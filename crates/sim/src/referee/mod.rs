@@ -53,6 +53,11 @@ impl Referee {
         self.recorded().into_iter().chain(&self.proposed).map(|state| &state.layout)
     }
 
+    /// For a metadata store that has been wiped, and so counts its versions from the start.
+    pub fn forget_metadata(&mut self) {
+        (self.recorded, self.proposed) = (None, Vec::new());
+    }
+
     pub fn disks_of(&self, name: &str) -> &[NodeId] {
         self.disks.get(name).map_or(&[], Vec::as_slice)
     }

@@ -22,7 +22,7 @@ pub struct Loads {
 impl Loads {
     pub fn draw(rng: &mut Rng) -> Self {
         let (most_rows, padding) =
-            *rng.pick(&[(10, 10), (400, 100), (60, 1000), (6, 20_000), (600, 1900)]);
+            *rng.pick(&[(10, 10), (400, 100), (60, 1000), (6, 20_000), (600, 1900), (3000, 4)]);
         Self { most_rows, padding, next_id: AtomicU64::new(0) }
     }
 

@@ -75,6 +75,11 @@ fn power_lost_everywhere_under_load_costs_no_commit_and_no_vote() {
         12,
         |plan| plan.load = Load::Transactions { connections: 4 },
         async |stage| {
+            // Slow syncs, so that the power goes in the middle of them.
+            for node in stage.all() {
+                node.drive()
+                    .change_conditions(|disk| disk.sync_latency = MILLISECOND..20 * MILLISECOND);
+            }
             stage.workloads.burst(stage.sim.now() + SECOND);
             stage.wait(200 * MILLISECOND).await;
             stage.power_off(&stage.all());

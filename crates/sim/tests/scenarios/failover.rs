@@ -1,41 +1,17 @@
 //! Who is the writer, and what replicas may show meanwhile (P3, P4).
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Engine, Error, Isolation, TreeId};
+use ledgerline_engine::{Error, Isolation, TreeId};
 use ledgerline_log::Epoch;
 use ledgerline_log::port::ReadError;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
-use ledgerline_sim::plan::{Load, Plan};
 use ledgerline_sim::wire::Message;
 use ledgerline_volume::status::Role;
 
+use crate::client::{engine, get, idle_engines, put};
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
-
-fn idle_engines(plan: &mut Plan) {
-    plan.load = Load::Transactions { connections: 0 };
-}
-
-fn engine(node: &Node) -> Arc<Engine> {
-    let Above::Engine(engine) = node.database().unwrap().above else { panic!("not an engine") };
-    engine
-}
-
-async fn put(node: &Node, key: &str, value: &str) -> Result<(), Error> {
-    let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
-    transaction.put(TreeId::CATALOG, key.as_bytes(), value.as_bytes()).await?;
-    transaction.commit().await?.wait().await
-}
-
-async fn get(node: &Node, key: &str) -> Result<String, Error> {
-    let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
-    let snapshot = transaction.statement()?;
-    let value = transaction.get(&snapshot, TreeId::CATALOG, key.as_bytes()).await?;
-    transaction.ticket().wait().await?;
-    Ok(String::from_utf8(value.unwrap_or_default().to_vec()).unwrap())
-}
 
 async fn successor_of(stage: &Stage, old: &Node) -> Node {
     stage.until("a successor opens", || stage.writer().is_some_and(|new| new != *old)).await;

@@ -3,6 +3,8 @@
 //! Time here is simulated and work takes none, so a bound on it tests the protocol's waits and
 //! timeouts, and says nothing of any machine's speed.
 
+mod bulk;
+mod client;
 mod disks;
 mod failover;
 mod membership;

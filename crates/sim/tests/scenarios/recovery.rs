@@ -2,11 +2,13 @@
 
 use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::rebuild::Witness;
+use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::wire::Message;
-use ledgerline_volume::FanOut;
 use ledgerline_volume::status::{Reason, Role};
+use ledgerline_volume::{FanOut, admin};
 
 use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes};
 
@@ -215,5 +217,35 @@ fn a_hole_below_what_every_peer_has_folded_is_filled_by_a_copy() {
         stage.heal_and_audit().await;
         assert!(stage.counter("storage_copies") > 0);
         assert_eq!(stage.disk_of(&away), disk);
+    });
+}
+
+#[test]
+fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
+    play(disjoint_groups, async |stage| {
+        stage.commit().await;
+        stage.restart(&[stage.writer().unwrap()]);
+        let acknowledged = stage.commit_without(&stage.storage_in(2)).await;
+        stage.append(0..3);
+        stage.wait(MILLISECOND).await;
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+
+        let mut witnesses = Vec::new();
+        for node in stage.of_kind(Kind::Storage) {
+            let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();
+            witnesses.push(Witness {
+                id: disk.id,
+                epoch: disk.epoch,
+                description: disk.description(),
+            });
+            node.kill();
+        }
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        admin::rebuild_metadata(&*stage.bystander, &witnesses).await.unwrap();
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
     });
 }

@@ -1,0 +1,84 @@
+//! Sizes that the random seeds cannot afford, on storage nodes with their real limits.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use ledgerline_engine::{Error, Isolation, TreeId};
+use ledgerline_sim::plan::Plan;
+use ledgerline_storage::Limits;
+use ledgerline_volume::FanOut;
+
+use crate::client::{engine, get, idle_engines, put};
+use crate::stage::{SECOND, play_times};
+
+fn real_limits(plan: &mut Plan) {
+    idle_engines(plan);
+    plan.limits = Limits::default();
+    plan.fan_out = if plan.seed.is_multiple_of(2) { FanOut::Direct } else { FanOut::Relays };
+}
+
+/// Text that does not compress.
+fn noise(seed: u64, bytes: usize) -> String {
+    let mut rng = ledgerline_simhost::Rng::new(seed);
+    (0..bytes / 16).map(|_| format!("{:016x}", rng.next_u64())).collect()
+}
+
+#[test]
+fn at_the_bound_on_log_in_flight_commits_are_refused_before_they_are_ordered() {
+    play_times(2, real_limits, async |stage| {
+        let (writer, away) = (stage.writer().unwrap(), stage.nodes("a1 a2 b1"));
+        put(&writer, "cached", "page").await.unwrap();
+        away.iter().for_each(|node| node.pause());
+        let (value, mut tickets) = (noise(0, 1 << 20), Vec::new());
+        let refused = loop {
+            let key = format!("row {}", tickets.len());
+            let mut transaction = engine(&writer).connect(0).begin(Isolation::ReadCommitted);
+            transaction.put(TreeId::CATALOG, key.as_bytes(), value.as_bytes()).await.unwrap();
+            match transaction.commit().await {
+                Ok(ticket) => tickets.push(ticket),
+                Err(error) => break (key, error),
+            }
+            assert!(tickets.len() < 100, "the log in flight is not bounded");
+            stage.wait(SECOND / 100).await;
+        };
+        assert!(
+            refused.1 == Error::Overloaded && tickets.iter().all(|ticket| ticket.check().is_none())
+        );
+
+        away.iter().for_each(|node| node.resume());
+        stage
+            .until("all are durable", || {
+                tickets.iter().all(|ticket| ticket.check() == Some(Ok(())))
+            })
+            .await;
+        stage.until("every node serves", || stage.is_serving()).await;
+        assert_eq!(get(&writer, &refused.0).await.unwrap(), "");
+        stage.demand_six_copies().await;
+    });
+}
+
+#[test]
+fn a_transaction_of_many_batches_is_wholly_present_or_wholly_absent_after_a_crash() {
+    let outcomes = RefCell::new(BTreeSet::new());
+    play_times(6, real_limits, async |stage| {
+        let old = stage.writer().unwrap();
+        put(&old, "small", "before").await.unwrap();
+        let value = noise(1, 24 << 20);
+        let mut transaction = engine(&old).connect(0).begin(Isolation::ReadCommitted);
+        transaction.put(TreeId::CATALOG, b"large", value.as_bytes()).await.unwrap();
+        transaction.put(TreeId::CATALOG, b"small", b"after").await.unwrap();
+        let ticket = transaction.commit().await.unwrap();
+        stage.wait(SECOND / 1000 * (1 << (2 * stage.plan.seed)) / 8).await;
+        let acknowledged = ticket.check().is_some();
+        stage.restart(&[old]);
+
+        stage.until("every node serves", || stage.is_serving()).await;
+        let new = stage.writer().unwrap();
+        let (small, large) = (get(&new, "small").await.unwrap(), get(&new, "large").await.unwrap());
+        assert!(if small == "after" { large == value } else { large.is_empty() && !acknowledged });
+        outcomes.borrow_mut().insert(small);
+        put(&new, "next", &noise(2, 1 << 20)).await.unwrap();
+        stage.demand_six_copies().await;
+    });
+    assert_eq!(outcomes.borrow().len(), 2, "the crashes should fall on both sides of the commit");
+}
