@@ -9,7 +9,7 @@ use ledgerline_sim::plan::Load;
 use ledgerline_simhost::{DiskConditions, FailedSync};
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{MILLISECOND, SECOND, play, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, play, play_from_the_start, play_times, six_nodes};
 
 #[test]
 fn recovery_that_reaches_only_a_bad_disk_and_two_copies_that_missed_commits_waits() {
@@ -177,5 +177,17 @@ fn a_late_page_read_is_hedged_to_another_copy() {
         let read =
             stage.sim.timeout(20 * MILLISECOND, client.read(0, client.point().unwrap())).await;
         assert!(read.is_some_and(|page| page.is_ok()));
+    });
+}
+
+#[test]
+fn a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume() {
+    play_from_the_start(2, six_nodes, async |stage| {
+        let nodes = stage.nodes("a1 a2 b1 b2");
+        nodes.iter().for_each(|node| node.drive().change_conditions(|disk| disk.full = true));
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&nodes);
+        nodes.iter().for_each(|node| node.drive().change_conditions(|disk| disk.full = false));
+        stage.heal_and_audit().await;
     });
 }

@@ -179,7 +179,24 @@ fn a_node_that_stays_slow_is_drained() {
     });
 }
 
-/// Found by the simulator: a report from before the restart hid the boot that was vouched for.
+#[test]
+fn a_machines_new_disk_is_not_seated_beside_its_old_one() {
+    play(
+        |plan| plan.group_bytes = 2 * PAGE_SIZE as u64,
+        async |stage| {
+            stage.commit().await;
+            stage.wipe(&stage.storage_in(0));
+            stage.restart(&stage.nodes("a1"));
+            stage.wait(SECOND).await;
+            // New groups need two nodes in the zone, and find only one that answers.
+            stage.append([5]);
+            stage.wait(40 * SECOND).await;
+            assert_eq!(stage.recorded().unwrap().layout.groups.len(), 6);
+            stage.heal_and_audit().await;
+        },
+    );
+}
+
 #[test]
 fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
     play(spare_nodes, async |stage| {

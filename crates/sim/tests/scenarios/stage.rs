@@ -28,18 +28,23 @@ pub fn play(adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
 }
 
 pub fn play_times(timings: u64, adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
+    play_from_the_start(timings, adjust, async |stage| {
+        stage.until("the cluster opens", || stage.is_serving()).await;
+        // Until every node's mark is recorded.
+        stage.wait(2 * SECOND).await;
+        script(stage).await;
+    });
+}
+
+/// The script begins before any node has done anything.
+pub fn play_from_the_start(timings: u64, adjust: impl Fn(&mut Plan), script: impl AsyncFn(&Stage)) {
     for seed in 0..timings {
         println!("timing {seed}");
         let mut plan = Plan::scripted(seed);
         adjust(&mut plan);
         let shown = std::env::var("SIM_LOG").ok().and_then(|level| level.parse().ok());
         let stage = Stage(Cluster::start(plan, shown));
-        stage.sim.run(async {
-            stage.until("the cluster opens", || stage.is_serving()).await;
-            // Until every node's mark is recorded.
-            stage.wait(2 * SECOND).await;
-            script(&stage).await;
-        });
+        stage.sim.run(script(&stage));
     }
 }
 

@@ -1,0 +1,22 @@
+# Bugs found
+
+## By the simulator
+Seeds are those that failed on the code of the time, and are in `crates/sim/seeds-that-failed.txt`.
+A seed drifts as the code changes, so each bug also has a test of its own.
+
+| Bug | Seeds | Mend | Test |
+|---|---|---|---|
+| **A committed row vanished.** A split that moved only new cells left the old leaf without a record, so a stale hint put a later row there, outside the leaf's range. | 22, 633, 840, 988 | The split always logs a record for the old leaf. | `a_row_goes_to_the_right_leaf_after_a_split_that_moved_no_old_row` |
+| A machine's new disk was seated in a group beside its old one, so the group had at most five copies alive, and recovery waited after a loss that it should have borne. | 78; then 4, 17, 46 and 98 more, once the referee looked for it | Placement goes by machine, not by disk. | `a_machines_new_disk_is_not_seated_beside_its_old_one` |
+| Recovery kept a node's report from before its restart. An operator could vouch only for the new boot, so recovery waited for ever. | 1205, 1902, 2020, 2118, 2859 | A node that has restarted is asked again. | `an_operator_can_vouch_for_a_disk_that_restarted_during_recovery` |
+| A node registered its disk before formatting it. After a crash in between, a new volume was laid out on disks that never existed, and never opened. | 5889 | Format, then register. | `a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume` |
+| A thousand clients' repeats kept a slow embedded metadata store from ever catching up, so the cluster never started. | 14999 | A client's back-off lasts from call to call. | `a_silent_server_is_not_buried_in_repeats` |
+
+### Failures that were the test's own
+| Failure | Why the test was wrong | Change |
+|---|---|---|
+| Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls end with the last healing. Progress with nodes absent is still demanded under them. |
+| Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
+| A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
+| A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |
+| An etcd test timed out | A member's port was an ephemeral one, which a connection had taken. | Each test cluster has its own loopback address and fixed ports. |
