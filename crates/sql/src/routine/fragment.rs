@@ -57,12 +57,12 @@ struct Name {
 }
 
 pub struct Fragment {
-    pub node: NodeEnum,
+    pub node: Box<NodeEnum>,
     /// Whether only its value matters, so that it may be evaluated without a plan.
     is_expression: bool,
     visible: Option<usize>,
     /// Nearly always the only one, and read without a lock.
-    first: OnceLock<Variant>,
+    first: OnceLock<Box<Variant>>,
     others: Mutex<Vec<Arc<Variant>>>,
 }
 
@@ -134,7 +134,13 @@ impl Namespace {
 
 impl Fragment {
     pub fn new(node: NodeEnum, is_expression: bool, visible: Option<usize>) -> Fragment {
-        Fragment { node, is_expression, visible, first: OnceLock::new(), others: Mutex::default() }
+        Fragment {
+            node: Box::new(node),
+            is_expression,
+            visible,
+            first: OnceLock::new(),
+            others: Mutex::default(),
+        }
     }
 
     pub fn expression(text: &str, visible: Option<usize>) -> Result<Fragment> {
@@ -169,11 +175,12 @@ impl Fragment {
         }
         let view = View { names, visible: self.visible, frame, shapes: Mutex::default() };
         let form = self.compile(cx, &view)?;
-        let variant = Variant { scope: cx.scope(), shapes: view.shapes.into_inner(), form };
+        let variant =
+            Box::new(Variant { scope: cx.scope(), shapes: view.shapes.into_inner(), form });
         let Err(variant) = self.first.set(variant) else {
             return Ok(VariantRef::First(self.first.wait()));
         };
-        let (variant, mut others) = (Arc::new(variant), self.others.lock());
+        let (variant, mut others) = (Arc::<Variant>::from(variant), self.others.lock());
         others.truncate(MAX_VARIANTS - 1);
         others.insert(0, variant.clone());
         Ok(VariantRef::Other(variant))
@@ -188,7 +195,7 @@ impl Fragment {
         {
             return Ok(Form::Scalar(scalar));
         }
-        Ok(match &self.node {
+        Ok(match &*self.node {
             NodeEnum::CallStmt(call) => {
                 Form::Call(ProcedureCall::compile(cx, call, &params, Some(view))?)
             }

@@ -82,6 +82,7 @@ impl Session {
         }
         cx.commit().await?;
         cx.session.settings.finish_login();
+        self.note_catalog_revealed();
         Ok(())
     }
 }

@@ -26,6 +26,12 @@ impl Session {
             portal.progress = Progress::Done;
             let statement = portal.statement.as_ref().expect("an open portal has a statement");
             match (&statement.kind, statement.node.as_deref()) {
+                // It reads no row, so inside a block it need not wait for the rows before it.
+                (_, Some(NodeEnum::VariableSetStmt(set))) => {
+                    let tag = Box::pin(self.cx.set(set)).await?;
+                    self.note_catalog_revealed();
+                    return Ok(Tag::Plain(tag));
+                }
                 (Kind::Plan(_), _) => self.start_plan(portal, max_rows, describes).await?,
                 (Kind::Control, Some(NodeEnum::TransactionStmt(control))) => {
                     return self.control(control).await;
