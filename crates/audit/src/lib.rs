@@ -2,4 +2,7 @@
 //! code with the engine, so that one mistake cannot sit on both sides of a check.
 
 pub mod bench;
+pub mod check;
 pub mod client;
+pub mod history;
+pub mod record;

@@ -8,7 +8,7 @@ use clap::{Parser, Subcommand};
 
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
 use crate::status::Observer;
-use crate::{admin, clients, demo, local, node, offline, secrets};
+use crate::{admin, audit, clients, demo, local, node, offline, secrets};
 
 /// A relational database that ships only its log. Clients speak PostgreSQL.
 #[derive(Parser)]
@@ -78,6 +78,9 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Check the promises from outside, against what clients see while nodes fail
+    #[command(subcommand)]
+    Audit(audit::Command),
     /// Make a replica the writer
     Switchover {
         /// [default: the one that is furthest along]
@@ -212,6 +215,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             let observer = cluster.is_given().then(|| observe(cluster)).transpose()?;
             clients::bench(args, observer).await
         }
+        Command::Audit(command) => audit::run(command).await,
         Command::Switchover { to, cluster } => admin::switchover(&observe(cluster)?, to).await,
         Command::Drain { name, cancel: true, cluster, .. } => {
             admin::undrain(&observe(cluster)?, &name).await
@@ -239,7 +243,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn observe(locate: Locate) -> anyhow::Result<Observer> {
+pub fn observe(locate: Locate) -> anyhow::Result<Observer> {
     let dir = locate.dir.clone();
     Observer::connect(locate.cluster()?, dir.as_deref())
 }

@@ -1,6 +1,7 @@
 //! The one binary: every role of a node, and every operator's tool.
 
 mod admin;
+mod audit;
 mod cli;
 mod clients;
 mod config;

@@ -30,7 +30,7 @@ pub enum Error {
     Setup(String),
 }
 
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 #[error("{code}: {message}")]
 pub struct ServerError {
     pub code: String,

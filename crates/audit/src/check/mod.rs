@@ -1,0 +1,80 @@
+//! `ledgerline audit check`: holds a record against the promises. It knows nothing of how they are
+//! kept. The final state says what took effect, and every reply must fit that.
+
+mod cycles;
+mod lists;
+mod progress;
+mod snapshots;
+#[cfg(test)]
+mod tests;
+mod transfers;
+mod verdict;
+
+pub use verdict::{Anomaly, Verdict};
+
+use crate::history::{
+    Attempt, Call, Event, FinalState, ListTransaction, Micros, Outcome, SECOND, Snapshot,
+};
+
+/// P4's bound, with no allowance added.
+pub const STALENESS_LIMIT: Micros = SECOND;
+/// The SQLSTATEs that say "this may have committed". Any other error says that it did not.
+const OUTCOME_UNKNOWN: [&str; 2] = ["08007", "40003"];
+
+/// A record's events, by kind.
+#[derive(Default)]
+struct Record<'a> {
+    payers: usize,
+    attempts: Vec<&'a Attempt>,
+    snapshots: Vec<&'a Snapshot>,
+    lists: Vec<&'a ListTransaction>,
+    blackouts: Vec<(Micros, Micros)>,
+    end: Option<&'a FinalState>,
+}
+
+pub fn check(events: &[Event]) -> Verdict {
+    let (mut record, mut verdict) = (Record::default(), Verdict::default());
+    for event in events {
+        match event {
+            Event::Start { payers, .. } => record.payers = *payers,
+            Event::Attempt(attempt) => record.attempts.push(attempt),
+            Event::Snapshot(snapshot) => record.snapshots.push(snapshot),
+            Event::Lists(transaction) => record.lists.push(transaction),
+            Event::Blackout { from, until } => record.blackouts.push((*from, *until)),
+            Event::End(state) => record.end = Some(state),
+            Event::Refusal { .. } | Event::Fault { .. } => {}
+        }
+        if let Event::Refusal { call, error }
+        | Event::Attempt(Attempt { call, outcome: Outcome::Error(error), .. })
+        | Event::Lists(ListTransaction { call, outcome: Outcome::Error(error), .. }) = event
+        {
+            *verdict.counts.entry(format!("errors {}", error.code)).or_default() += 1;
+            if !error.is_transient() {
+                verdict.report(Anomaly::UnexpectedError, format_args!("{call} got {error}"));
+            }
+        }
+    }
+    progress::check(&record, &mut verdict);
+    if let Some(end) = record.end {
+        record.snapshots.push(&end.snapshot);
+        let mut made = transfers::check(&record, end, &mut verdict);
+        snapshots::check(&record, &mut made, &mut verdict);
+        lists::check(&record.lists, &end.lists, &mut verdict);
+    }
+    verdict
+}
+
+/// Holds what the client was told against whether its writes are there in the end.
+fn check_outcome(call: Call, outcome: &Outcome, took_effect: bool, verdict: &mut Verdict) {
+    match outcome {
+        Outcome::Committed if !took_effect => {
+            verdict.report(Anomaly::LostCommit, format_args!("{call} was acknowledged"));
+        }
+        Outcome::Committed | Outcome::Silence => {}
+        Outcome::Error(error) if OUTCOME_UNKNOWN.contains(&&*error.code) => {}
+        _ if took_effect => {
+            verdict.report(Anomaly::RefusedButCommitted, format_args!("{call}: {outcome:?}"));
+        }
+        _ => {}
+    }
+}

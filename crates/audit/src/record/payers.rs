@@ -1,0 +1,119 @@
+//! Clients that move money, and rivals that try the payers' keys to see whether they are taken.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rand::{random_range, random_ratio};
+
+use super::link::{Failure, Link};
+use super::{Pace, Shared, readers};
+use crate::history::{Attempt, CallId, Event, Outcome, Transfer};
+
+const UNIQUE_VIOLATION: &str = "23505";
+
+pub async fn pay(shared: Arc<Shared>, payer: usize) {
+    let pace = if payer % 3 == 2 { Pace::Straggler } else { Pace::Busy };
+    // Those that give up soon reach a new writer soon. The others are still there to hear what a
+    // paused one says when it wakes.
+    let patience = if payer % 3 == 0 { Duration::from_secs(1) } else { super::LONG_PATIENCE };
+    let mut links = Link::to_each_node(&shared, patience);
+    if payer % 4 == 3 {
+        links.iter_mut().for_each(|link| link.greeting = Some("SET statement_timeout = 100"));
+    }
+    let (mut transfer, mut node) = (Transfer { payer, number: 1 }, 0);
+    while shared.rest(pace).await {
+        shared.under_way[payer].store(transfer.number, Relaxed);
+        let Some(made) = attempt(&shared, &mut links[node], transfer).await else {
+            node = shared.another_node(node).await;
+            continue;
+        };
+        if random_ratio(1, 20) {
+            readers::hand_off(&shared, &mut links, node, made).await;
+        }
+        if random_ratio(1, 20) {
+            attempt(&shared, &mut links[random_range(0..shared.nodes())], transfer).await;
+            attempt(&shared, &mut links[node], transfer).await;
+        }
+        transfer.number += 1;
+    }
+}
+
+/// Returns the call if it showed the transfer to be made, by it or by an earlier one.
+async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option<CallId> {
+    let call = link.begin().await?;
+    let statements = shared.tables.transfer_statements(transfer, call.id);
+    let (mut epoch, style) = (None, random_range(0..3));
+    let outcome = match style {
+        0 => match link.ask(&shared.tables.call_transfer(transfer, call.id)).await {
+            Ok(rows) if rows == [["t"]] => Outcome::Committed,
+            Ok(rows) if rows == [["f"]] => Outcome::Duplicate,
+            Ok(rows) => Failure::garbled(rows).outcome(true),
+            Err(failure) => failure.outcome(true),
+        },
+        1 => commit(link, &statements.join("; ")).await,
+        _ => match write_step_by_step(link, &statements).await {
+            Ok(named) => {
+                epoch = named;
+                commit(link, "COMMIT").await
+            }
+            Err(failure) => failure.outcome(false),
+        },
+    };
+    let (call, outcome) = (link.end(call), duplicate_if_key_taken(outcome));
+    let committed = matches!(outcome, Outcome::Committed);
+    let made = committed || matches!(outcome, Outcome::Duplicate);
+    shared.tape.write(Event::Attempt(Attempt { call, transfer, epoch, outcome }));
+    if committed {
+        shared.writer.store(call.node, Relaxed);
+        shared.acknowledged.fetch_add(1, Relaxed);
+    } else if style == 2 {
+        link.roll_back().await;
+    }
+    made.then_some(call.id)
+}
+
+/// Returns the writer's epoch, if it showed. A position names the last commit, which may be a
+/// predecessor's; but one that moves between two writes was moved by the node that took them.
+async fn write_step_by_step(link: &mut Link, writes: &[String]) -> Result<Option<u64>, Failure> {
+    link.ask("BEGIN").await?;
+    link.ask(&writes[0]).await?;
+    // Asking may itself wait for durability, and so hide a COMMIT that does not.
+    let before = if random_ratio(1, 2) { link.position().await? } else { None };
+    link.ask(&writes[1..].join("; ")).await?;
+    let after = if before.is_some() { link.position().await? } else { None };
+    let moved = after.filter(|after| Some(after) != before.as_ref());
+    Ok(moved.and_then(|position| position.split_once('/')?.0.parse().ok()))
+}
+
+pub async fn commit(link: &mut Link, sql: &str) -> Outcome {
+    link.ask(sql).await.map_or_else(|failure| failure.outcome(true), |_| Outcome::Committed)
+}
+
+fn duplicate_if_key_taken(outcome: Outcome) -> Outcome {
+    match outcome {
+        Outcome::Error(error) if error.code == UNIQUE_VIOLATION => Outcome::Duplicate,
+        other => other,
+    }
+}
+
+/// A duplicate-key error, or "0 rows", shows a commit as surely as its rows would (R2).
+pub async fn rival(shared: Arc<Shared>) {
+    let mut links = Link::to_each_node(&shared, Duration::from_secs(1));
+    while shared.rest(Pace::Busy).await {
+        let link = &mut links[shared.writer.load(Relaxed)];
+        let payer = random_range(0..shared.under_way.len());
+        let Some(call) = link.begin().await else { continue };
+        let transfer = Transfer { payer, number: shared.under_way[payer].load(Relaxed) };
+        let insert = shared.tables.claim_key(transfer, call.id);
+        let clause = if random_ratio(1, 2) { "ON CONFLICT DO NOTHING" } else { "" };
+        let outcome = match link.ask(&format!("BEGIN; {insert} {clause} RETURNING 1")).await {
+            Ok(rows) if rows.is_empty() => Outcome::Duplicate,
+            Ok(_) => Outcome::Abandoned,
+            Err(failure) => duplicate_if_key_taken(failure.outcome(false)),
+        };
+        let call = link.end(call);
+        shared.tape.write(Event::Attempt(Attempt { call, transfer, epoch: None, outcome }));
+        link.roll_back().await;
+    }
+}

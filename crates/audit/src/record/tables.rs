@@ -1,0 +1,153 @@
+//! The recorder's tables and statements. Each record has a schema of its own.
+
+use std::collections::BTreeMap;
+
+use crate::history::{ACCOUNTS, CallId, Snapshot, Transfer};
+
+/// Rows that matter lie this far apart, with filler between, so that one transfer touches several
+/// pages and so several groups.
+const SPACING: usize = 100;
+const FILLER: &str = "repeat('x', 200)";
+pub const ASK_ROLE: &str = "SHOW transaction_read_only";
+
+pub type Rows = Vec<Vec<String>>;
+
+pub struct Tables {
+    schema: String,
+    payers: usize,
+}
+
+impl Tables {
+    pub fn new(payers: usize) -> Self {
+        Self { schema: format!("audit_{:08x}", rand::random::<u32>()), payers }
+    }
+
+    pub fn create(&self) -> String {
+        let schema = &self.schema;
+        let spaced = |table, rows: usize| {
+            format!(
+                "CREATE TABLE {schema}.{table} (id bigint PRIMARY KEY, value bigint, filler text);
+                 INSERT INTO {schema}.{table}
+                 SELECT g, 0, CASE WHEN g % {SPACING} > 0 THEN {FILLER} END
+                 FROM generate_series(0, {}) g;",
+                rows * SPACING
+            )
+        };
+        format!(
+            "CREATE SCHEMA {schema}; {} {}
+             CREATE TABLE {schema}.lists (id bigint PRIMARY KEY, items text, filler text);
+             CREATE TABLE {schema}.transfers (payer bigint, number bigint, attempt bigint,
+                 filler text DEFAULT {FILLER}, PRIMARY KEY (payer, number));
+             CREATE FUNCTION {schema}.transfer(who bigint, nth bigint, try bigint,
+                 one bigint, other bigint, amount bigint)
+             RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+                 INSERT INTO {schema}.transfers VALUES (who, nth, try) ON CONFLICT DO NOTHING;
+                 IF NOT FOUND THEN RETURN false; END IF;
+                 UPDATE {schema}.payers SET value = try WHERE id = who * {SPACING};
+                 UPDATE {schema}.accounts SET value = value + amount WHERE id = one * {SPACING};
+                 UPDATE {schema}.accounts SET value = value - amount WHERE id = other * {SPACING};
+                 RETURN true;
+             END $$",
+            spaced("accounts", ACCOUNTS),
+            spaced("payers", self.payers),
+        )
+    }
+
+    pub fn call_transfer(&self, transfer: Transfer, attempt: CallId) -> String {
+        let (Transfer { payer, number }, [(one, amount), (other, _)]) = (transfer, transfer.legs());
+        let schema = &self.schema;
+        format!("SELECT {schema}.transfer({payer}, {number}, {attempt}, {one}, {other}, {amount})")
+    }
+
+    pub fn claim_key(&self, Transfer { payer, number }: Transfer, attempt: CallId) -> String {
+        format!("INSERT INTO {}.transfers VALUES ({payer}, {number}, {attempt})", self.schema)
+    }
+
+    pub fn transfer_statements(&self, transfer: Transfer, attempt: CallId) -> [String; 4] {
+        let set = |table: &str, row: usize, value: String| {
+            let id = row * SPACING;
+            format!("UPDATE {}.{table} SET value = {value} WHERE id = {id}", self.schema)
+        };
+        let [one, other] =
+            transfer.legs().map(|(row, amount)| set("accounts", row, format!("value + {amount}")));
+        let latest = set("payers", transfer.payer, attempt.to_string());
+        [self.claim_key(transfer, attempt), latest, one, other]
+    }
+
+    /// One statement, whose rows are a kind, a position and a value.
+    pub fn snapshot(&self, count_payer: Option<usize>) -> String {
+        let schema = &self.schema;
+        let part = |table, rows| {
+            let ids: Vec<_> = (0..rows).map(|row| (row * SPACING).to_string()).collect();
+            let ids = ids.join(",");
+            format!(
+                "SELECT '{table}', id / {SPACING}, value FROM {schema}.{table} WHERE id IN ({ids})"
+            )
+        };
+        let mut parts = vec![part("payers", self.payers), part("accounts", ACCOUNTS)];
+        parts.extend(count_payer.map(|payer| {
+            format!(
+                "SELECT 'count', {payer}, count(*) FROM {schema}.transfers WHERE payer = {payer}"
+            )
+        }));
+        parts.join(" UNION ALL ") + " ORDER BY 1, 2"
+    }
+
+    pub fn append(&self, key: u64, item: u64) -> String {
+        format!(
+            "INSERT INTO {}.lists VALUES ({key}, '{item}', {FILLER}) \
+             ON CONFLICT (id) DO UPDATE SET items = lists.items || ' {item}'",
+            self.schema
+        )
+    }
+
+    pub fn read_list(&self, key: u64) -> String {
+        format!("SELECT items FROM {}.lists WHERE id = {key}", self.schema)
+    }
+
+    pub fn all_transfers(&self) -> String {
+        format!("SELECT payer, number, attempt FROM {}.transfers", self.schema)
+    }
+
+    pub fn all_lists(&self) -> String {
+        format!("SELECT id, items FROM {}.lists", self.schema)
+    }
+}
+
+/// Rows that are missing or doubled are kept so, for the checker to find.
+pub fn parse_snapshot(rows: &Rows) -> Option<Snapshot> {
+    let (mut snapshot, mut writable) = (Snapshot::default(), 0);
+    for row in rows {
+        match &row[..] {
+            [read_only] => writable += usize::from(read_only == "off"),
+            [kind, _, value] if kind == "payers" => snapshot.latest.push(value.parse().ok()?),
+            [kind, _, value] if kind == "accounts" => snapshot.balances.push(value.parse().ok()?),
+            [_, payer, count] => {
+                snapshot.counted = Some((payer.parse().ok()?, count.parse().ok()?));
+            }
+            _ => return None,
+        }
+    }
+    Some(Snapshot { writer: writable == 2, ..snapshot })
+}
+
+pub fn parse_list(rows: &Rows) -> Option<Vec<u64>> {
+    rows.iter().flatten().flat_map(|text| text.split(' ')).map(|item| item.parse().ok()).collect()
+}
+
+pub fn parse_lists(rows: &Rows) -> Option<BTreeMap<u64, Vec<u64>>> {
+    let list = |row: &Vec<String>| {
+        let items: Option<_> = row.get(1)?.split(' ').map(|item| item.parse().ok()).collect();
+        Some((row[0].parse().ok()?, items?))
+    };
+    rows.iter().map(list).collect()
+}
+
+pub fn parse_transfers(rows: &Rows) -> Option<Vec<(Transfer, CallId)>> {
+    let transfer = |row: &Vec<String>| {
+        let [payer, number, attempt] = &row[..] else { return None };
+        let transfer = Transfer { payer: payer.parse().ok()?, number: number.parse().ok()? };
+        Some((transfer, attempt.parse().ok()?))
+    };
+    rows.iter().map(transfer).collect()
+}
