@@ -5,7 +5,7 @@
 #   scripts/setup.sh test    that, and what the tests need
 set -euo pipefail
 
-packages=(build-essential pkg-config clang libclang-dev protobuf-compiler postgresql-client)
+packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libprotobuf-dev postgresql-client)
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
     packages+=(postgresql etcd-server chromium curl python3 python3-venv libpq5)
