@@ -1,0 +1,26 @@
+# A million rows in one transaction
+
+**Problem.** Farepath loads one to four million rows a transaction into a table that has rows. That can
+exceed a batch, and as commits are applied in order, every other commit waits while it is merged. The
+applier took 2.0 to 2.9 s for ten such commits of a million rows (`examples/transfers.rs`, busy
+machine), so each stopped the writer for about a quarter of a second.
+
+| Option | Against |
+|---|---|
+| Limit a transaction to one batch | The size of its records is not known before it is ordered, and then it is too late to refuse. |
+| Copy the tree and swap the root | Shuts out other writers of the table. |
+| **Log new pages ahead of the batch that links them** | Solves the size, not the wait. |
+| **Let the loader pack runs of new keys into leaves before it is ordered** | Needs a check that no key came between, and a way back. |
+
+The last two are built. Pages that go ahead count as free in the log until the linking batch, so a crash
+or a rollback needs no cleaning up. If changes in place would still overfill the batch, the pages are
+rewritten as new ones.
+
+**Result** (7e62d2a). The applier took 0.5 s for the same load, in steps of 24 leaves. On a local
+cluster at 10,000 payments/s, p99 was 29 ms alone and 26 ms beside three inserts of a million rows; the
+machine was so busy (load average 65) that this only shows the stalls are gone. Beside an index build,
+at 5,000 payments/s, p99 went from 16 and 19 ms to 35 and 38 ms, and in one run at 10,000/s to 332 ms.
+Its steps were then cut from 512 to 192 KB, which has not been measured.
+
+**Not solved.** A large transaction that updates rows, or inserts between old keys, still holds up later
+commits while it is merged.
