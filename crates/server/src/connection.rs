@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use ledgerline_sql::session::{Backend, Formats, Session};
+use ledgerline_sql::session::{Formats, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -90,12 +90,11 @@ async fn converse(
         })
         .await;
     }
-    Box::pin(close(socket.into_inner(), &backend)).await;
+    Box::pin(close(socket.into_inner())).await;
 }
 
-async fn close(mut socket: Socket, backend: &Backend) {
+async fn close(mut socket: Socket) {
     let drained = poll_fn(|task| {
-        backend.watch(task.waker());
         socket.send(task);
         if socket.is_drained() { Poll::Ready(()) } else { Poll::Pending }
     });

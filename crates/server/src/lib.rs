@@ -14,7 +14,6 @@ mod replies;
 mod requests;
 mod socket;
 mod stats;
-mod watcher;
 
 use std::io;
 use std::net::SocketAddr;

@@ -12,7 +12,6 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::stats::Counters;
-use crate::watcher::Watcher;
 
 /// A request that has had this much of its loop's time moves to the slow lane. It takes several
 /// turns, since one long turn may only mean that the thread was preempted.
@@ -31,8 +30,6 @@ pub struct Loops {
 pub struct Loop {
     pub handle: Handle,
     pub counters: Counters,
-    pub watcher: Watcher,
-    pub direct: bool,
     connections: AtomicUsize,
 }
 
@@ -53,9 +50,6 @@ pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
             .thread_name(name)
             .thread_stack_size(STACK_BYTES)
             .enable_all();
-        if let Ok(ticks) = std::env::var("LEDGERLINE_TICKS") {
-            builder.global_queue_interval(ticks.parse().unwrap_or(1));
-        }
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         threads.0.push(runtime);
@@ -63,14 +57,13 @@ pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
     };
     let slow_lane = spawn("sql-slow", count)?;
     let mut each = Vec::new();
-    let shared = std::env::var_os("LEDGERLINE_STEAL").map(|_| spawn("sql", count)).transpose()?;
     for _ in 0..count {
-        let handle = shared.clone().map_or_else(|| spawn("sql", 1), Ok)?;
-        let (counters, watcher, connections) = Default::default();
-        let direct = std::env::var_os("LEDGERLINE_DIRECT").is_some();
-        let new = Arc::new(Loop { handle, counters, watcher, direct, connections });
-        each.push(new.clone());
-        new.handle.clone().spawn(async move { new.watcher.run().await });
+        let handle = spawn("sql", 1)?;
+        each.push(Arc::new(Loop {
+            handle,
+            counters: Counters::default(),
+            connections: AtomicUsize::new(0),
+        }));
     }
     Ok((threads, Loops { each, slow_lane }))
 }

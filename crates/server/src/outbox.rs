@@ -117,9 +117,6 @@ impl Outbox {
         let ticket = &first.clearance.ticket;
         let verdict = ticket.check().map(Poll::Ready).unwrap_or_else(|| {
             let waiting = self.waiting.get_or_insert_with(|| {
-                if !self.home.direct && self.home.watcher.watch(ticket, &self.backend) {
-                    return Box::pin(std::future::pending());
-                }
                 let ticket = ticket.clone();
                 Box::pin(async move { ticket.wait().await })
             });

@@ -48,13 +48,6 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Stale { lag: writer.lag() })))
     }
 
-    /// The term and the commit, if a commit is all that it waits for. Such tickets are settled in
-    /// this order, and no two clients' are equal.
-    pub fn commit_rank(&self) -> Option<(u64, u64)> {
-        let writer = self.writer.as_ref().filter(|_| self.commits && !self.reads)?;
-        Some((writer.term, self.seen.commit))
-    }
-
     /// Makes this ticket cover `other` too.
     pub fn merge(&mut self, mut other: Ticket) {
         let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);

@@ -160,10 +160,6 @@ impl Backend {
         self.interrupt.load(Ordering::SeqCst) == Interrupt::Terminate as u8
     }
 
-    pub fn wake(&self) {
-        self.waker.wake();
-    }
-
     /// The task is woken by the next interrupt.
     pub fn watch(&self, waker: &std::task::Waker) {
         self.waker.register(waker);
