@@ -48,6 +48,16 @@ pub enum Event {
         from: Micros,
         until: Micros,
     },
+    /// A node ended without being told to.
+    Crash {
+        at: Micros,
+        node: String,
+    },
+    /// The cluster did not come back from a fault.
+    Stuck {
+        at: Micros,
+        why: String,
+    },
     End(FinalState),
 }
 

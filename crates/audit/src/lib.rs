@@ -6,3 +6,4 @@ pub mod check;
 pub mod client;
 pub mod history;
 pub mod record;
+pub mod run;

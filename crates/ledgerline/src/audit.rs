@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use ledgerline_audit::client::Target;
 use ledgerline_audit::history::{self, Tape};
 use ledgerline_audit::record::Recorder;
+use ledgerline_audit::run;
 
 use crate::config::Locate;
 use crate::node::Signals;
@@ -16,6 +17,8 @@ const REPORT_EVERY_SECONDS: u64 = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make a cluster on this machine, break it under load, and check the record
+    Run(run::Args),
     /// Record what clients send and get back, while you break the cluster. Ctrl-C ends it early
     Record(Box<RecordArgs>),
     /// Check a record against the promises
@@ -41,9 +44,22 @@ pub struct RecordArgs {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Run(args) => trial(&args).await,
         Command::Record(args) => record(*args).await,
         Command::Check { record } => check(&record),
     }
+}
+
+async fn trial(args: &run::Args) -> anyhow::Result<()> {
+    let mut signals = Signals::watch()?;
+    let payments = tokio::select! {
+        outcome = run::run(args) => outcome?,
+        _ = signals.next() => anyhow::bail!("interrupted"),
+    };
+    payments.iter().for_each(|report| print!("{report}"));
+    check(&args.record())?;
+    ensure!(payments.is_some_and(|report| report.passed()), "Farepath's ledger is wrong");
+    Ok(std::fs::remove_dir_all(args.dir.join("data"))?)
 }
 
 async fn record(mut args: RecordArgs) -> anyhow::Result<()> {

@@ -15,6 +15,7 @@ pub use verdict::{Anomaly, Verdict};
 use crate::history::{
     Attempt, Call, Event, FinalState, ListTransaction, Micros, Outcome, SECOND, Snapshot,
 };
+use verdict::seconds;
 
 /// P4's bound, with no allowance added.
 pub const STALENESS_LIMIT: Micros = SECOND;
@@ -42,6 +43,13 @@ pub fn check(events: &[Event]) -> Verdict {
             Event::Lists(transaction) => record.lists.push(transaction),
             Event::Blackout { from, until } => record.blackouts.push((*from, *until)),
             Event::End(state) => record.end = Some(state),
+            Event::Crash { at, node } => {
+                verdict.report(Anomaly::Crash, format_args!("{node}, by {} s", seconds(*at)));
+            }
+            Event::Stuck { at, why } => {
+                verdict
+                    .report(Anomaly::TooLittleProgress, format_args!("{} s: {why}", seconds(*at)));
+            }
             Event::Refusal { .. } | Event::Fault { .. } => {}
         }
         if let Event::Refusal { call, error }

@@ -44,6 +44,8 @@ pub enum Anomaly {
     IsolationCycle,
     /// P6: a fault may cost time, so only errors that say "retry" are allowed.
     UnexpectedError,
+    /// P6: a node ended by itself, as it does on a broken invariant.
+    Crash,
     /// So little happened that passing would mean nothing.
     TooLittleProgress,
 }

@@ -1,6 +1,7 @@
 //! Whole clusters of real processes, driven only through the command line and their sockets.
 //! One binary, because each one is slow to link.
 
+mod audit;
 mod bad_input;
 mod clients;
 mod console;

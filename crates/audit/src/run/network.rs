@@ -1,0 +1,155 @@
+//! A proxy before each node's port, so that the network can be cut without privileges. Clients'
+//! SQL connections do not pass through it: they reach every node, on whichever side it is.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OnceCell, watch};
+use tokio::task::JoinSet;
+
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// Nodes, by their position in the cluster.
+pub type Nodes = BTreeSet<usize>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    BothWays,
+    /// The side hears the others, and is not heard.
+    Mute,
+    Deaf,
+}
+
+#[derive(Default)]
+pub struct Network {
+    partition: watch::Sender<Option<(Nodes, Cut)>>,
+    reset: Notify,
+    processes: Mutex<HashMap<usize, u32>>,
+    /// Whose each connection was, by its two ports, when last looked up.
+    callers: tokio::sync::Mutex<Option<(Instant, Callers)>>,
+}
+
+type Callers = HashMap<(u16, u16), usize>;
+
+struct Connection {
+    ports: (u16, u16),
+    opened: Instant,
+    callee: usize,
+    /// Found only once there is a partition. `status` is no node, and always gets through.
+    caller: OnceCell<Option<usize>>,
+}
+
+impl Network {
+    /// Bytes are held and not dropped, so they arrive late when it heals, as TCP's do.
+    pub fn partition(&self, side: Nodes, cut: Cut) {
+        self.partition.send_replace(Some((side, cut)));
+    }
+
+    pub fn heal(&self) {
+        self.partition.send_replace(None);
+    }
+
+    /// Breaks every connection, and loses what was on its way.
+    pub fn reset(&self) {
+        self.reset.notify_waiters();
+    }
+
+    pub fn started(&self, node: usize, process: u32) {
+        self.processes.lock().insert(node, process);
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, callee: usize, port: u16) {
+        let mut connections = JoinSet::new();
+        loop {
+            let Ok((socket, _)) = listener.accept().await else { continue };
+            connections.spawn(self.clone().connect(socket, callee, port));
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn connect(
+        self: Arc<Self>,
+        mut near: TcpStream,
+        callee: usize,
+        port: u16,
+    ) -> io::Result<()> {
+        let ports = (near.peer_addr()?.port(), near.local_addr()?.port());
+        let connection =
+            Connection { ports, opened: Instant::now(), callee, caller: OnceCell::new() };
+        let mut far = TcpStream::connect(("127.0.0.1", port)).await?;
+        near.set_nodelay(true)?;
+        far.set_nodelay(true)?;
+        let ((requests, to_caller), (replies, to_callee)) = (near.split(), far.split());
+        tokio::select! {
+            outcome = self.forward(&connection, true, requests, to_callee) => outcome,
+            outcome = self.forward(&connection, false, replies, to_caller) => outcome,
+            () = self.reset.notified() => Ok(()),
+        }
+    }
+
+    async fn forward(
+        &self,
+        connection: &Connection,
+        from_caller: bool,
+        mut input: ReadHalf<'_>,
+        mut output: WriteHalf<'_>,
+    ) -> io::Result<()> {
+        let (mut chunk, mut partition) = (vec![0; CHUNK_BYTES], self.partition.subscribe());
+        loop {
+            // A connection's end is news too, and does not cross a partition.
+            let length = input.read(&mut chunk).await.unwrap_or(0);
+            if partition.borrow().is_some()
+                && let Some(caller) =
+                    *connection.caller.get_or_init(|| self.caller(connection)).await
+            {
+                let callee = connection.callee;
+                let (from, to) = if from_caller { (caller, callee) } else { (callee, caller) };
+                let passes =
+                    |(side, cut): &(Nodes, Cut)| match (side.contains(&from), side.contains(&to)) {
+                        (true, false) => *cut == Cut::Deaf,
+                        (false, true) => *cut == Cut::Mute,
+                        _ => true,
+                    };
+                partition.wait_for(|it| it.as_ref().is_none_or(passes)).await.ok();
+            }
+            if length == 0 {
+                return Ok(());
+            }
+            output.write_all(&chunk[..length]).await?;
+        }
+    }
+
+    async fn caller(&self, connection: &Connection) -> Option<usize> {
+        let mut callers = self.callers.lock().await;
+        if callers.as_ref().is_none_or(|(at, _)| *at < connection.opened) {
+            let (now, processes) = (Instant::now(), self.processes.lock().clone());
+            let found = tokio::task::spawn_blocking(move || list_callers(&processes));
+            *callers = Some((now, found.await.ok()?));
+        }
+        callers.as_ref()?.1.get(&connection.ports).copied()
+    }
+}
+
+/// On loopback every caller has the same address, so the kernel is asked who holds each socket.
+fn list_callers(processes: &HashMap<usize, u32>) -> Callers {
+    let mut holders = HashMap::new();
+    for (&node, process) in processes {
+        let files =
+            std::fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+        let links = files.filter_map(|file| file.path().read_link().ok());
+        holders.extend(links.map(|link| (link.display().to_string(), node)));
+    }
+    let caller = |line: &str| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let port = |at: usize| u16::from_str_radix(fields.get(at)?.split_once(':')?.1, 16).ok();
+        Some(((port(1)?, port(2)?), *holders.get(&format!("socket:[{}]", fields.get(9)?))?))
+    };
+    let table = std::fs::read_to_string("/proc/net/tcp").expect("Linux lists its sockets");
+    table.lines().filter_map(caller).collect()
+}

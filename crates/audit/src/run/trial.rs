@@ -1,0 +1,105 @@
+//! A cluster under recorded load, and the waits between its faults.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use super::faults::Fault;
+use super::network::Nodes;
+use crate::history::{Event, SECOND, Tape};
+use crate::record::Recorder;
+
+/// Only a cluster that is stuck takes this long, even on two busy cores.
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// More than all clients can have in flight, so that some were sent after the wait began.
+const FRESH_COMMITS: u64 = 100;
+
+pub(super) struct Trial {
+    pub cluster: Cluster,
+    pub recorder: Recorder,
+    pub tape: Arc<Tape>,
+    pub random: StdRng,
+}
+
+impl Trial {
+    pub async fn suffer(&mut self, faults: &[Fault]) -> io::Result<()> {
+        for &fault in faults {
+            self.wait(1000..3000).await;
+            self.announce(format!("== {fault:?}"));
+            self.inject(fault).await?;
+            self.heal()?;
+            self.until_commits().await?;
+        }
+        self.until_healthy().await?;
+        self.wait(2000..3000).await;
+        self.note_crashes();
+        Ok(())
+    }
+
+    /// Mends the network, and wakes or starts every node.
+    pub fn heal(&mut self) -> io::Result<()> {
+        self.note_crashes();
+        self.announce("heal".to_owned());
+        let all = self.cluster.select(|_| true);
+        self.cluster.network.heal();
+        self.cluster.signal(&all, Signal::CONT);
+        all.into_iter().try_for_each(|at| self.cluster.start(at))
+    }
+
+    pub fn note(&self, verb: &str, nodes: &Nodes) {
+        let names: Vec<_> = nodes.iter().map(|&at| &*self.cluster.nodes[at].name).collect();
+        if !names.is_empty() {
+            self.announce(format!("{verb} {}", names.join(" ")));
+        }
+    }
+
+    fn announce(&self, what: String) {
+        let at = self.tape.now();
+        eprintln!("{:7.2} s  {what}", at as f64 / SECOND as f64);
+        self.tape.write(Event::Fault { at, what });
+    }
+
+    pub fn note_crashes(&mut self) {
+        for node in self.cluster.crashed() {
+            self.tape.write(Event::Crash { at: self.tape.now(), node });
+        }
+    }
+
+    pub async fn wait(&mut self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.random.random_range(milliseconds))).await;
+    }
+
+    pub async fn until_commits(&self) -> io::Result<()> {
+        let wanted = self.recorder.acknowledged() + FRESH_COMMITS;
+        self.until("commits", async || (self.recorder.acknowledged() >= wanted).then_some(())).await
+    }
+
+    pub async fn until_writer(&self) -> io::Result<usize> {
+        self.until("a writer", async || self.cluster.writer().await).await
+    }
+
+    pub async fn until_healthy(&self) -> io::Result<()> {
+        let healthy = async || (self.cluster.status().await.health == "healthy").then_some(());
+        self.until("health", healthy).await
+    }
+
+    async fn until<T>(&self, what: &str, found: impl AsyncFn() -> Option<T>) -> io::Result<T> {
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            if let Some(found) = found().await {
+                return Ok(found);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let problems = self.cluster.status().await.problems;
+        Err(io::Error::other(format!("waited {PATIENCE:?} for {what}; status says {problems}")))
+    }
+}
