@@ -41,7 +41,7 @@ functions be cached by thread, so their reference counts are not fought over.
 
 **Wrong guesses.** That waking every connection from one thread would show in that thread's time: it
 did not. That one long poll means a long statement: on a busy machine it often means preemption, and
-2% of the writer's samples were payments in the slow lane until several polls were required.
+2% of the writer's samples were payments in the slow lane. It now takes several polls.
 
 **Not measured:** any of this on a quiet machine, where options 2 and 3 might show in the tail; and
 turning literals into parameters, to spare the simple protocol its parsing.
