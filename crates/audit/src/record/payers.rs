@@ -16,7 +16,8 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
     let pace = if payer % 3 == 2 { Pace::Straggler } else { Pace::Busy };
     // Those that give up soon reach a new writer soon. The others are still there to hear what a
     // paused one says when it wakes.
-    let patience = if payer % 3 == 0 { Duration::from_secs(1) } else { super::LONG_PATIENCE };
+    let patience =
+        if payer.is_multiple_of(3) { Duration::from_secs(1) } else { super::LONG_PATIENCE };
     let mut links = Link::to_each_node(&shared, patience);
     if payer % 4 == 3 {
         links.iter_mut().for_each(|link| link.greeting = Some("SET statement_timeout = 100"));
