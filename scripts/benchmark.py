@@ -181,4 +181,5 @@ def main():
         shutil.rmtree(parent, ignore_errors=True)
 
 
-main()
+if __name__ == "__main__":
+    main()

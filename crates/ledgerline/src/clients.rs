@@ -35,7 +35,12 @@ pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::
         observer.cluster.password()?;
         args.dsn = observer.observe(false).await.dsn;
     }
-    let Some(report) = bench::run(&args, &bench::Live::default()).await? else { return Ok(()) };
+    let live = bench::Live::default();
+    let report = tokio::select! {
+        report = bench::run(&args, &live) => report?,
+        _ = stop_when_interrupted(&live) => std::process::exit(130),
+    };
+    let Some(report) = report else { return Ok(()) };
     match &args.json {
         Some(path) if path.as_os_str() == "-" => {
             eprint!("{report}");
@@ -50,4 +55,12 @@ pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::
     }
     ensure!(report.passed(), "the database did not keep its word");
     Ok(())
+}
+
+/// Once the run has begun, Ctrl-C ends it early, with its figures and its check. Returns on the second.
+async fn stop_when_interrupted(live: &bench::Live) -> std::io::Result<()> {
+    live.next_second().await;
+    tokio::signal::ctrl_c().await?;
+    live.stop();
+    tokio::signal::ctrl_c().await
 }

@@ -14,7 +14,7 @@ use crate::{Layout, NodeId};
 /// Twenty missed heartbeats. Until then a node is sent every slice.
 pub const UP_WITHIN: Duration = Duration::from_secs(1);
 /// A disk is slow if its fsync takes this long, and [`SLOW_FACTOR`] times the fleet's median.
-const SLOW_FSYNC_MICROS: u32 = 20_000;
+pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -130,7 +130,7 @@ impl Roster {
             self.contacts.values().map(|contact| contact.health.fsync_micros).collect();
         times.sort_unstable();
         let median = times.get(times.len() / 2).copied().unwrap_or(0);
-        let limit = median.saturating_mul(SLOW_FACTOR).max(SLOW_FSYNC_MICROS);
+        let limit = median.saturating_mul(SLOW_FACTOR).max(SLOW_FSYNC.as_micros() as u32);
         for contact in self.contacts.values_mut() {
             contact.slow_since =
                 (contact.health.fsync_micros > limit).then(|| contact.slow_since.unwrap_or(now));

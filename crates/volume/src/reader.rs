@@ -31,9 +31,10 @@ const MOST_HEDGE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A node that let a read down is asked last for this long, and then given another chance.
 const DISFAVOUR: Duration = Duration::from_millis(500);
-/// Keeping a cache is not worth holding a takeover up for longer.
-const CHANGES_TIMEOUT: Duration = Duration::from_millis(100);
-const CHANGES_ATTEMPTS: usize = 3;
+/// How long each zone in turn is given to list changed pages. Late answers still count, so the last
+/// wait is for a fleet that is merely busy: refilling a cache costs far more than that.
+const CHANGES_PATIENCE: [Duration; 3] =
+    [Duration::from_millis(50), Duration::from_millis(100), Duration::from_millis(700)];
 /// Answers to one question: one for each node asked, and some that the network repeats.
 const MAX_ANSWERS: usize = 4096;
 
@@ -244,8 +245,8 @@ impl Reader {
             .map(|group| (group, self.candidates(&map, group)))
             .collect();
         let (mut question, mut pages) = (self.question(), Vec::new());
-        for attempt in 0..CHANGES_ATTEMPTS {
-            // Each attempt goes to another zone.
+        let mut awaited = 0;
+        for (attempt, patience) in CHANGES_PATIENCE.into_iter().enumerate() {
             let mut asks: BTreeMap<NodeId, Vec<(GroupId, Lsn)>> = BTreeMap::new();
             for (&group, nodes) in &wanted {
                 for &node in nodes.iter().skip(2 * attempt).take(2) {
@@ -254,7 +255,7 @@ impl Reader {
             }
             let list =
                 |groups| Ask::ListChanges(ListChanges { id: question.id, after: from.lsn, groups });
-            let mut awaited = asks
+            awaited += asks
                 .into_iter()
                 .map(|(node, groups)| self.ask(&map, node, list(groups)))
                 .filter(|&sent| sent)
@@ -262,7 +263,7 @@ impl Reader {
             while awaited > 0
                 && !wanted.is_empty()
                 && let Some((_, Answer::Changes { groups, .. })) =
-                    self.0.host.timeout(CHANGES_TIMEOUT, question.answers.recv()).await.flatten()
+                    self.0.host.timeout(patience, question.answers.recv()).await.flatten()
             {
                 awaited -= 1;
                 for (group, changed) in groups {

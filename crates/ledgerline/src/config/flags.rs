@@ -131,6 +131,9 @@ pub struct Tuning {
     /// How long a storage node may be away before its segments are rebuilt elsewhere [default: 30]
     #[arg(long, value_name = "SECONDS")]
     repair_grace_s: Option<u32>,
+    /// How long a storage node's disk may stay slow before the node is drained [default: 120]
+    #[arg(long, value_name = "SECONDS")]
+    slow_grace_s: Option<u32>,
     /// How the writer reaches storage nodes [default: auto]
     #[arg(long, value_enum)]
     fan_out: Option<FanOut>,
@@ -143,6 +146,7 @@ impl Tuning {
         cluster.cache_mb = self.cache_mb.or(cluster.cache_mb);
         cluster.threads = self.threads.or(cluster.threads);
         cluster.repair_grace_s = self.repair_grace_s.or(cluster.repair_grace_s);
+        cluster.slow_grace_s = self.slow_grace_s.or(cluster.slow_grace_s);
         cluster.fan_out = self.fan_out.or(cluster.fan_out);
     }
 }

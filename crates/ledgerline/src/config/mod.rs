@@ -50,6 +50,8 @@ pub struct Cluster {
     pub threads: Option<u16>,
     /// How long a storage node may be away before its segments are rebuilt elsewhere.
     pub repair_grace_s: Option<u32>,
+    /// How long a storage node's disk may stay slow before the node is drained.
+    pub slow_grace_s: Option<u32>,
     pub fan_out: Option<FanOut>,
     /// Each storage node's journal, fixed when its disk is first used.
     pub journal_mb: Option<u64>,

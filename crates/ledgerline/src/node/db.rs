@@ -178,6 +178,9 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
     if let Some(seconds) = cluster.repair_grace_s {
         repair.away_grace = Duration::from_secs(seconds.into());
     }
+    if let Some(seconds) = cluster.slow_grace_s {
+        repair.slow_grace = Duration::from_secs(seconds.into());
+    }
     volume::Config {
         name: node.name.clone(),
         zone: node.zone.clone().unwrap_or_default(),

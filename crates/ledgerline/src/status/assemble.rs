@@ -229,7 +229,12 @@ impl NodeView {
             (false, _, Some(lag)) => {
                 (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms"))
             }
-            (false, _, None) => (Some(Trouble::Stale), "looking for the writer".to_owned()),
+            (false, _, None) => match holder {
+                Some(holder) => {
+                    (Some(Trouble::Stale), format!("waiting for {}", holder.volume.name))
+                }
+                None => (Some(Trouble::Stale), "looking for the writer".to_owned()),
+            },
         };
     }
 

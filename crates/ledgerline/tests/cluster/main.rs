@@ -2,13 +2,17 @@
 //! One binary, because each one is slow to link.
 
 mod audit;
+mod bad_disks;
 mod bad_input;
 mod clients;
 mod console;
 mod differential;
 mod doors;
+mod failover;
 mod harness;
 mod main_job;
 mod operations;
+mod repair;
+mod replicas;
 mod schema_changes;
 mod tools;

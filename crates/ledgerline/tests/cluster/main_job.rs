@@ -101,10 +101,7 @@ async fn nothing_is_acknowledged_on_three_copies_and_commits_resume_with_a_fourt
         !it.writable && format!("{:?}", it.problems).contains("store-b1")
     };
     cluster.until_status("status names the missing copies", stalled).await;
-    let before = load.acknowledged();
-    // The absence of an event has no condition to wait for; a longer wait only makes this stricter.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    assert_eq!(load.acknowledged(), before);
+    load.stands_still().await;
     if insert.is_finished() {
         insert.await.unwrap().expect_err("acknowledged on three copies");
     }

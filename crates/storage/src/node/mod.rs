@@ -20,6 +20,7 @@ use ledgerline_host::{Instant, Link};
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
+use ledgerline_protocol::roster::SLOW_FSYNC;
 
 use crate::door;
 
@@ -30,6 +31,9 @@ use crate::store::{Known, Store, WRITE_RETRY};
 
 /// A frame is saved once it holds this share of the journal, however much more has queued.
 const FRAMES_PER_JOURNAL: u64 = 32;
+/// A disk that was slow when last used is timed with an empty frame this often. Otherwise a node
+/// that is idle, or has been drained, would be taken for slow for ever.
+const RETIME_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Event {
     Request(Link, Request),
@@ -60,6 +64,7 @@ pub struct Node {
     flush_at: u64,
     flush_asked: bool,
     fsync: Duration,
+    last_save: Instant,
 }
 
 /// What is owed to the holder of the node's epoch. A new epoch starts afresh.
@@ -97,6 +102,7 @@ impl Node {
             flush_at: draw_flush_size(&store),
             flush_asked: false,
             fsync: Duration::ZERO,
+            last_save: store.host.now(),
             store,
         }
     }
@@ -151,15 +157,19 @@ impl Node {
 
     async fn save(&mut self) {
         let store = &*self.store;
+        let started = store.host.now();
+        let idle = started.since(self.last_save) > RETIME_EVERY;
+        self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
         if self.intake.unsaved {
             let Known { durable, floor, .. } = store.known();
             let (orders, manifest) = (self.orders.generation, store.manifest_generation());
-            let started = store.host.now();
             match self.intake.save(Stamp { durable, floor, orders, manifest }).await {
                 Ok(()) => {
-                    let took = store.host.now().since(started);
+                    self.last_save = store.host.now();
+                    let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
-                    self.fsync = (self.fsync * 7 + took) / 8;
+                    let memory = if idle { 1 } else { 7 };
+                    self.fsync = (self.fsync * memory + took) / (memory + 1);
                 }
                 Err(NotSaved::RingFull) => store.flush_wanted.notify_one(),
                 Err(NotSaved::Refused(error)) => store.write_refused(&error),

@@ -47,6 +47,14 @@ impl Load {
         until("more payments are acknowledged", reached).await;
     }
 
+    /// Fails the test if a payment is acknowledged. The absence of an event has no condition to
+    /// wait for; a longer wait only makes this stricter.
+    pub async fn stands_still(&self) {
+        let before = self.acknowledged();
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        assert_eq!(self.acknowledged(), before, "payments were acknowledged");
+    }
+
     /// Stops, and fails the test unless the ledger holds exactly what was acknowledged.
     pub async fn finish(mut self) -> Report {
         self.live.stop();

@@ -2,6 +2,7 @@
 //!
 //! A failing test prints the end of each node's log. Set `KEEP_CLUSTER=1` to keep its folder too.
 
+mod disks;
 mod etcd;
 mod load;
 mod machine;
@@ -17,6 +18,7 @@ use tokio::process::Command;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 pub use etcd::Etcd;
+pub use load::Load;
 pub use machine::Site;
 pub use postgres::Postgres;
 pub use rustix::process::Signal;
@@ -130,6 +132,10 @@ impl Status {
         self.nodes.iter().find(|node| node.name == name).expect("no such node")
     }
 
+    pub fn complaints(&self) -> String {
+        serde_json::to_string(&self.problems).unwrap()
+    }
+
     pub fn with_role(&self, role: &str) -> Vec<&Node> {
         self.nodes.iter().filter(|node| node.role == role).collect()
     }
@@ -168,6 +174,7 @@ impl Cluster {
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = ledgerline(arguments);
         command.arg("--dir").arg(&self.dir);
+        command.envs(self.site.bad_disk_library().map(|library| ("LD_PRELOAD", library)));
         command
     }
 
@@ -191,6 +198,11 @@ impl Cluster {
     /// A connection to the writer, once there is one.
     pub async fn writer(&self) -> Client {
         until("a writer accepts connections", async || connect(&self.dsn).await.ok()).await
+    }
+
+    /// A connection to one database node, once it accepts one.
+    pub async fn session(&self, node: &Node) -> Client {
+        until("the node accepts connections", async || connect(node.dsn.as_ref()?).await.ok()).await
     }
 
     /// Stock psql on the writer, stopping at the first error.
@@ -247,6 +259,10 @@ impl Cluster {
 
     pub async fn names(&self, wanted: impl Fn(&Node) -> bool) -> Vec<String> {
         self.status().await.nodes.into_iter().filter(wanted).map(|node| node.name).collect()
+    }
+
+    pub async fn storage_in(&self, zone: &str) -> Vec<String> {
+        self.names(|node| node.role == "storage" && node.zone.as_deref() == Some(zone)).await
     }
 
     pub fn log(&self, name: &str) -> String {

@@ -1,0 +1,148 @@
+//! Disks that are old, torn, corrupt, full, failing or slow, under payments.
+//!
+//! With six nodes each holds a copy of every group. So once two others are killed, every commit
+//! needs the node that was hurt: that is how these tests show that it has really recovered.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::harness::{Cluster, Load, metric, succeed, until};
+
+const SIX_NODES: &str = "--storage-nodes 6 --replicas 0 --groups 40";
+const VICTIM: &str = "store-a1";
+const JOURNAL_BLOCK: usize = 4096;
+
+async fn victims(cluster: &Cluster, name: &str) -> f64 {
+    metric(cluster.status().await.node(VICTIM), name).await
+}
+
+async fn commits_can_rest_on_the_victim(cluster: &Cluster, load: Load) {
+    cluster.until_healthy().await;
+    cluster.kill(&["store-b1", "store-c1"]).await;
+    load.until_more(500).await;
+    load.finish().await;
+}
+
+fn flip_bit(file: &Path, offset: u64) {
+    let file = std::fs::OpenOptions::new().read(true).write(true).open(file).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_restored_from_an_old_copy_is_condemned_and_rebuilt() {
+    let cluster = Cluster::up(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    cluster.kill(&[VICTIM]).await;
+    cluster.back_up(VICTIM).await;
+    cluster.start(&[VICTIM]).await;
+    cluster.until_healthy().await;
+    load.until_more(500).await;
+
+    cluster.kill(&[VICTIM]).await;
+    cluster.restore(VICTIM);
+    cluster.start(&[VICTIM]).await;
+    until("the disk is condemned", async || cluster.log(VICTIM).find("is condemned")).await;
+    cluster.until_status("it has segments again", |it| it.node(VICTIM).segments == Some(40)).await;
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_torn_tail_is_dropped_and_the_disk_keeps_its_vote() {
+    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    let tearing = cluster.afflict(VICTIM, "tearing");
+    cluster.until_gone(VICTIM).await;
+    drop(tearing);
+    load.until_more(500).await;
+
+    cluster.start(&[VICTIM]).await;
+    cluster.until_healthy().await;
+    assert_eq!(victims(&cluster, "storage_torn_tails_total").await, 1.0);
+    assert_eq!(victims(&cluster, "storage_condemned_total").await, 0.0);
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_journal_corrupt_in_the_middle_is_not_taken_for_a_torn_one() {
+    let cluster = Cluster::up(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    load.until_more(500).await;
+    cluster.kill(&[VICTIM]).await;
+    // A frame starts a block, with its checksum and then its position.
+    let last = cluster.inspect(VICTIM).await.unwrap()["journal_position"].as_u64().unwrap();
+    let journal = &cluster.files(VICTIM, "journal")[0];
+    let is_last_but_one = |block: &[u8]| block[8..16] == (last - 1).to_le_bytes();
+    let block = std::fs::read(journal).unwrap().chunks(JOURNAL_BLOCK).position(is_last_but_one);
+    flip_bit(journal, (block.unwrap() * JOURNAL_BLOCK) as u64);
+    assert!(cluster.inspect(VICTIM).await.is_none());
+
+    cluster.start(&[VICTIM]).await;
+    until("the disk is condemned", async || cluster.log(VICTIM).find("is condemned")).await;
+    assert_eq!(victims(&cluster, "storage_torn_tails_total").await, 0.0);
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_scrubber_mends_a_bit_that_flips_under_a_running_node() {
+    let cluster = Cluster::up(&format!("{SIX_NODES} --journal-mb 8")).await;
+    let mut psql = cluster.psql();
+    let cold =
+        "CREATE TABLE cold AS SELECT g, sha512(g::text::bytea) FROM generate_series(1, 50000) g";
+    succeed(psql.args(["-c", cold])).await;
+    let flushed = async || (victims(&cluster, "storage_layers").await >= 40.0).then_some(());
+    until("the table is in layers", flushed).await;
+    let layers = cluster.files(VICTIM, "layers");
+    let file = layers.iter().max_by_key(|file| file.metadata().map_or(0, |it| it.len())).unwrap();
+    flip_bit(file, file.metadata().unwrap().len() / 2);
+    let load = cluster.pay("--rate 200").await;
+
+    until("the layer is replaced", async || cluster.log(VICTIM).find("has been replaced")).await;
+    assert_eq!(victims(&cluster, "storage_condemned_total").await, 0.0);
+    commits_can_rest_on_the_victim(&cluster, load).await;
+    cluster.kill(&[VICTIM]).await;
+    assert!(cluster.inspect(VICTIM).await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_disks_acknowledge_nothing_and_carry_on_when_there_is_room() {
+    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    let full = [VICTIM, "store-a2", "store-b2"].map(|name| cluster.afflict(name, "full"));
+    let reported = |text: String| text.contains("Disk full") && text.contains("Commits wait for 4");
+    cluster.until_status("status says why", |status| reported(status.complaints())).await;
+    load.stands_still().await;
+    drop(full);
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_fsync_ends_the_node_without_an_acknowledgment() {
+    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    let names = [VICTIM, "store-a2", "store-b2"];
+    let failing = names.map(|name| cluster.afflict(name, "failing"));
+    for name in names {
+        cluster.until_gone(name).await;
+    }
+    cluster.until_status("commits wait", |status| !status.writable).await;
+    load.stands_still().await;
+    drop(failing);
+    cluster.start(&names).await;
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stays_slow_is_drained_and_used_again_once_it_is_quick() {
+    let cluster = Cluster::up_on_frail_disks("--replicas 0 --groups 40 --slow-grace-s 3").await;
+    let load = cluster.pay("").await;
+    let slow = cluster.afflict(VICTIM, "slow");
+    let reported = format!("Slow disk: {VICTIM}");
+    cluster.until_status("it is reported", |it| it.complaints().contains(&reported)).await;
+    cluster.until_status("it is empty", |it| it.node(VICTIM).segments == Some(0)).await;
+    load.until_more(500).await;
+    drop(slow);
+    cluster.until_status("it is used again", |it| it.node(VICTIM).segments > Some(0)).await;
+    load.finish().await;
+}

@@ -1,0 +1,204 @@
+//! Losing the writer, under payments (P3, P5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::RwLock;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{Cluster, Etcd, Signal, Site, Status, metric, query, until};
+
+async fn until_replaced(cluster: &Cluster, before: &Status) -> Status {
+    let replaced = |it: &Status| it.writable && it.writer().name != before.writer().name;
+    cluster.until_status("another node is the writer", replaced).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rivals_end_with_one_writer_and_its_cache_is_warm() {
+    const SCAN: &str = "SELECT sum(balance) FROM accounts";
+    let mut cluster = Cluster::up("--replicas 0").await;
+    // Replicas that saw the load would have every page without reading one, so they come after it.
+    cluster.run("bench --riders 200000 --seconds 0").await;
+    cluster.run("up --detach --replicas 4").await;
+    cluster.dsn = cluster.status().await.dsn;
+    let load = cluster.pay("--riders 200000").await;
+    let before = cluster.until_healthy().await;
+    let mut cold_misses = f64::MAX;
+    for replica in before.with_role("replica") {
+        let client = cluster.session(replica).await;
+        until("it has read every account", async || query(&client, SCAN).await.ok()).await;
+        cold_misses = cold_misses.min(metric(replica, "cache_misses_total").await);
+    }
+    cluster.kill(&[&before.writer().name]).await;
+    let after = until_replaced(&cluster, &before).await;
+    assert_eq!(after.with_role("writer").len(), 1);
+    load.until_more(500).await;
+    query(&cluster.writer().await, SCAN).await.unwrap();
+    let misses = metric(after.writer(), "cache_misses_total").await;
+    assert!(misses < 1.5 * cold_misses, "{misses} pages read, and {cold_misses} to warm it");
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins() {
+    let cluster = Cluster::up("").await;
+    let load = cluster.pay("").await;
+    let before = cluster.until_healthy().await;
+    let old = before.writer();
+    let (in_transaction, inserter, reader) =
+        tokio::join!(cluster.session(old), cluster.session(old), cluster.session(old));
+    query(&reader, "CREATE TABLE t (said text); INSERT INTO t VALUES ('old')").await.unwrap();
+    query(&in_transaction, "BEGIN; INSERT INTO t VALUES ('late')").await.unwrap();
+
+    cluster.signal(&old.name, Signal::STOP);
+    let new = cluster.session(until_replaced(&cluster, &before).await.writer()).await;
+    query(&new, "UPDATE t SET said = 'new'").await.unwrap();
+    // All three are waiting in their sockets when it wakes.
+    let (commit, insert, read, ()) = tokio::join!(
+        query(&in_transaction, "COMMIT"),
+        query(&inserter, "INSERT INTO t VALUES ('later')"),
+        query(&reader, "SELECT said FROM t"),
+        async {
+            load.until_more(200).await;
+            cluster.signal(&old.name, Signal::CONT);
+        }
+    );
+    assert!(commit.is_err() && insert.is_err(), "{commit:?} {insert:?}");
+    assert!(read.as_ref().map_or(true, |said| said == "new"), "{read:?}");
+
+    assert_eq!(cluster.until_healthy().await.node(&old.name).role, "replica");
+    let rejoined = cluster.session(old).await;
+    let rows = until("it reads", async || query(&rejoined, "SELECT said FROM t").await.ok()).await;
+    assert_eq!(rows, "new");
+    load.finish().await;
+}
+
+/// Passes connections on to `target`, except while someone holds the lock for writing.
+async fn relay(listener: TcpListener, target: String, open: Arc<RwLock<()>>) {
+    while let Ok((mut near, _)) = listener.accept().await {
+        let (Ok(mut far), open) = (TcpStream::connect(&target).await, open.clone()) else {
+            continue;
+        };
+        tokio::spawn(async move {
+            let mut copying = std::pin::pin!(tokio::io::copy_bidirectional(&mut near, &mut far));
+            loop {
+                let _passing = open.read().await;
+                if tokio::time::timeout(Duration::from_millis(20), &mut copying).await.is_ok() {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_storage_hears_is_not_deposed_by_replicas_that_cannot() {
+    let cluster = Cluster::up("--groups 40").await;
+    // Replicas dial the address that the writer advertises. Storage nodes never do.
+    let real = cluster.status().await.node("db-1").address.clone();
+    let detour = format!("127.0.0.1:{}", cluster.site.spare_port(0));
+    let open = Arc::new(RwLock::new(()));
+    tokio::spawn(relay(TcpListener::bind(&detour).await.unwrap(), real.clone(), open.clone()));
+    cluster.run("down").await;
+    let file = cluster.dir.join("cluster.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    let listen = format!("listen = \"{real}\"");
+    std::fs::write(file, text.replace(&listen, &format!("{listen}\nadvertise = \"{detour}\"")))
+        .unwrap();
+    cluster.run("up --detach").await;
+    if cluster.until_healthy().await.writer().name != "db-1" {
+        cluster.run("switchover --to db-1").await;
+    }
+    let load = cluster.pay("").await;
+    let before = cluster.until_healthy().await;
+    let replica = cluster.session(before.with_role("replica")[0]).await;
+
+    let cut = open.write().await;
+    let refusal = async || query(&replica, "SELECT count(*) FROM fares").await.err();
+    let refusal = until("the replica refuses", refusal).await;
+    assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    // At this rate, several times as long as a takeover takes.
+    load.until_more(5000).await;
+    drop(cut);
+    assert_eq!(cluster.until_healthy().await.epoch, before.epoch);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failover_needs_two_of_three_etcd_members_and_commits_and_reads_need_none() {
+    let site = Site::reserve().await;
+    let mut etcd = Etcd::start(&site, None);
+    let cluster = Cluster::up_at(site, &format!("--etcd {}", etcd.urls)).await;
+    let load = cluster.pay("").await;
+
+    // Each member dies together with a writer, so one of them is etcd's leader at the time.
+    for (member, signal) in [Signal::KILL, Signal::STOP, Signal::KILL].into_iter().enumerate() {
+        let before = cluster.until_healthy().await;
+        let old = &before.writer().name;
+        etcd.kill(member).await;
+        cluster.signal(old, signal);
+        until_replaced(&cluster, &before).await;
+        load.until_more(200).await;
+        etcd.revive(member);
+        match signal {
+            Signal::STOP => cluster.signal(old, Signal::CONT),
+            _ => cluster.start(&[old]).await,
+        }
+    }
+
+    let before = cluster.until_healthy().await;
+    let replica = cluster.session(before.with_role("replica")[0]).await;
+    for member in 0..3 {
+        etcd.kill(member).await;
+    }
+    load.until_more(3000).await;
+    let paid = load.acknowledged();
+    let shown = async || query(&replica, "SELECT count(*) FROM payments").await.ok()?.parse().ok();
+    until("the replica shows them", async || shown().await.filter(|&it: &u64| it >= paid)).await;
+
+    cluster.kill(&[&before.writer().name]).await;
+    cluster.until_status("there is no writer", |status| !status.writable).await;
+    load.stands_still().await;
+    (0..2).for_each(|member| etcd.revive(member));
+    load.until_more(200).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three() {
+    let cluster = Cluster::up("--replicas 1 --groups 40").await;
+    let load = cluster.pay("").await;
+    let before = cluster.until_healthy().await;
+    let successor = &before.with_role("replica")[0].name;
+    let away = [cluster.storage_in("a").await, cluster.storage_in("b").await].concat();
+    away.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    cluster.kill(&[&before.writer().name]).await;
+
+    let explains = |text: String| {
+        let names_all = away.iter().all(|name| text.contains(name));
+        names_all && text.contains("waits for 3 of 6 copies in 40 groups (0, 1, ")
+    };
+    cluster.until_status("status explains", |status| explains(status.complaints())).await;
+    until("the log explains", async || explains(cluster.log(successor)).then_some(())).await;
+    load.stands_still().await;
+
+    // A third of the groups have a fourth copy on these two. Repair must make one for the rest.
+    away[..2].iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    load.until_more(500).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_switchover_finishes_although_some_groups_have_three_copies() {
+    let cluster = Cluster::up("--groups 40").await;
+    let load = cluster.pay("").await;
+    cluster.until_healthy().await;
+    cluster.kill(&cluster.storage_in("c").await).await;
+    cluster.signal("store-a1", Signal::STOP);
+    cluster.run("switchover").await;
+    load.until_more(500).await;
+    let serving = |status: &Status| !status.complaints().contains("Refusing reads");
+    cluster.until_status("both replicas serve", |it| it.writable && serving(it)).await;
+    load.finish().await;
+}

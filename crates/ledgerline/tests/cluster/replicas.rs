@@ -1,0 +1,177 @@
+//! What replicas promise (P4), under payments.
+
+use std::time::Duration;
+
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{Cluster, Signal, complaint, http, metric, query, until, workload};
+
+const COUNT: &str = "SELECT count(*) FROM payments";
+/// Past the second after which a replica refuses.
+const LONG_PAUSE: Duration = Duration::from_millis(1500);
+
+/// Tries again for as long as the replica refuses, as it may on a busy machine.
+async fn read(client: &Client, sql: &str) -> String {
+    let attempt = async || match query(client, sql).await {
+        Err(error) if error.code() == Some(&SqlState::CANNOT_CONNECT_NOW) => None,
+        outcome => Some(outcome.unwrap()),
+    };
+    until("the replica answers", attempt).await
+}
+
+/// The number of payments in one snapshot, which must balance.
+async fn audit(client: &Client) -> u64 {
+    let row = read(client, &std::fs::read_to_string(workload("check.sql")).unwrap()).await;
+    row.strip_suffix("|0|0|0").unwrap_or_else(|| panic!("check.sql gave {row}")).parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fifteen_replicas_come_and_go_under_load_and_nothing_is_copied() {
+    let cluster = Cluster::up("--replicas 0 --groups 40 --threads 1").await;
+    let load = cluster.pay("--riders 2000 --rate 300").await;
+    for _ in 0..15 {
+        cluster.run("add replica").await;
+    }
+    assert!(complaint(&mut cluster.command("add replica")).await.contains("15"));
+    let status = cluster.until_healthy().await;
+    assert_eq!(status.with_role("replica").len(), 15);
+
+    let writer = cluster.writer().await;
+    for node in status.with_role("replica") {
+        let replica = cluster.session(node).await;
+        let paid: u64 = read(&writer, COUNT).await.parse().unwrap();
+        let position = read(&writer, "SHOW ledgerline.lsn").await;
+        read(&replica, &format!("SET ledgerline.min_lsn = '{position}'")).await;
+        assert!(audit(&replica).await >= paid);
+        let write = async || {
+            let error = query(&replica, "DELETE FROM payments").await.unwrap_err();
+            error.code().cloned().filter(|code| *code != SqlState::CANNOT_CONNECT_NOW)
+        };
+        assert_eq!(until("it answers", write).await, SqlState::READ_ONLY_SQL_TRANSACTION);
+        assert!(!cluster.data(&node.name).exists());
+    }
+    for node in status.with_role("replica") {
+        cluster.run(&format!("remove {}", node.name)).await;
+    }
+    assert!(cluster.until_healthy().await.with_role("replica").is_empty());
+    load.until_more(100).await;
+    load.finish().await;
+}
+
+/// So small that an old snapshot's pages must come from storage, which folds every second or two.
+const FORGETFUL: &str = "--replicas 1 --storage-nodes 6 --groups 10 --cache-mb 2 --journal-mb 4";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_report_keeps_its_snapshot_while_storage_folds_and_the_writer_changes() {
+    let cluster = Cluster::up(&FORGETFUL.replace("--replicas 1", "--replicas 2")).await;
+    let load = cluster.pay("--riders 100000 --rate 3000 --pipeline 4").await;
+    let status = cluster.until_healthy().await;
+    let [reporter, successor] = status.with_role("replica")[..] else { panic!("two replicas") };
+    let report = cluster.session(reporter).await;
+    read(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    let paid = audit(&report).await;
+
+    load.until_more(10_000).await;
+    assert_eq!(audit(&report).await, paid);
+    cluster.run(&format!("switchover --to {}", successor.name)).await;
+    load.until_more(10_000).await;
+    let misses = metric(reporter, "cache_misses_total").await;
+    assert_eq!(audit(&report).await, paid);
+    assert!(metric(reporter, "cache_misses_total").await > misses);
+    read(&report, "COMMIT").await;
+    assert!(audit(&report).await > paid);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_replica_holds_back_neither_commits_nor_garbage_collection() {
+    let cluster = Cluster::up(FORGETFUL).await;
+    let load = cluster.pay("--riders 100000").await;
+    let status = cluster.until_healthy().await;
+    let replica = status.with_role("replica")[0];
+    let report = cluster.session(replica).await;
+    read(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    let paid = audit(&report).await;
+
+    cluster.signal(&replica.name, Signal::STOP);
+    load.until_more(2000).await;
+    let point = async |name: &str| cluster.inspect("store-a1").await?[name].as_u64();
+    let durable = until("the disk can be read", async || point("durable").await).await;
+    until("the floor passes it", async || point("floor").await.filter(|&it| it > durable)).await;
+    cluster.signal(&replica.name, Signal::CONT);
+    cluster.until_healthy().await;
+
+    // Its old snapshot is whole, or is refused; it never shows a newer page.
+    match query(&report, &std::fs::read_to_string(workload("check.sql")).unwrap()).await {
+        Ok(row) => assert_eq!(row, format!("{paid}|0|0|0")),
+        Err(error) => assert_eq!(error.code(), Some(&SqlState::SNAPSHOT_TOO_OLD), "{error:?}"),
+    }
+    read(&report, "ROLLBACK").await;
+    assert!(audit(&report).await > paid);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_wakes_from_a_pause_refuses_until_it_has_caught_up() {
+    let cluster = Cluster::up("--replicas 1 --groups 40").await;
+    let load = cluster.pay("").await;
+    let status = cluster.until_healthy().await;
+    let (writer, replica) = (status.writer(), status.with_role("replica")[0]);
+    let client = cluster.session(replica).await;
+
+    // The statement is waiting in its socket, beside the feed, when it wakes.
+    for _ in 0..2 {
+        cluster.signal(&replica.name, Signal::STOP);
+        load.until_more(200).await;
+        let paid = load.acknowledged();
+        let wake = async {
+            tokio::time::sleep(LONG_PAUSE).await;
+            cluster.signal(&replica.name, Signal::CONT);
+        };
+        let (seen, ()) = tokio::join!(read(&client, COUNT), wake);
+        assert!(seen.parse::<u64>().unwrap() >= paid);
+    }
+
+    // With no writer to hear from, and no way to take over, it must say how far behind it is.
+    let paused = [&writer.name, "meta"];
+    paused.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    tokio::time::sleep(LONG_PAUSE).await;
+    let error = query(&client, COUNT).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    assert!(error.as_db_error().unwrap().message().contains(" s behind the writer"), "{error:?}");
+    assert_eq!(http(&format!("{}replica", replica.http), &[]).await.0, 503);
+    paused.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    load.until_more(200).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_never_moves_backwards_through_failovers() {
+    let cluster = Cluster::up("--groups 40").await;
+    let load = cluster.pay("--riders 2000").await;
+    let mut seen = 0;
+    for _ in 0..3 {
+        let status = cluster.until_healthy().await;
+        let client = cluster.session(status.with_role("replica")[0]).await;
+        let fail_over = async {
+            cluster.kill(&[&status.writer().name]).await;
+            load.until_more(500).await;
+        };
+        let watch = async {
+            let position = read(&cluster.writer().await, "SHOW ledgerline.lsn").await;
+            read(&client, &format!("SET ledgerline.min_lsn = '{position}'")).await;
+            loop {
+                let now = audit(&client).await;
+                assert!(now >= seen, "{now} payments after {seen}");
+                seen = now;
+            }
+        };
+        let mut watch = Box::pin(watch);
+        tokio::select! { () = load.until_more(200) => {}, never = &mut watch => never }
+        tokio::select! { () = fail_over => {}, never = watch => never }
+        cluster.start(&[&status.writer().name]).await;
+    }
+    assert!(seen > 0);
+    load.finish().await;
+}
