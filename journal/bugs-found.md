@@ -1,5 +1,15 @@
 # Bugs found
 
+## By reading the code for a bad schedule
+Each test failed before its mend.
+
+| Bug | Mend | Test |
+|---|---|---|
+| **A deposed writer acknowledged a commit.** One that changed no byte of the writer's pages, such as setting a row to the value that it had there, made no batch, and so needed neither a quorum nor the lease. The successor's different value stood. No workload ever wrote the same value twice. | Every round logs a batch. | `a_deposed_writer_does_not_acknowledge_a_commit_that_changes_none_of_its_pages` |
+| **Metadata restored from a backup lost commits**, if the backup was of the same epoch and from before a change of membership. Nodes that had given their segments up voted, and the true voters were told to delete theirs. | A node that has seen a later layout does not start, report or take an assignment. The storage tests' scripted holder assigned from layouts that it never recorded, and now records a high version. | `metadata_restored_from_before_a_change_of_membership_is_not_recovered_from` |
+| A session outlived its advisory lock. After a failover its queries went on working on the old writer, now a replica, while the new one granted the lock to another. | Its next transaction ends the connection. | `a_session_that_loses_an_advisory_lock_in_a_failover_is_ended` |
+| A node that was removed and at once started again counted its boots from one, and the writer ignored it for good as a late echo. | An unknown name's boots start above all earlier ones. | `a_node_that_is_removed_and_at_once_started_again_is_used_again` |
+
 ## By the simulator
 Seeds are those that failed on the code of the time, and are in `crates/sim/seeds-that-failed.txt`.
 A seed drifts as the code changes, so each bug also has a test of its own.

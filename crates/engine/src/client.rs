@@ -1,6 +1,7 @@
 //! One connection's presence in the engine.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
@@ -76,6 +77,13 @@ impl Client {
     pub async fn lock_for_session(&self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
         let term = self.handle(&self.view()).map_or(0, |writer| writer.term);
         self.engine().locks.lock_name(self.owner(), (term, name, mode), true, wait).await
+    }
+
+    /// Whether it held one when this node was deposed. Only the end of its connection tells a
+    /// client that others can now have that lock.
+    #[inline]
+    pub fn has_lost_session_lock(&self) -> bool {
+        self.owner().revoked.load(Relaxed)
     }
 
     /// False if it was not held.

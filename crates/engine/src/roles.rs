@@ -87,6 +87,7 @@ impl Compute for Engine {
     fn depose(&self) {
         if let State::Writer(writer) = &self.views.current().state {
             writer.depose();
+            self.locks.revoke_session_locks();
         }
         self.fresh_as_of.store(NEVER, Release);
         let old = self.views.current();

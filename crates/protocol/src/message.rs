@@ -161,6 +161,9 @@ pub struct Fence {
     /// Echoed, so that a recovery that starts over takes only fresh reports.
     pub attempt: u32,
     pub history: History,
+    /// A node that has seen a later layout does not report: the claim was made on an old copy of
+    /// the metadata, and would count voters that have given their segments up.
+    pub layout_version: u64,
 }
 
 /// Covers every slice that the node acknowledged, or ever will, in an earlier epoch; and no slice

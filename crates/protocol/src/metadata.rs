@@ -57,7 +57,7 @@ pub struct Registration {
     pub address: String,
     /// Where the node serves metrics, if it does.
     pub http_address: Option<String>,
-    /// Rises with each start under this name, whatever the disk. The first is 1.
+    /// Rises with each start under this name, whatever the disk. See [`boots_before`].
     pub boot: u64,
     /// Disks found older than their mark, or damaged below it. The verdict is for good (R9).
     pub condemned: Vec<NodeId>,
@@ -65,6 +65,12 @@ pub struct Registration {
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
     pub vouched_boot: Option<u64>,
+}
+
+/// Where a name's boots start counting if it has no registration. A name that was removed may come
+/// back while the holder still remembers its last boot, and would take lower ones for late messages.
+pub fn boots_before(layout: &Layout) -> u64 {
+    layout.version << 32
 }
 
 /// Written by a database node at each start, so that tools can find it.

@@ -10,7 +10,7 @@ use ledgerline_log::{Epoch, GroupId};
 
 use crate::layout::{COPIES, Seat, Seats, Segment};
 use crate::message::{Assign, Description};
-use crate::metadata::{Claimant, Registration, VolumeState};
+use crate::metadata::{Claimant, Registration, VolumeState, boots_before};
 use crate::{Layout, NodeId, SegmentId, placement};
 
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
@@ -90,7 +90,7 @@ pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
             address,
             http_address: None,
             // Above any boot that the lost store can have counted.
-            boot: u64::from(epoch.0) << 32,
+            boot: boots_before(&layout),
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,

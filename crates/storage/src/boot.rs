@@ -8,7 +8,7 @@ use ledgerline_host::{Disk, Host, Priority};
 use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
 use tokio::sync::oneshot;
 
@@ -33,9 +33,9 @@ pub enum StartError {
     #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
     OtherCluster,
     #[error(
-        "the metadata store is at epoch {stored}, but this node has seen {seen}: it is an old copy"
+        "the metadata store is at {what} {stored}, but this node has seen {seen}: it is an old copy"
     )]
-    OldMetadata { stored: u32, seen: u32 },
+    OldMetadata { what: &'static str, stored: u64, seen: u64 },
     #[error(transparent)]
     Metadata(#[from] meta::Error),
     #[error("cannot read the data folder: {0}")]
@@ -143,7 +143,7 @@ impl Process {
             Some(sound) => sound,
             None => self.format(cluster, NodeId(host.random()), volume.as_ref()).await?,
         };
-        let boot = self.register(&key, identity.id).await?;
+        let boot = self.register(&key, identity.id, volume.as_ref()).await?;
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, node) = self.assemble(identity, loaded, boot).await?;
@@ -202,11 +202,13 @@ impl Process {
             Err(error) => return Err(error.into()),
         };
         let Some(volume) = volume else { return Ok(Ok(loaded)) };
-        if volume.epoch < loaded.orders.epoch {
-            return Err(StartError::OldMetadata {
-                stored: volume.epoch.0,
-                seen: loaded.orders.epoch.0,
-            });
+        for (what, stored, seen) in [
+            ("epoch", volume.epoch.0.into(), loaded.orders.epoch.0.into()),
+            ("layout", volume.layout.version, loaded.orders.layout_version()),
+        ] {
+            if stored < seen {
+                return Err(StartError::OldMetadata { what, stored, seen });
+            }
         }
         let position = loaded.replayed.ring.position();
         Ok(match volume.marks.get(&identity.id) {
@@ -219,12 +221,17 @@ impl Process {
     }
 
     /// Returns the number of this boot.
-    async fn register(&self, key: &str, id: NodeId) -> Result<u64, StartError> {
+    async fn register(
+        &self,
+        key: &str,
+        id: NodeId,
+        volume: Option<&VolumeState>,
+    ) -> Result<u64, StartError> {
         let config = &self.config;
+        let unknown = || (volume.map_or(0, |it| boots_before(&it.layout)), Vec::new(), false);
         let next = |old: Option<Registration>| {
             let (boot, condemned, draining) =
-                old.map(|old| (old.boot, old.condemned, old.draining)).unwrap_or_default();
-
+                old.map_or_else(unknown, |old| (old.boot, old.condemned, old.draining));
             Some(Registration {
                 id,
                 zone: config.zone.clone(),

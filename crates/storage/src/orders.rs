@@ -29,6 +29,12 @@ pub struct Orders {
     pub assignment: Option<Assign>,
 }
 
+impl Orders {
+    pub fn layout_version(&self) -> u64 {
+        self.assignment.as_ref().map_or(0, |assign| assign.id.layout_version)
+    }
+}
+
 /// Written only by the journal's task.
 pub struct OrdersFiles {
     files: Vec<Arc<dyn File>>,

@@ -30,13 +30,17 @@ pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta
     Ok(entries.into_iter().map(|(name, entry)| (name, entry.value)).collect())
 }
 
-/// Follows nodes that have started at a new address since the layout was recorded.
-pub fn readdress(layout: &mut Layout, registrations: &Registrations) {
+/// Follows nodes that have started at a new address since the layout was recorded, and says
+/// whether there are any.
+pub fn readdress(layout: &mut Layout, registrations: &Registrations) -> bool {
+    let mut moved = false;
     for (id, node) in &mut layout.nodes {
         if let Some(entry) = registrations.get(&node.name).filter(|entry| entry.id == *id) {
+            moved |= node.address != entry.address;
             node.address.clone_from(&entry.address);
         }
     }
+    moved
 }
 
 /// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
@@ -72,8 +76,10 @@ pub async fn claim(
                     holder: holder.clone(),
                     ..current.value
                 };
-                readdress(&mut state.layout, &registrations);
-                state.layout.version += 1;
+                // Only then, or claims on an old copy of the metadata would catch up with the disks.
+                if readdress(&mut state.layout, &registrations) {
+                    state.layout.version += 1;
+                }
                 state
             }
             None if suspected.is_none() => {

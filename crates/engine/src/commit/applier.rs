@@ -15,7 +15,7 @@ use super::progress::Shipped;
 use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{CATALOG_STAMP, Hint, Space};
+use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, Space};
 use crate::{Error, Result, TreeId};
 
 /// When a round makes more new pages than this, they go ahead in batches of this size.
@@ -142,6 +142,12 @@ impl Applier {
         let own = round.plan(0).await?;
         let mut plans = futures::future::try_join_all(helping).await?;
         self.space.lock().await.finish(&mut chores.changes).await?;
+        // A commit that changes nothing here may change much after a failover. Only a batch that
+        // follows it can show that there has been none (P3).
+        if plans.iter().map(|plan| &**plan).chain([&own, &chores]).all(|it| it.changes.bytes() == 0)
+        {
+            chores.changes.disown(EMPTY_STAMP);
+        }
         plans.extend([own, chores].map(Arc::new));
         self.rows_by_tree = plans.iter().flat_map(|plan| &plan.rows_by_tree).copied().collect();
         Ok(plans)
@@ -197,10 +203,6 @@ impl Applier {
                 false => records.extend(plan.fresh.iter()),
             }
             records.extend(plan.changes.iter());
-        }
-        if records.is_empty() {
-            self.writer.progress.ship(shipped(self.point.lsn()));
-            return Ok(());
         }
         let lsn = self.next_lsn;
         self.writer.progress.ship(shipped(lsn));

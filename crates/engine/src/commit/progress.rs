@@ -127,12 +127,7 @@ impl Progress {
 
     /// Comes before the batch is handed to the log.
     pub(super) fn ship(&self, shipped: Shipped) {
-        let lsn = shipped.lsn;
         self.shipped.lock().push_back(shipped);
-        // Commits that changed nothing ride on the batch before them.
-        if lsn <= self.durable_lsn() {
-            self.set_durable(lsn);
-        }
     }
 
     pub fn set_durable(&self, lsn: Lsn) {

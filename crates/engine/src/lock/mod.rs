@@ -47,6 +47,8 @@ pub(crate) struct Owner {
     label: i32,
     wake: Notify,
     cancelled: AtomicBool,
+    /// It held a session lock when this node stopped being the writer.
+    pub revoked: AtomicBool,
     state: Mutex<OwnerState>,
 }
 
@@ -111,8 +113,11 @@ impl Locks {
         let mut owners = self.owners.lock();
         let mut ids = std::iter::repeat_with(|| self.next_owner.fetch_add(1, Relaxed));
         let id = ids.find(|id| !owners.contains_key(id)).expect("the iterator is endless");
-        let (wake, cancelled, state) = Default::default();
-        owners.entry(id).or_insert(Arc::new(Owner { id, label, wake, cancelled, state })).clone()
+        let (wake, cancelled, revoked, state) = Default::default();
+        owners
+            .entry(id)
+            .or_insert(Arc::new(Owner { id, label, wake, cancelled, revoked, state }))
+            .clone()
     }
 
     pub fn remove_owner(&self, owner: &Owner) {
@@ -201,6 +206,13 @@ impl Locks {
             state.session.remove(&(name, mode));
         }
         true
+    }
+
+    /// For the end of a term: the next writer knows nothing of these locks, and will grant them.
+    pub fn revoke_session_locks(&self) {
+        for owner in self.owners.lock().values() {
+            owner.revoked.fetch_or(!owner.state.lock().session.is_empty(), Relaxed);
+        }
     }
 
     pub fn unlock_session(&self, owner: &Owner) {

@@ -39,7 +39,9 @@ const MAX_CELL_BYTES: usize = CAPACITY / 3;
 pub(crate) const CATALOG_STAMP: PageId = PageId(5);
 /// Holds what [`Space`] must remember across a failover.
 const SPACE_HEADER: PageId = PageId(6);
-/// The first bitmap, the roots of the built-in trees, the two pages above, and spares.
+/// Touched by a batch that would otherwise be empty.
+pub(crate) const EMPTY_STAMP: PageId = PageId(7);
+/// The first bitmap, the roots of the built-in trees, the three pages above, and spares.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 const NO_TREE: u64 = 0;

@@ -49,7 +49,7 @@ async fn a_stranger_cannot_talk_to_a_node_or_raise_an_epoch() {
     let Reply { from, view, .. } =
         ask(member(), node, &describe).await.expect("a member is answered");
 
-    let body = Ask::Fence(Fence { attempt: 0, history: History::default() });
+    let body = Ask::Fence(Fence { attempt: 0, history: History::default(), layout_version: 0 });
     let fence = Request { to: from, view: View { epoch: Epoch(1000), ..view }, body };
     for stranger in [None, Some(identity(&ours, &theirs))] {
         for node in &status.nodes {

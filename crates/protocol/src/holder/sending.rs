@@ -60,7 +60,9 @@ impl Holder {
         if is_due(&mut self.due.fence, now, FENCE_AGAIN) {
             let fence = |&node: &NodeId| {
                 let attempt = recovery.wants_report(node)?;
-                Some((node, Ask::Fence(Fence { attempt, history: self.state.history.clone() })))
+                let (history, layout_version) =
+                    (self.state.history.clone(), self.state.layout.version);
+                Some((node, Ask::Fence(Fence { attempt, history, layout_version })))
             };
             self.send_each(now, self.state.layout.nodes.keys().filter_map(fence).collect());
         }

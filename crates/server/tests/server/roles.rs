@@ -83,3 +83,18 @@ async fn a_node_that_is_not_fresh_refuses_statements_and_logins_with_a_retryable
     assert_eq!(code(client.batch_execute("SELECT * FROM t").await), "57P03");
     assert_eq!(code(connect(&writer.dsn()).await), "57P03");
 }
+
+#[tokio::test]
+async fn a_session_that_loses_an_advisory_lock_in_a_failover_is_ended() {
+    let (first, second) = writer_and_replica().await;
+    let (mut leader, mut bystander) = (first.raw().await, first.raw().await);
+    let (lock, granted) = ("SELECT pg_try_advisory_lock(1)", "T, (t), SELECT 1, ready I");
+    assert_eq!(bystander.query(lock).await, granted);
+    assert_eq!(bystander.query("SELECT pg_advisory_unlock(1)").await, granted);
+    assert_eq!(leader.query(lock).await, granted);
+
+    first.volume.promote(&second.engine);
+    assert_eq!(second.raw().await.query(lock).await, granted);
+    assert_eq!(leader.query("SELECT 1").await, "FATAL 57P01, closed");
+    assert_eq!(bystander.query("SELECT 1").await, "T, (1), SELECT 1, in_hot_standby=on, ready I");
+}

@@ -241,3 +241,27 @@ fn a_stopped_replica_neither_slows_commits_nor_holds_the_floor_beyond_its_lease(
         assert_eq!(client.read(0, point).await.err(), Some(ReadError::TooOld));
     });
 }
+
+#[test]
+fn a_deposed_writer_does_not_acknowledge_a_commit_that_changes_none_of_its_pages() {
+    play(idle_engines, async |stage| {
+        let (old, key) = (stage.writer().unwrap(), b"key");
+        // Not in the catalog, whose every commit is logged.
+        let mut creating = engine(&old).connect(0).begin(Isolation::ReadCommitted);
+        let tree = creating.create_tree().await.unwrap();
+        creating.commit().await.unwrap().wait().await.unwrap();
+        let set = async |node: &Node, value: &[u8]| {
+            let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
+            transaction.put(tree, key, value).await.unwrap();
+            transaction.commit().await.unwrap()
+        };
+        set(&old, b"open").await.wait().await.unwrap();
+
+        stage.set_partition(std::slice::from_ref(&old), true);
+        set(&successor_of(stage, &old).await, b"frozen").await.wait().await.unwrap();
+        let reopening = set(&old, b"open").await;
+        stage.always("the reply waits", SECOND, || reopening.check().is_none()).await;
+        stage.set_partition(std::slice::from_ref(&old), false);
+        assert_eq!(reopening.wait().await, Err(Error::OutcomeUnknown));
+    });
+}

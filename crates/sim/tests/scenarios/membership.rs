@@ -213,3 +213,25 @@ fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
         assert_eq!(stage.last_cut(), acknowledged);
     });
 }
+
+#[test]
+fn a_node_that_is_removed_and_at_once_started_again_is_used_again() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let node = stage.voters(0).remove(0);
+        for _ in 0..3 {
+            stage.boot(&node);
+            stage.wait(SECOND).await;
+        }
+        admin::drain(&*stage.bystander, node.name()).await.unwrap();
+        stage.until("it is drained", || stage.segments_on(&node) == 0).await;
+        node.kill();
+        // Too quickly for the writer to see it gone, and so to forget which boot it last heard.
+        admin::remove(&*stage.bystander, node.name()).await.unwrap();
+        stage.boot(&node);
+
+        admin::drain(&*stage.bystander, stage.voters(0)[0].name()).await.unwrap();
+        stage.until("it holds a copy again", || stage.segments_on(&node) == 1).await;
+        stage.heal_and_audit().await;
+    });
+}

@@ -10,7 +10,7 @@ use ledgerline_sim::wire::Message;
 use ledgerline_volume::status::{Reason, Role};
 use ledgerline_volume::{FanOut, admin};
 
-use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes, spare_nodes};
 
 #[test]
 fn a_crash_with_records_on_six_four_and_two_copies_is_cut_at_the_first_gap() {
@@ -248,4 +248,37 @@ fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
     });
+}
+
+#[test]
+fn metadata_restored_from_before_a_change_of_membership_is_not_recovered_from() {
+    for storage_restarts in [false, true] {
+        play(spare_nodes, async |stage| {
+            stage.commit().await;
+            let (meta, voters) = (stage.named("meta"), stage.voters(0));
+            let (backup, moved) = (meta.drive().image(), [0, 2].map(|seat| voters[seat].clone()));
+            for node in &moved {
+                admin::drain(&*stage.bystander, node.name()).await.unwrap();
+                stage.until("it is drained", || stage.segments_on(node) == 0).await;
+            }
+            stage.wait(SECOND).await;
+            let cuts = stage.recorded().unwrap().history.clone();
+            stage.commit_without(&voters[4..5]).await;
+
+            // The old layout has three voters left: two that gave their copies up, and one behind.
+            let absent = [1, 3, 5].map(|seat| voters[seat].clone());
+            stage.power_off(&[&absent[..], &stage.of_kind(Kind::Database)].concat());
+            stage.stop_steering();
+            meta.power_off();
+            meta.drive().restore(&backup);
+            stage.referee().forget_metadata();
+            stage.restart(&[vec![meta], stage.of_kind(Kind::Database)].concat());
+            if storage_restarts {
+                stage.restart(&moved);
+            }
+            let uncut = || stage.recorded().is_none_or(|state| state.history == cuts);
+            stage.always("no cut is made", 10 * SECOND, uncut).await;
+            assert!(moved.iter().all(|node| node.halted().is_some() == storage_restarts));
+        });
+    }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
+use super::backend::Interrupt;
 use super::portal::Progress;
 use super::statement::ends_failure;
 use super::timeout::Deadline;
@@ -325,6 +326,13 @@ impl Session {
         } else if !self.cx.session.in_transaction {
             self.cx.begin();
             self.statements_run = 0;
+            if self.cx.txn.client().has_lost_session_lock() {
+                self.cx.session.backend.interrupt(Interrupt::Terminate);
+                bail!(
+                    ADMIN_SHUTDOWN,
+                    "terminating connection because a failover ended its advisory locks"
+                );
+            }
         }
         self.show_activity(text);
         Ok(())

@@ -77,6 +77,8 @@ struct Holder {
     wants_all: bool,
     /// The fence to answer.
     fence: Option<(Link, u32)>,
+    /// Its metadata is an old copy, and the log says so.
+    distrusted: bool,
 }
 
 impl Node {

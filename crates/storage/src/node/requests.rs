@@ -51,6 +51,8 @@ impl Node {
         }
         match body {
             Ask::Append(append) => self.append(append).await,
+            Ask::Fence(fence) if self.is_outdated(view.epoch, fence.layout_version) => {}
+            Ask::Assign(assign) if self.is_outdated(view.epoch, assign.id.layout_version) => {}
             Ask::Fence(fence) => self.holder.fence = Some((link, fence.attempt)),
             Ask::Assign(assign) => self.assign(assign).await,
             Ask::CatchUp(catch_up) => self.catch_up(catch_up),
@@ -64,6 +66,20 @@ impl Node {
             Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
         }
+    }
+
+    /// Whether the holder's layout is older than ours. Within one epoch that is a late message.
+    fn is_outdated(&mut self, epoch: Epoch, layout_version: u64) -> bool {
+        let outdated = layout_version < self.orders.layout_version();
+        let assigned_earlier =
+            self.orders.assignment.as_ref().is_some_and(|it| it.id.epoch < epoch);
+        if outdated && assigned_earlier && !std::mem::replace(&mut self.holder.distrusted, true) {
+            tracing::error!(
+                "epoch {} was claimed on an old copy of the metadata; rebuild it from the disks",
+                epoch.0
+            );
+        }
+        outdated
     }
 
     /// Stores a newer epoch and a longer history, and only then acts on them. False if the disk

@@ -134,7 +134,8 @@ impl Holder {
     pub async fn record(&self) {
         let layout = Layout {
             geometry: GEOMETRY,
-            version: 0,
+            // A real holder records a layout before it assigns from it.
+            version: u32::MAX.into(),
             nodes: BTreeMap::new(),
             groups: Vec::new(),
             next_segment: SegmentId(0),
@@ -330,8 +331,14 @@ impl Holder {
     pub async fn fence(&mut self, node: usize) -> Report {
         self.serial += 1;
         let attempt = self.serial as u32;
-        let fence =
-            self.request(node, Ask::Fence(Fence { attempt, history: self.history.clone() }));
+        let fence = self.request(
+            node,
+            Ask::Fence(Fence {
+                attempt,
+                history: self.history.clone(),
+                layout_version: self.serial,
+            }),
+        );
         let pick = |answer: &Answer| match answer {
             Answer::Report(report) if report.attempt == attempt => Some(report.clone()),
             _ => None,
