@@ -26,6 +26,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmark import FAREPATH, ROOT, Ledgerline, output
@@ -84,9 +85,11 @@ class Cluster(Ledgerline):
             self.sql(f"INSERT INTO ballast SELECT g, {BALLAST_ROW} FROM generate_series({last} + 1::bigint, {last + BALLAST_ROWS}) g")
 
     def warm(self):
+        """As in a cluster that has run for a while, every database node has the pages that payments change."""
         self.until_healthy()
-        for node in self.nodes("writer") + self.nodes("replica"):
-            self.sql("SELECT sum(balance) FROM accounts; SELECT count(*) FROM entries", node["dsn"])
+        with ThreadPoolExecutor() as pool:
+            scan = "SELECT sum(balance) FROM accounts; SELECT count(*) FROM entries"
+            list(pool.map(lambda node: self.sql(scan, node["dsn"]), self.nodes("writer") + self.nodes("replica")))
 
     def signal(self, nodes, number):
         for node in nodes:

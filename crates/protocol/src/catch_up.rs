@@ -20,6 +20,8 @@ const MOST_BUDGET: u64 = 400 << 20;
 const BUDGET_STEP: u64 = 2 << 20;
 /// A commit this quick is never worth slowing repair for.
 const TOLERABLE_WAIT: Duration = Duration::from_millis(4);
+/// A longer wait is a stall, and must not teach the budget that waits of seconds are usual.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(100);
 
 /// Each node's wants. `durable` is the durable point, or recovery's cut. A segment in no hurry is
 /// held only to `older`, so that slices that are merely on their way are not fetched twice.
@@ -73,7 +75,7 @@ pub fn wants(
 #[derive(Clone, Debug)]
 pub struct Budget {
     bytes_per_second: u64,
-    /// The usual longest wait of a period without copying.
+    /// The usual longest wait of a period without copying, or with as little as there can be.
     usual: Duration,
 }
 
@@ -86,8 +88,13 @@ impl Default for Budget {
 impl Budget {
     /// Takes the longest that a batch waited to be durable in the last period.
     pub fn adjust(&mut self, longest_wait: Duration, copying: bool) -> u64 {
+        // A holder that took over during a rebuild, or whose load has since risen, has no other way
+        // to learn that the waits are not the copying's doing.
+        if !copying || self.bytes_per_second == LEAST_BUDGET {
+            self.usual = (self.usual * 15 + longest_wait.min(LONGEST_USUAL_WAIT)) / 16;
+        }
         if !copying {
-            *self = Self { usual: (self.usual * 15 + longest_wait) / 16, ..Self::default() };
+            self.bytes_per_second = Self::default().bytes_per_second;
         } else if longest_wait > TOLERABLE_WAIT.max(self.usual * 3 / 2) {
             self.bytes_per_second = LEAST_BUDGET.max(self.bytes_per_second * 3 / 4);
         } else {

@@ -1,5 +1,6 @@
 //! Each rule's state machine on its own, in short scripts. Whole clusters are the simulator's job.
 
+mod budgeting;
 mod counting;
 mod placing;
 mod recovering;
