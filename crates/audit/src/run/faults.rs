@@ -173,15 +173,15 @@ impl Trial {
         Ok(())
     }
 
-    /// One zone is left whole, and at most one node of another: three copies of a group at most.
+    /// One zone is left whole, and one node of another: three copies of a group at most. Then
+    /// perhaps the writer dies, and that node with it.
     async fn blackout(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
-        let spared = self.random.random_range(0..=1);
-        let spared = self.draw(&self.stores(zone + 1), spared);
+        let spared = self.draw(&self.stores(zone + 1), 1);
         self.kill(&(&(&self.stores(zone) | &self.stores(zone + 1)) - &spared)).await?;
         let from = self.tape.now();
-        self.wait(1000..2000).await;
-        let victim = self.perhaps(writer);
-        self.kill(&victim).await?;
+        self.wait(1500..2500).await;
+        let victims = &self.perhaps(writer) | &self.perhaps(&spared);
+        self.kill(&victims).await?;
         self.wait(1000..3000).await;
         self.tape.write(Event::Blackout { from, until: self.tape.now() });
         Ok(())

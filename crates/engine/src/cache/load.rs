@@ -51,6 +51,13 @@ impl Cache {
         }
     }
 
+    /// Pins the page too, or a batch larger than the cache would lose it again before its turn.
+    pub fn prefetch_for_applier(self: &Arc<Self>, id: PageId) {
+        if self.peek_and_pin(id, |_| ()).is_none() {
+            self.start_load(id, None, true);
+        }
+    }
+
     /// Reads a page for one reader, around the cache.
     pub(super) async fn read_at(&self, id: PageId, point: ReadPoint) -> Result<Page> {
         wait_until(&self.progress, || match self.durable() >= point.lsn() {

@@ -169,7 +169,7 @@ impl<'a> Merger<'a> {
             if !self.look_ahead(rows, index) && !std::mem::replace(&mut prefetched, true) {
                 // Leaves that were evicted since the write come back side by side.
                 let leaves = rows[index..].iter().filter_map(|row| row.as_row().hint.leaf());
-                leaves.for_each(|leaf| self.cache.prefetch(leaf));
+                leaves.for_each(|leaf| self.cache.prefetch_for_applier(leaf));
             }
             let row = row.as_row();
             let cell = row.value.map(|value| match External::is_needed(row.key, value) {

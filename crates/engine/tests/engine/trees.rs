@@ -206,3 +206,24 @@ async fn large_batches_over_several_trees_lose_nothing() {
         assert!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().into_iter().eq(model));
     }
 }
+
+#[tokio::test]
+async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_for() {
+    const LEAVES: u64 = 400;
+    let engine = tiny_writer(&MemoryVolume::new());
+    let tree = tree_with(&engine, &[]).await;
+    let write = async |step, value| {
+        let mut transaction = begin(&engine);
+        for key in (0..LEAVES * 16).step_by(step) {
+            transaction.put(tree, &key.to_be_bytes(), &[value; 1000]).await.unwrap();
+        }
+        transaction
+    };
+    commit(write(1, 0).await).await;
+
+    let ordered = write(16, 1).await.commit().await.unwrap();
+    let before = engine.stats().cache_misses;
+    ordered.wait().await.unwrap();
+    let reads = engine.stats().cache_misses - before;
+    assert!((LEAVES / 2..LEAVES * 5 / 4).contains(&reads), "{reads} reads for {LEAVES} leaves");
+}
