@@ -10,6 +10,16 @@ Each test failed before its mend.
 | A session outlived its advisory lock. After a failover its queries went on working on the old writer, now a replica, while the new one granted the lock to another. | Its next transaction ends the connection. | `a_session_that_loses_an_advisory_lock_in_a_failover_is_ended` |
 | A node that was removed and at once started again counted its boots from one, and the writer ignored it for good as a late echo. | An unknown name's boots start above all earlier ones. | `a_node_that_is_removed_and_at_once_started_again_is_used_again` |
 
+## By the black-box audit
+
+| Bug | Run | Mend | Test |
+|---|---|---|---|
+| Commits all but stopped when a batch touched more leaves than the cache holds. The applier asked for them side by side, lost them to eviction before their turn, and read each again, one at a time. Transfers waited up to 13 s, and fewer than 100 committed in two minutes. No answer was wrong. | `--seed 3 --cache-mb 1 --riders 200000` | The leaves are pinned when they are asked for. | `a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_for` |
+
+One failure was the audit's own. It took the epoch in `ledgerline.lsn` for the writer's, but until a new
+writer's first commit that names its predecessor's last, so two nodes seemed to write in one epoch. The
+check is unchanged; the recorder now notes an epoch only from a position that moves within the transaction.
+
 ## By the simulator
 Seeds are those that failed on the code of the time, and are in `crates/sim/seeds-that-failed.txt`.
 A seed drifts as the code changes, so each bug also has a test of its own.

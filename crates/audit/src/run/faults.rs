@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
 
 use super::cluster::{Role, ZONES};
-use super::network::{Cut, Nodes};
+use super::network::Nodes;
 use super::trial::Trial;
 use crate::history::Event;
 
@@ -19,6 +19,8 @@ pub enum Fault {
     PauseWriter,
     /// Cut the writer off, perhaps one way only, perhaps with a replica
     IsolateWriter,
+    /// Let the writer reach only storage, pause it until it has a successor, and wake it
+    SplitBrain,
     /// Stop the writer with SIGTERM, or ask it to hand over
     Switchover,
     /// Kill the writer, and then database nodes and storage nodes while recovery runs
@@ -40,6 +42,16 @@ pub enum Fault {
     OldDisks,
     /// Flip bits in one node's files, and perhaps kill the writer
     DamagedDisk,
+    /// Start to drain a storage node, and hurt the writer and another node while segments move
+    InterruptDrain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cut {
+    BothWays,
+    /// The side hears the others, and is not heard.
+    Mute,
+    Deaf,
 }
 
 impl Trial {
@@ -60,6 +72,7 @@ impl Trial {
                 let side = &writer | &self.draw(&replicas, company);
                 self.isolate(side);
             }
+            SplitBrain => self.split_brain(&writer).await?,
             Switchover => self.switch_over(&writer).await?,
             InterruptRecovery => return self.interrupt_recovery(&writer).await,
             HurtReplica => {
@@ -74,6 +87,7 @@ impl Trial {
             LoseZoneAndNode => return self.lose_zone_and_node(zone, &writer).await,
             OldDisks => return self.old_disks(zone, &writer).await,
             DamagedDisk => return self.damaged_disk(zone, &writer).await,
+            InterruptDrain => return self.interrupt_drain(zone, &writer).await,
         }
         self.until_commits().await?;
         self.wait(500..3000).await;
@@ -107,12 +121,30 @@ impl Trial {
     fn isolate(&mut self, side: Nodes) {
         let cuts = [Cut::BothWays, Cut::BothWays, Cut::Mute, Cut::Deaf];
         let cut = *cuts.choose(&mut self.random).expect("there are some");
-        self.partition(side, cut);
+        self.partition(&side, &(&self.cluster.select(|_| true) - &side), cut);
     }
 
-    fn partition(&mut self, side: Nodes, cut: Cut) {
-        self.note(&format!("partition {cut:?}"), &side);
-        self.cluster.network.partition(side, cut);
+    /// Nodes that are in neither set reach both.
+    fn partition(&mut self, side: &Nodes, others: &Nodes, cut: Cut) {
+        self.note(&format!("partition {cut:?}, from {} others:", others.len()), side);
+        let pairs = || side.iter().flat_map(|&ours| others.iter().map(move |&other| (ours, other)));
+        let outward = pairs().filter(|_| cut != Cut::Deaf);
+        let inward = pairs().filter(|_| cut != Cut::Mute).map(|(ours, other)| (other, ours));
+        self.cluster.network.partition(outward.chain(inward).collect());
+    }
+
+    /// The old writer can learn of its successor only from storage nodes, and only by trying them.
+    async fn split_brain(&mut self, writer: &Nodes) -> io::Result<()> {
+        let others = &self.cluster.select(|node| node.role != Role::Storage) - writer;
+        self.partition(writer, &others, Cut::BothWays);
+        self.wait(1500..2500).await;
+        self.pause(writer);
+        self.wait(500..1000).await;
+        self.until_commits().await?;
+        self.note("wake", writer);
+        self.cluster.signal(writer, Signal::CONT);
+        self.wait(1500..2500).await;
+        Ok(())
     }
 
     async fn hurt(&mut self, nodes: Nodes) -> io::Result<()> {
@@ -191,9 +223,10 @@ impl Trial {
     /// wait for a fourth copy is found out.
     async fn lose_zone_and_node(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
         let disks = &self.stores(zone) | &self.draw(&self.stores(zone + 1), 1);
-        self.partition(&disks | writer, Cut::BothWays);
+        let doomed = &disks | writer;
+        self.partition(&doomed, &(&self.cluster.select(|_| true) - &doomed), Cut::BothWays);
         self.wait(0..700).await;
-        self.kill(&(&disks | writer)).await?;
+        self.kill(&doomed).await?;
         self.cluster.network.reset();
         self.cluster.network.heal();
         self.note("wipe", &disks);
@@ -223,6 +256,19 @@ impl Trial {
             self.cluster.restore(at).await?;
         }
         Ok(())
+    }
+
+    /// In a zone of two nodes the drain is refused, or has nowhere to go.
+    async fn interrupt_drain(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
+        let drained = self.draw(&self.stores(zone), 1);
+        self.note("drain", &drained);
+        let name: String = drained.iter().map(|&at| &*self.cluster.nodes[at].name).collect();
+        self.cluster.tool(&["drain", &name, "--no-wait"]).output().await?;
+        self.wait(0..1500).await;
+        let victims = writer | &self.draw(&self.stores(zone), 1);
+        self.hurt(victims).await?;
+        self.until_commits().await?;
+        self.cluster.tool(&["drain", &name, "--cancel"]).output().await.map(drop)
     }
 
     async fn damaged_disk(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {

@@ -18,17 +18,12 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// Nodes, by their position in the cluster.
 pub type Nodes = BTreeSet<usize>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cut {
-    BothWays,
-    /// The side hears the others, and is not heard.
-    Mute,
-    Deaf,
-}
+/// The directions in which nothing passes, as sender and receiver.
+pub type Cuts = BTreeSet<(usize, usize)>;
 
 #[derive(Default)]
 pub struct Network {
-    partition: watch::Sender<Option<(Nodes, Cut)>>,
+    cuts: watch::Sender<Cuts>,
     reset: Notify,
     processes: Mutex<HashMap<usize, u32>>,
     /// Whose each connection was, by its two ports, when last looked up.
@@ -46,13 +41,14 @@ struct Connection {
 }
 
 impl Network {
-    /// Bytes are held and not dropped, so they arrive late when it heals, as TCP's do.
-    pub fn partition(&self, side: Nodes, cut: Cut) {
-        self.partition.send_replace(Some((side, cut)));
+    /// Replaces the last partition. Bytes are held and not dropped, so they arrive late when it
+    /// heals, as TCP's do.
+    pub fn partition(&self, cuts: Cuts) {
+        self.cuts.send_replace(cuts);
     }
 
     pub fn heal(&self) {
-        self.partition.send_replace(None);
+        self.partition(Cuts::new());
     }
 
     /// Breaks every connection, and loses what was on its way.
@@ -100,23 +96,17 @@ impl Network {
         mut input: ReadHalf<'_>,
         mut output: WriteHalf<'_>,
     ) -> io::Result<()> {
-        let (mut chunk, mut partition) = (vec![0; CHUNK_BYTES], self.partition.subscribe());
+        let (mut chunk, mut cuts) = (vec![0; CHUNK_BYTES], self.cuts.subscribe());
         loop {
             // A connection's end is news too, and does not cross a partition.
             let length = input.read(&mut chunk).await.unwrap_or(0);
-            if partition.borrow().is_some()
+            if !cuts.borrow().is_empty()
                 && let Some(caller) =
                     *connection.caller.get_or_init(|| self.caller(connection)).await
             {
                 let callee = connection.callee;
-                let (from, to) = if from_caller { (caller, callee) } else { (callee, caller) };
-                let passes =
-                    |(side, cut): &(Nodes, Cut)| match (side.contains(&from), side.contains(&to)) {
-                        (true, false) => *cut == Cut::Deaf,
-                        (false, true) => *cut == Cut::Mute,
-                        _ => true,
-                    };
-                partition.wait_for(|it| it.as_ref().is_none_or(passes)).await.ok();
+                let direction = if from_caller { (caller, callee) } else { (callee, caller) };
+                cuts.wait_for(|cuts| !cuts.contains(&direction)).await.ok();
             }
             if length == 0 {
                 return Ok(());

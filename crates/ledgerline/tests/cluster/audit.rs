@@ -17,7 +17,8 @@ async fn audit(flags: &str) {
 
 #[tokio::test]
 async fn promises_hold_while_processes_and_the_network_fail() {
-    let faults = "pause-writer,isolate-writer,hurt-replica,hurt-zone,switchover,chaos,kill-writer";
+    let faults = "pause-writer,isolate-writer,hurt-replica,hurt-zone,switchover,chaos,\
+                  split-brain,interrupt-drain,kill-writer";
     audit(&format!("--groups 40 --faults {faults}")).await;
 }
 
