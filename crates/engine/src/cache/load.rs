@@ -13,6 +13,10 @@ use crate::{Error, Result, wait_until};
 /// Buckets that one miss looks at for a page to evict.
 const EVICTION_EFFORT: usize = 256;
 const RETRY: Duration = Duration::from_millis(20);
+/// A replica reads at most this many pages, this often, that nobody has asked it for: 1,600 a
+/// second, so that fifteen cold replicas together are no storm for storage.
+pub(super) const WARMING_PAGES: usize = 16;
+const WARMING_EVERY: Duration = Duration::from_millis(10);
 
 /// Stands in for a page that is on its way.
 ///
@@ -55,6 +59,19 @@ impl Cache {
     pub fn prefetch_for_applier(self: &Arc<Self>, id: PageId) {
         if self.peek_and_pin(id, |_| ()).is_none() {
             self.start_load(id, None, true);
+        }
+    }
+
+    /// Fills a replica's free room with pages that the writer is changing. Otherwise one that has
+    /// few readers, or has been restarted or deposed, would take over with a cold cache.
+    pub(super) fn warm(self: &Arc<Self>, changed: &[PageId]) {
+        if changed.is_empty() || !self.has_room() {
+            return;
+        }
+        let (now, mut next) = (self.host.now(), self.next_warming.lock());
+        if now >= *next {
+            *next = now + WARMING_EVERY;
+            changed.iter().for_each(|&id| self.start_load(id, None, false));
         }
     }
 

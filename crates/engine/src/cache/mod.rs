@@ -11,11 +11,11 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize}
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use base::{Ahead, Base};
-use ledgerline_host::Host;
+use ledgerline_host::{Host, Instant};
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
-use load::Load;
+use load::{Load, WARMING_PAGES};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -94,6 +94,7 @@ pub(crate) struct Cache {
     cached: Padded<AtomicUsize>,
     hand: AtomicUsize,
     evictions: AtomicU64,
+    next_warming: Mutex<Instant>,
 }
 
 impl Cache {
@@ -123,6 +124,7 @@ impl Cache {
             cached: Padded::default(),
             hand: AtomicUsize::new(0),
             evictions: AtomicU64::new(0),
+            next_warming: Mutex::default(),
         })
     }
 
@@ -193,13 +195,19 @@ impl Cache {
     }
 
     /// Applies a batch on a replica, to the pages that are cached or on their way.
-    pub fn follow(&self, lsn: Lsn, records: &[Record<'_>]) {
-        self.pipeline(records, |record| self.follow_record(lsn, record));
+    pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
+        let mut absent = SmallVec::<[PageId; WARMING_PAGES]>::new();
+        self.pipeline(records, |record| {
+            if !self.follow_record(lsn, record) && absent.len() < WARMING_PAGES {
+                absent.push(record.page);
+            }
+        });
+        self.warm(&absent);
     }
 
     /// Asks for each record's bucket, page and cell in turn, some records ahead of applying it.
     #[inline]
-    fn pipeline(&self, records: &[Record<'_>], apply: impl Fn(Record<'_>)) {
+    fn pipeline(&self, records: &[Record<'_>], mut apply: impl FnMut(Record<'_>)) {
         for records in records.chunks(APPLY_STRIDE) {
             records.iter().for_each(|record| self.expect(record.page));
             let mut cached = [false; APPLY_STRIDE];
@@ -242,15 +250,14 @@ impl Cache {
         Ok(())
     }
 
+    /// False if the page is neither cached nor on its way.
     #[inline]
-    fn follow_record(&self, lsn: Lsn, record: Record<'_>) {
+    fn follow_record(&self, lsn: Lsn, record: Record<'_>) -> bool {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
             // Free room is better used to be warm for readers, and for taking over.
-            if starts_afresh(record.change) && self.has_room() && !self.is_closed() {
-                _ = self.add_afresh(&mut bucket, lsn, record);
-            }
-            return;
+            let wanted = starts_afresh(record.change) && self.has_room() && !self.is_closed();
+            return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
         match &mut entry.state {
             State::Loading(load) => load.missed.push((lsn, record.change.to_vec())),
@@ -261,6 +268,7 @@ impl Cache {
                 }
             }
         }
+        true
     }
 
     pub fn forget(&self, id: PageId) {

@@ -41,6 +41,18 @@ async fn rivals_end_with_one_writer_and_its_cache_is_warm() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_nobody_reads_from_still_gathers_the_pages_that_the_writer_changes() {
+    let cluster = Cluster::up("--replicas 0 --groups 40").await;
+    let load = cluster.pay("--riders 200000").await;
+    cluster.run("add replica").await;
+    let status = cluster.until_healthy().await;
+    let (writer, replica) = (status.writer(), status.with_role("replica")[0]);
+    let share = async || metric(replica, "cache_bytes").await / metric(writer, "cache_bytes").await;
+    until("it has most of the writer's pages", async || (share().await > 0.8).then_some(())).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins() {
     let cluster = Cluster::up("").await;
     let load = cluster.pay("").await;
