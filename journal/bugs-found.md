@@ -7,6 +7,10 @@ Each test failed before its mend.
 |---|---|---|
 | **A deposed writer acknowledged a commit.** One that changed no byte of the writer's pages, such as setting a row to the value that it had there, made no batch, and so needed neither a quorum nor the lease. The successor's different value stood. No workload ever wrote the same value twice. | Every round logs a batch. | `a_deposed_writer_does_not_acknowledge_a_commit_that_changes_none_of_its_pages` |
 | **Metadata restored from a backup lost commits**, if the backup was of the same epoch and from before a change of membership. Nodes that had given their segments up voted, and the true voters were told to delete theirs. | A node that has seen a later layout does not start, report or take an assignment. The storage tests' scripted holder assigned from layouts that it never recorded, and now records a high version. | `metadata_restored_from_before_a_change_of_membership_is_not_recovered_from` |
+| **`REPEATABLE READ` missed a write of the same value**, so touching a row, PostgreSQL's advice against write skew, did not stop it. The leaf's LSN did not move. The test for this passed only because it also wrote a neighbour. | Such a write logs an empty change. | `a_write_of_the_same_value_conflicts_even_if_nothing_else_touches_its_page` |
+| A replica would follow any writer at its writer's address, even another volume's. | A probe names the claim. | `a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address` |
+| A journal write that a full disk refused could be stored whole. If the frame then grew and went to the start of the ring, replay took the stale one, and lost acknowledged slices without lowering its position. | The start of the ring wins. | `a_refused_write_that_was_stored_whole_does_not_hide_the_frame_that_replaced_it` |
+| Leaves logged ahead of large commits had no weight, so many loads on a stalled fleet broke R3. | They are weighed and admitted like commits. | `leaves_that_are_logged_ahead_of_their_commits_count_towards_the_bound` |
 | A session outlived its advisory lock. After a failover its queries went on working on the old writer, now a replica, while the new one granted the lock to another. | Its next transaction ends the connection. | `a_session_that_loses_an_advisory_lock_in_a_failover_is_ended` |
 | A node that was removed and at once started again counted its boots from one, and the writer ignored it for good as a late echo. | An unknown name's boots start above all earlier ones. | `a_node_that_is_removed_and_at_once_started_again_is_used_again` |
 

@@ -27,8 +27,11 @@ pub const FLOOR_LEASE: Duration = Duration::from_secs(10);
 const MAX_PROBES: usize = 32;
 
 /// Subscribes, renews the lease on the floor, and asks for proof of freshness (R10).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
+    /// The nonce of the claim whose holder is meant. Its address may have passed to another
+    /// volume's writer, whose log the replica would take for its own.
+    pub claim: u64,
     /// Drawn afresh whenever a node begins to follow, so that it believes no answer to another.
     pub reader: u64,
     pub name: String,

@@ -48,6 +48,7 @@ enum Input {
 /// The epoch's holder, as far as we know.
 struct Leader {
     epoch: Epoch,
+    claim: u64,
     link: Link,
     suspicion: Suspicion,
 }
@@ -190,7 +191,8 @@ impl Follower<'_> {
             }
         };
         let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
-        self.leader = Some(Leader { epoch, link, suspicion: Suspicion::new(now) });
+        self.leader =
+            Some(Leader { epoch, claim: holder.nonce, link, suspicion: Suspicion::new(now) });
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             self.node.announce(format!("following {} in epoch {}", holder.name, epoch.0));
@@ -202,6 +204,7 @@ impl Follower<'_> {
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
         let probe = Probe {
+            claim: leader.claim,
             reader: self.reader,
             name: self.node.config.name.clone(),
             sent: now,

@@ -207,6 +207,9 @@ impl Holding<'_> {
                     self.holder.handle_reply(now, reply);
                 }
             }
+            Input::Probe(link, probe) if probe.claim != self.holder.state().holder.nonce => {
+                link.send(codec::encode(&Notice::NotHolder));
+            }
             Input::Probe(link, probe) => match &self.publisher {
                 Some(publisher) => {
                     publisher.send(publisher::Input::Probe {

@@ -197,12 +197,13 @@ impl Writer {
         commit: Box<Commit>,
         validate: impl FnOnce() -> Result<()>,
     ) -> Result<u64> {
-        self.order_with(commit, |_| validate())
+        self.order_with(commit, 0, |_| validate())
     }
 
     /// Orders a task, together with some writes.
     pub fn order_task(self: &Arc<Self>, task: Task, writes: Writes) -> Result<u64> {
-        self.order_with(Commit::new(writes), |pending| {
+        let bytes = if let Task::Prebuild { leaves, .. } = &task { leaves.bytes() } else { 0 };
+        self.order_with(Commit::new(writes), bytes, |pending| {
             pending.tasks.push(task);
             Ok(())
         })
@@ -212,11 +213,12 @@ impl Writer {
     fn order_with(
         self: &Arc<Self>,
         commit: Box<Commit>,
+        task_bytes: usize,
         first: impl FnOnce(&mut Pending) -> Result<()>,
     ) -> Result<u64> {
         let bytes = size_of::<Commit>() + commit.writes.memory();
         let writes = commit.writes.all().len();
-        let weight = (1 + writes + bytes / BYTES_PER_WEIGHT) as u64;
+        let weight = (1 + writes + (bytes + task_bytes) / BYTES_PER_WEIGHT) as u64;
         let (large, changes_catalog) = (commit.large.is_some(), commit.changes_catalog);
 
         let mut order = self.order.lock();

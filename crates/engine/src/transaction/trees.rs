@@ -107,6 +107,7 @@ impl Transaction {
                 let leaves = graft.pack(&mut rest, PREBUILD_LEAVES, row);
                 self.pause().await?;
                 handle.wait_for_durable(in_flight[0]).await?;
+                handle.admit().await?;
                 let task = Task::Prebuild { leaves, pages: graft.pages.clone() };
                 in_flight[0] = handle.writer.order_task(task, Writes::default())?;
                 in_flight.rotate_left(1);

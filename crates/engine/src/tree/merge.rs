@@ -322,7 +322,12 @@ impl<'a> Merger<'a> {
                     if page.tree() == NO_TREE {
                         change.format(place.tree.0, 0);
                     }
+                    let start = change.0.len();
                     write_edits(page, edits, &mut change);
+                    // Old snapshots take a leaf's LSN to cover writes of the same value too.
+                    if change.0.len() == start {
+                        change.splice(edits[0].slot.into(), 0..0, &[]);
+                    }
                 });
             }
             None

@@ -103,6 +103,26 @@ async fn commits_beyond_the_bound_are_refused_before_they_are_ordered() {
 }
 
 #[tokio::test]
+async fn leaves_that_are_logged_ahead_of_their_commits_count_towards_the_bound() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    volume.set_stalled(true);
+    for load in 0u32.. {
+        let (mut transaction, logged) = (begin(&writer), writer.stats().log_bytes);
+        assert!(logged < 64 << 20, "the log in flight is not bounded");
+        for row in load << 11..(load + 1) << 11 {
+            transaction.put(tree, &row.to_be_bytes(), &[row as u8; 400]).await.unwrap();
+        }
+        let commit = tokio::spawn(transaction.commit());
+        eventually(|| commit.is_finished() || writer.stats().log_bytes > logged + 400_000).await;
+        if commit.is_finished() {
+            return assert_eq!(commit.await.unwrap().err(), Some(Error::Overloaded));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_counter_never_repeats_a_value_after_a_failover() {
     let volume = MemoryVolume::new();
     let mut last = 0;

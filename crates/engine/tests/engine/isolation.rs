@@ -49,6 +49,19 @@ async fn an_update_is_never_lost_even_to_a_write_of_the_same_value() {
 }
 
 #[tokio::test]
+async fn a_write_of_the_same_value_conflicts_even_if_nothing_else_touches_its_page() {
+    for level in [RepeatableRead, Serializable] {
+        let (engine, tree, [mut late, _]) = pair(level).await;
+        get(&mut late, tree, "a").await.unwrap();
+        put(&engine, tree, "a", "0").await;
+        // Lets the commit leave the overlay.
+        tree_with(&engine, &[]).await;
+        let locked = late.lock_row(tree, b"a", RowLock::Update, Wait::No).await;
+        assert_eq!(locked, Err(Error::ConcurrentUpdate));
+    }
+}
+
+#[tokio::test]
 async fn only_serializable_refuses_write_skew() {
     for (level, by_scan) in LEVELS.into_iter().flat_map(|level| [(level, false), (level, true)]) {
         let (_engine, tree, mut both) = pair(level).await;

@@ -17,6 +17,7 @@ use crate::{at, layout};
 fn probe(millis: u64, applied: u64) -> Probe {
     let (applied, map) = (Some(Lsn(applied)), MapVersion::default());
     Probe {
+        claim: 0,
         reader: 1,
         name: "db-2".to_owned(),
         sent: at(millis),

@@ -1,10 +1,15 @@
 //! Who is the writer, and what replicas may show meanwhile (P3, P4).
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_engine::{Error, Isolation, TreeId};
+use ledgerline_host::Link;
 use ledgerline_log::Epoch;
 use ledgerline_log::port::ReadError;
+use ledgerline_protocol::codec;
+use ledgerline_protocol::feed::{Notice, Probe};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::wire::Message;
@@ -263,5 +268,21 @@ fn a_deposed_writer_does_not_acknowledge_a_commit_that_changes_none_of_its_pages
         stage.always("the reply waits", SECOND, || reopening.check().is_none()).await;
         stage.set_partition(std::slice::from_ref(&old), false);
         assert_eq!(reopening.wait().await, Err(Error::OutcomeUnknown));
+    });
+}
+
+#[test]
+fn a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address() {
+    play_times(1, six_nodes, async |stage| {
+        // To this writer, such a replica is one that expects another claim.
+        let holder = stage.recorded().unwrap().holder.clone();
+        for (claim, is_fed) in [(holder.nonce, true), (!holder.nonce, false)] {
+            let (sender, mut notices) = tokio::sync::mpsc::unbounded_channel();
+            let inbox = move |_: &Link, frame: Bytes| _ = sender.send(frame);
+            let link = stage.bystander_host.network.dial(&holder.address, Arc::new(inbox));
+            link.send(codec::encode(&Probe { claim, reader: claim, ..Probe::default() }));
+            let first: Notice = codec::decode(&notices.recv().await.unwrap()).unwrap();
+            assert_eq!(first != Notice::NotHolder, is_fed);
+        }
     });
 }

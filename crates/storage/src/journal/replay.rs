@@ -29,6 +29,8 @@ struct Reader<'a> {
     /// The part of the file that belongs to the ring.
     size: u64,
     identity: &'a Identity,
+    /// That of the frame at the start of the file.
+    first_position: Option<u64>,
     bytes: Vec<u8>,
 }
 
@@ -45,7 +47,11 @@ pub async fn replay(
     if from.offset > size || from.position == 0 {
         return Err(LoadError::Damaged(format!("{name} is cut short")));
     }
-    let mut reader = Reader { file: &*file, size, identity, bytes: Vec::new() };
+    let mut reader =
+        Reader { file: &*file, size, identity, first_position: None, bytes: Vec::new() };
+    if reader.read(0, HEADER_BYTES as u64).await? {
+        reader.first_position = Header::decode(identity.id, &reader.bytes).map(|it| it.position);
+    }
     let mut ring = Ring { capacity: identity.journal_bytes, frames: VecDeque::new(), next: from };
     let mut stamp = Stamp::default();
     while let Some((place, header)) = reader.frame(ring.next).await? {
@@ -87,7 +93,10 @@ impl Reader<'_> {
 
     /// Finds the frame, and leaves its body in `bytes`.
     async fn frame(&mut self, next: Place) -> io::Result<Option<(Place, Header)>> {
-        for offset in [next.offset, 0] {
+        // A refused write may have been stored whole. If the frame then grew too large for that
+        // place, the one that was acknowledged is at the start.
+        let wrapped = self.first_position == Some(next.position);
+        for offset in if wrapped { [0, next.offset] } else { [next.offset, 0] } {
             if let Some(header) = self.header(offset, next.position).await?
                 && offset + self.padded(&header) <= self.size
                 && self.read(offset + HEADER_BYTES as u64, header.body_bytes.into()).await?
@@ -120,5 +129,52 @@ impl Reader<'_> {
             }
         }
         Ok(starts.len() > 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::NodeId;
+    use ledgerline_simhost::Sim;
+
+    use super::*;
+
+    const BLOCK: u64 = 512;
+
+    fn frame(disk: NodeId, position: u64, slices: u64) -> Vec<u8> {
+        let mut frame = Frame::default();
+        for lsn in 1..=slices {
+            let (lsn, previous) = (Lsn(lsn), Lsn(lsn - 1));
+            frame.add(SegmentId(0), &Linked { lsn, previous, header: None, records: &[0; 300] });
+        }
+        let body = &frame.bytes[HEADER_BYTES..];
+        let (body_bytes, body_checksum) = (body.len() as u32, crc32c::crc32c(body));
+        let header = Header { position, stamp: Stamp::default(), body_bytes, body_checksum };
+        let mut bytes = [&header.encode(disk), body].concat();
+        bytes.resize(bytes.len().next_multiple_of(BLOCK as usize), 0);
+        bytes
+    }
+
+    #[test]
+    fn a_refused_write_that_was_stored_whole_does_not_hide_the_frame_that_replaced_it() {
+        let sim = Sim::new(0);
+        let (disk, id) = (sim.machine("node").start().disk(), NodeId(1));
+        let (name, zone) = Default::default();
+        let identity =
+            Identity { cluster: 0, name, zone, id, journal_bytes: 8 * BLOCK, journal_block: BLOCK };
+        sim.run(async {
+            // The second try had grown too large for the end of the ring.
+            let last = Place { position: 8, offset: 7 * BLOCK };
+            let file = disk.create(&identity.journal_file()).await.unwrap();
+            file.write_at(last.offset, &frame(id, last.position, 1)).await.unwrap();
+            file.write_at(0, &frame(id, last.position, 3)).await.unwrap();
+            let mut highest = Lsn::ZERO;
+            let visit = |_, slice: Linked<'_>| {
+                highest = slice.lsn;
+                Ok(())
+            };
+            replay(&*disk, &identity, last, visit).await.unwrap();
+            assert_eq!(highest, Lsn(3));
+        });
     }
 }

@@ -39,6 +39,8 @@ const SCHEDULES: &[(&str, &str)] = &[
         a DELETE FROM t WHERE v = 20; a COMMIT"),
     ("write skew", "a SELECT sum(v) FROM t; b SELECT sum(v) FROM t; a UPDATE t SET v = 0 WHERE id = 1;
         b UPDATE t SET v = 0 WHERE id = 2; a COMMIT; b COMMIT"),
+    ("write skew stopped by touching a row", "a SELECT count(*) FROM child; b SELECT count(*) FROM child;
+        a UPDATE t SET v = v WHERE id = 1; a COMMIT; b UPDATE t SET v = v WHERE id = 1; b COMMIT"),
     ("write skew on a predicate", "a SELECT * FROM t WHERE v % 3 = 0; b SELECT * FROM t WHERE v % 3 = 0;
         a INSERT INTO t VALUES (3, 30); b INSERT INTO t VALUES (4, 42); a COMMIT; b COMMIT"),
     ("write skew on absent keys", "a SELECT * FROM t WHERE id = 3; b SELECT * FROM t WHERE id = 4;
