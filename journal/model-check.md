@@ -22,5 +22,8 @@ that scope to 22,483.
 | Two rival recoveries | 22,483 |
 | The same, and each successor writes | 13,998,486 |
 | A seat changes hands, before or during a recovery | 2,731,422 |
+| Two batches, with gaps in two groups | 30,910,013 |
+| A seat changes hands under two rival recoveries | 31,208,221 |
+| A seat changes hands between two batches | 381,895,461 |
 
-None broke a property. **Left out:** rolled-back disks and marks, leases, folding, and liveness.
+The last three, and the one of 14 million, are too long for CI; run them with `--ignored`. None broke a property. **Left out:** rolled-back disks and marks, leases, folding, and liveness.

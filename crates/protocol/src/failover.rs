@@ -27,6 +27,8 @@ const INQUIRE_EVERY: Duration = Duration::from_millis(100);
 /// An answer older than this says nothing of the present.
 const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
+/// The start that a replica of last resort gives the others.
+const DEFERENCE: Duration = Duration::from_millis(500);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
 
@@ -41,10 +43,11 @@ pub struct Suspicion {
     /// For each node: when we asked, and how long it had not heard the holder.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
+    last_resort: bool,
 }
 
 impl Suspicion {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, last_resort: bool) -> Self {
         Self {
             heard: now,
             absent: false,
@@ -52,6 +55,7 @@ impl Suspicion {
             inquired: None,
             answers: BTreeMap::new(),
             guilty_since: None,
+            last_resort,
         }
     }
 
@@ -112,7 +116,9 @@ impl Suspicion {
                 lost_to_holder
             });
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
-        self.guilty_since.is_some_and(|since| silent || now.since(since) > STUCK_EVIDENCE)
+        let evidence = if silent { Duration::ZERO } else { STUCK_EVIDENCE };
+        let deference = if self.last_resort { DEFERENCE } else { Duration::ZERO };
+        self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 
     /// The groups that keep us from claiming, when the holder is gone (P5).

@@ -35,6 +35,8 @@ pub struct Probe {
     /// Drawn afresh whenever a node begins to follow, so that it believes no answer to another.
     pub reader: u64,
     pub name: String,
+    /// Hand over to this replica only if there is no other.
+    pub last_resort: bool,
     /// By the replica's clock. Only echoed.
     pub sent: Instant,
     pub applied: Option<Lsn>,
@@ -93,6 +95,7 @@ impl Map {
 #[derive(Clone, Debug)]
 struct Subscriber {
     name: String,
+    last_resort: bool,
     /// The last batch sent, or `None` if the replica must first be told to skip.
     cursor: Option<Lsn>,
     floor: Lsn,
@@ -142,6 +145,7 @@ impl Feed {
             .map_or(Duration::ZERO, |(at, _)| now.since(*at));
         let subscriber = self.subscribers.entry(probe.reader).or_insert_with(|| Subscriber {
             name: probe.name,
+            last_resort: probe.last_resort,
             cursor: probe.applied,
             floor: self.head,
             lag,
@@ -212,7 +216,7 @@ impl Feed {
         self.subscribers.contains_key(&reader)
     }
 
-    /// The replicas heard from within `recently`, least behind first.
+    /// The replicas heard from within `recently`, best successor first.
     pub fn replicas(&self, now: Instant, recently: Duration) -> Vec<(u64, ReplicaStatus)> {
         let live = self
             .subscribers
@@ -221,7 +225,8 @@ impl Feed {
         let mut replicas: Vec<_> = live
             .map(|(&reader, it)| (reader, ReplicaStatus { name: it.name.clone(), lag: it.lag }))
             .collect();
-        replicas.sort_by_key(|(_, replica)| replica.lag);
+        replicas
+            .sort_by_key(|(reader, replica)| (self.subscribers[reader].last_resort, replica.lag));
         replicas
     }
 }

@@ -280,6 +280,7 @@ impl World {
             advertise: node.address(),
             sql_address: String::new(),
             http_address: None,
+            last_resort: false,
             creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
             fan_out,
             repair,

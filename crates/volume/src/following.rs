@@ -191,8 +191,8 @@ impl Follower<'_> {
             }
         };
         let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
-        self.leader =
-            Some(Leader { epoch, claim: holder.nonce, link, suspicion: Suspicion::new(now) });
+        let suspicion = Suspicion::new(now, self.node.config.last_resort);
+        self.leader = Some(Leader { epoch, claim: holder.nonce, link, suspicion });
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             self.node.announce(format!("following {} in epoch {}", holder.name, epoch.0));
@@ -207,6 +207,7 @@ impl Follower<'_> {
             claim: leader.claim,
             reader: self.reader,
             name: self.node.config.name.clone(),
+            last_resort: self.node.config.last_resort,
             sent: now,
             applied: self.replica.freshness.applied(),
             floor,

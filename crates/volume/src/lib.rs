@@ -39,6 +39,8 @@ pub struct Config {
     /// Only registered, for tools to find.
     pub sql_address: String,
     pub http_address: Option<String>,
+    /// Becomes the writer only if no other replica does: for a machine too small for that.
+    pub last_resort: bool,
     pub creation: Creation,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,

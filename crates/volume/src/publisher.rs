@@ -48,7 +48,7 @@ pub enum Input {
 #[derive(Clone, Default)]
 pub struct Audience {
     pub floor: Lsn,
-    /// Least behind first.
+    /// Best successor first.
     pub replicas: Vec<(u64, ReplicaStatus)>,
 }
 

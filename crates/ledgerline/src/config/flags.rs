@@ -102,6 +102,9 @@ pub struct DbFlags {
     /// For PostgreSQL clients [default: port 5432 on the host of --listen]
     #[arg(long, value_name = "HOST:PORT")]
     sql: Option<Address>,
+    /// Become the writer only if no other replica does
+    #[arg(long)]
+    last_resort: bool,
     /// If there is no volume yet, create it once this many storage nodes have started [default: 6]
     #[arg(long)]
     storage_nodes: Option<usize>,
@@ -199,7 +202,17 @@ impl Cluster {
 impl ListenFlags {
     fn node(self, name: String, role: Role, zone: Option<String>) -> Node {
         let Self { listen, advertise, http } = self;
-        Node { name, role, zone, listen, advertise, http, sql: None, data: None }
+        Node {
+            name,
+            role,
+            zone,
+            listen,
+            advertise,
+            http,
+            sql: None,
+            data: None,
+            last_resort: false,
+        }
     }
 }
 
@@ -223,7 +236,7 @@ impl DbFlags {
         let node = self.listen.node(self.name, Role::Db, Some(self.zone));
         let mut cluster = Cluster { storage_nodes: self.storage_nodes, ..self.cluster.cluster()? };
         self.tuning.apply(&mut cluster);
-        checked(cluster, Node { sql: self.sql, ..node })
+        checked(cluster, Node { sql: self.sql, last_resort: self.last_resort, ..node })
     }
 }
 

@@ -74,6 +74,9 @@ pub struct Node {
     /// By default, port 5432.
     pub sql: Option<Address>,
     pub data: Option<PathBuf>,
+    /// A database node that becomes the writer only if no other does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub last_resort: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

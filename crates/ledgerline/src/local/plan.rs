@@ -158,6 +158,7 @@ pub fn add(
     let port = |offset| last.checked_add(offset).map(Address::loopback).context("out of ports");
     let node = Node {
         zone: (role != Role::Meta).then(|| zone.to_owned()),
+        last_resort: false,
         listen: port(1)?,
         advertise: None,
         http: None,

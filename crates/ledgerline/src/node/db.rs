@@ -188,6 +188,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         advertise: node.advertised().to_string(),
         sql_address: node.public(&node.sql_listen()).to_string(),
         http_address: Some(url),
+        last_resort: node.last_resort,
         creation: Creation {
             groups: cluster.groups.unwrap_or(DEFAULT_GROUPS),
             group_bytes: cluster.group_mb.unwrap_or(DEFAULT_GROUP_MB) << 20,

@@ -20,6 +20,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         claim: 0,
         reader: 1,
         name: "db-2".to_owned(),
+        last_resort: false,
         sent: at(millis),
         applied,
         floor: applied,
@@ -99,7 +100,7 @@ fn the_lease_runs_from_asking_not_from_the_answer() {
 #[test]
 fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_recover() {
     let claims = |answering: u64, silent_millis| {
-        let mut suspicion = Suspicion::new(at(0));
+        let mut suspicion = Suspicion::new(at(0), false);
         for node in 0..answering {
             suspicion.handle_hearing(NodeId(node), at(1500), Duration::from_millis(silent_millis));
         }
@@ -108,4 +109,13 @@ fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_reco
     assert!(claims(3, 1500));
     assert!(!claims(6, 40), "only this replica is cut off");
     assert!(!claims(2, 1500), "P5");
+}
+
+#[test]
+fn a_replica_of_last_resort_gives_the_others_a_start() {
+    let mut suspicion = Suspicion::new(at(0), true);
+    (0..6)
+        .for_each(|node| suspicion.handle_hearing(NodeId(node), at(1500), Duration::from_secs(2)));
+    assert!(!suspicion.should_claim(at(1500), &layout(6, 4)));
+    assert!(suspicion.should_claim(at(2000), &layout(6, 4)));
 }
