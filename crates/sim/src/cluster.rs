@@ -229,7 +229,7 @@ impl World {
         if self.plan.clocks_drift {
             node.set_clock_drift(*rng.pick(&[-MAX_DRIFT_PPM, -100, 0, 100, MAX_DRIFT_PPM]));
         }
-        node.set_cores(1 + rng.below(4));
+        node.set_cores(*rng.pick(&[1, 2, 8, 8]));
         self.nodes.write().push(node.clone());
         self.boot(&node);
         node

@@ -181,6 +181,7 @@ impl Applier {
         if rows < MIN_ROWS_FOR_HELPERS || self.rows_by_tree.len() < 2 {
             return SmallVec::new();
         }
+        tracing::debug!("sharing a round among the lanes");
         self.rows_by_tree.sort_by_key(|&(_, rows)| std::cmp::Reverse(rows));
         // The applier's own lane also hands the batch to the log.
         let mut loads = vec![0; 1 + self.helpers.len()];

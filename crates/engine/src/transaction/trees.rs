@@ -102,6 +102,7 @@ impl Transaction {
 
         let (handle, mut in_flight) = (self.writer()?.clone(), [0; PREBUILDS_IN_FLIGHT]);
         for graft in grafts {
+            tracing::debug!("building leaves ahead of a commit");
             let mut rest = graft.rows.clone();
             while !rest.is_empty() {
                 let leaves = graft.pack(&mut rest, PREBUILD_LEAVES, row);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{BoxFuture, Host, Link};
+use ledgerline_host::{BoxFuture, Host, Instant, Link};
 use ledgerline_protocol::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,62 +17,82 @@ use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
 /// thousand clients' repeats keep a server that has fallen behind from ever catching up.
 const FIRST_REPEAT: Duration = Duration::from_millis(50);
 
-type Waiting = Mutex<FxHashMap<CallId, oneshot::Sender<Answer>>>;
+/// A client whose answers come too late to use sends nothing for a random time, whose bound doubles
+/// up to this. So a server that cannot serve every client within the timeout serves some.
+const LONGEST_SILENCE: Duration = Duration::from_secs(16);
 
 pub struct Client {
     host: Host,
     address: String,
     link: Link,
-    waiting: Arc<Waiting>,
-    patience: Mutex<Duration>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    waiting: FxHashMap<CallId, oneshot::Sender<Answer>>,
+    patience: Duration,
+    silence: Duration,
+    silent_until: Instant,
 }
 
 /// Forgets a call when it ends, however it ends.
-struct Call<'a>(&'a Waiting, CallId);
+struct Call<'a>(&'a Mutex<State>, CallId);
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        self.0.lock().remove(&self.1);
+        self.0.lock().waiting.remove(&self.1);
+    }
+}
+
+impl State {
+    fn handle_reply(&mut self, host: &Host, Reply { id, answer }: Reply) {
+        let now = host.now();
+        if let Some(caller) = self.waiting.remove(&id) {
+            (self.patience, self.silence, self.silent_until) = (FIRST_REPEAT, Duration::ZERO, now);
+            _ = caller.send(answer);
+        } else if self.patience > CALL_TIMEOUT && now >= self.silent_until {
+            let share = host.random() as f64 / u64::MAX as f64;
+            self.silence = (self.silence * 2).clamp(CALL_TIMEOUT, LONGEST_SILENCE);
+            self.silent_until = now + self.silence.mul_f64(0.5 + share / 2.0);
+        }
     }
 }
 
 impl Client {
     /// Connects in the background, so the server need not be up yet.
     pub fn new(host: &Host, address: &str) -> Self {
-        let waiting = Arc::<Waiting>::default();
-        let callers = waiting.clone();
+        let state = Arc::new(Mutex::new(State { patience: FIRST_REPEAT, ..State::default() }));
+        let (shared, clock) = (state.clone(), host.clone());
         let inbox = move |_: &Link, message: Bytes| {
-            if let Ok(Reply { id, answer }) = codec::decode(&message)
-                && let Some(caller) = callers.lock().remove(&id)
-            {
-                _ = caller.send(answer);
+            if let Ok(reply) = codec::decode(&message) {
+                shared.lock().handle_reply(&clock, reply);
             }
         };
         let link = host.network.dial(address, Arc::new(inbox));
-        Self {
-            host: host.clone(),
-            address: address.to_owned(),
-            link,
-            waiting,
-            patience: Mutex::new(FIRST_REPEAT),
-        }
+        Self { host: host.clone(), address: address.to_owned(), link, state }
     }
 
     async fn ask(&self, ask: Ask) -> Answer {
         let id = CallId(self.host.random());
         let (sender, mut receiver) = oneshot::channel();
-        self.waiting.lock().insert(id, sender);
-        let _call = Call(&self.waiting, id);
+        let (mut patience, silent_until) = {
+            let mut state = self.state.lock();
+            state.waiting.insert(id, sender);
+            (state.patience, state.silent_until)
+        };
+        let _call = Call(&self.state, id);
+        if silent_until > self.host.now() {
+            self.host.runtime.sleep_until(silent_until).await;
+        }
         let request = codec::encode(&Request { id, ask });
-        let mut patience = *self.patience.lock();
         loop {
             self.link.send(request.clone());
             if let Some(answer) = self.host.timeout(patience, &mut receiver).await {
-                *self.patience.lock() = FIRST_REPEAT;
                 return answer.unwrap_or(Answer::Forgotten);
             }
             patience = 2 * CALL_TIMEOUT.min(patience);
-            *self.patience.lock() = patience;
+            self.state.lock().patience = patience;
         }
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use ledgerline_meta::embedded::{Client, serve};
 use ledgerline_meta::{Put, Store};
-use ledgerline_simhost::{DiskConditions, FailedSync, Machine, NetConditions, Sim};
+use ledgerline_simhost::{DiskConditions, FailedSync, Machine, NetConditions, Scheduling, Sim};
 
 use crate::contract::{AppendCheck, contract_tests, put};
 
@@ -101,6 +101,21 @@ fn a_silent_server_is_not_buried_in_repeats() {
         sim.run(client.get("key")).unwrap_err();
     }
     assert!(sim.net().messages() < 30);
+}
+
+#[test]
+fn a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time() {
+    let (sim, _, _) = served(1);
+    // Some 700 messages a second.
+    sim.net().set_conditions(NetConditions { backlog: usize::MAX, ..NetConditions::default() });
+    sim.set_scheduling(Scheduling { stall_chance: 0.1, longest_stall: Duration::from_millis(100) });
+    let read = async |_| {
+        let client = client(&sim);
+        for _ in 0..3 {
+            while client.get("key").await.is_err() {}
+        }
+    };
+    assert!(sim.run(sim.timeout(Duration::from_secs(90), join_all((0..1000).map(read)))).is_some());
 }
 
 #[test]

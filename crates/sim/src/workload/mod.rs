@@ -8,6 +8,7 @@ mod lists;
 mod loads;
 mod pages;
 mod rota;
+mod runs;
 mod session;
 mod transfers;
 
@@ -56,6 +57,7 @@ impl Workloads {
             (0.2, Box::new(rota::Rota::draw(rng))),
             (0.2, Box::new(counters::Counters::default())),
             (0.2, Box::new(loads::Loads::draw(rng))),
+            (0.15, Box::new(runs::Runs::default())),
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
