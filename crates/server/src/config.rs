@@ -14,7 +14,7 @@ pub struct Config {
     pub max_connections: usize,
     /// From accept to the end of authentication.
     pub login_timeout: Duration,
-    /// Event loops. Each has a thread, which costs nothing while its connections are idle.
+    /// The most event loops to use. Each has a thread.
     pub threads: usize,
 }
 

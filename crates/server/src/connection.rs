@@ -21,9 +21,10 @@ use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::login::{self, Visitor};
-use crate::loops::{Loop, Odometer};
+use crate::loops::{Odometer, Sitter};
 use crate::outbox::Outbox;
 use crate::requests::{Fields, Frame, Target};
+use crate::seating::Seat;
 use crate::socket::Socket;
 use crate::{Shared, overload};
 
@@ -37,7 +38,7 @@ const LINGER: Duration = Duration::from_secs(1);
 struct Connection<'a> {
     session: Session,
     client: Client<'a>,
-    home: &'a Loop,
+    home: &'a Seat,
     odometer: &'a Odometer,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
@@ -48,7 +49,7 @@ pub async fn serve(
     peer: SocketAddr,
     login: OwnedSemaphorePermit,
     shared: &Arc<Shared>,
-    home: &Arc<Loop>,
+    home: &Arc<Seat>,
 ) {
     let admitted =
         Box::pin(timeout(shared.config.login_timeout, login::admit(stream, peer, shared, home)));
@@ -57,14 +58,15 @@ pub async fn serve(
     let odometer = Arc::new(Odometer::default());
     let connection =
         converse(visitor, Box::new(session), shared.clone(), home.clone(), odometer.clone());
-    shared.loops.run(Box::pin(connection), odometer).await;
+    let (seat, slow_lane) = (home.clone(), shared.loops.slow_lane.clone());
+    Sitter { connection: Box::pin(connection), odometer, seat, slow_lane }.sit();
 }
 
 async fn converse(
     visitor: Visitor,
     session: Box<Session>,
     shared: Arc<Shared>,
-    home: Arc<Loop>,
+    home: Arc<Seat>,
     odometer: Arc<Odometer>,
 ) {
     let backend = session.backend().clone();

@@ -12,6 +12,7 @@ mod outbox;
 mod overload;
 mod replies;
 mod requests;
+mod seating;
 mod socket;
 mod stats;
 
@@ -96,7 +97,7 @@ impl Server {
             backend.interrupt(Interrupt::Terminate);
         }
         let closed = async {
-            while self.shared.loops.connections() > 0 {
+            while self.shared.loops.seating.connections() > 0 {
                 tokio::time::sleep(SHUTDOWN_POLL).await;
             }
         };
@@ -106,8 +107,9 @@ impl Server {
 
 impl Shared {
     fn stats(&self) -> Stats {
-        let mut stats = Stats { connections: self.node.connections() as u64, ..Stats::default() };
-        self.loops.each.iter().for_each(|each| each.counters.add_to(&mut stats));
+        let (connections, loops) = (self.node.connections() as u64, self.loops.seating.width());
+        let mut stats = Stats { connections, loops_in_use: loops as u64, ..Stats::default() };
+        self.loops.seating.loops.iter().for_each(|each| each.counters.add_to(&mut stats));
         stats
     }
 

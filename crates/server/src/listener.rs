@@ -43,7 +43,7 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
-        let (seat, shared) = (shared.loops.seat(), shared.clone());
+        let (seat, shared) = (shared.loops.seating.seat_for_login(), shared.clone());
         seat.handle.clone().spawn(async move {
             let tuned = stream
                 .set_nodelay(true)

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::{Buf, BytesMut};
@@ -17,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::loops::Loop;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
+use crate::seating::{Seat, SeatedStream};
 use crate::socket::Stream;
 use crate::{Shared, Tls};
 
@@ -84,12 +86,12 @@ pub async fn admit(
     stream: TcpStream,
     peer: SocketAddr,
     shared: &Shared,
-    home: &Loop,
+    home: &Arc<Seat>,
 ) -> Option<(Visitor, Session)> {
     let mut first = [0];
     stream.peek(&mut first).await.ok()?;
     let mut visitor = Visitor {
-        stream: Box::new(stream),
+        stream: Box::new(SeatedStream::new(stream, home.clone())),
         input: BytesMut::new(),
         replies: Replies::default(),
         is_secure: false,

@@ -2,15 +2,15 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::seating::{Seat, Seating};
 use crate::stats::Counters;
 
 /// A request that has had this much of its loop's time moves to the slow lane. It takes several
@@ -23,18 +23,14 @@ const STACK_BYTES: usize = 16 << 20;
 pub struct Threads(Vec<Runtime>);
 
 pub struct Loops {
-    pub each: Vec<Arc<Loop>>,
+    pub seating: Arc<Seating>,
     pub slow_lane: Handle,
 }
 
 pub struct Loop {
     pub handle: Handle,
     pub counters: Counters,
-    connections: AtomicUsize,
 }
-
-/// One connection's place on a loop.
-pub struct Seat(Arc<Loop>);
 
 /// Counts a connection's finished requests, for whoever polls it.
 #[derive(Default)]
@@ -59,59 +55,66 @@ pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
     let mut each = Vec::new();
     for _ in 0..count {
         let handle = spawn("sql", 1)?;
-        each.push(Arc::new(Loop {
-            handle,
-            counters: Counters::default(),
-            connections: AtomicUsize::new(0),
-        }));
+        each.push(Loop { handle, counters: Counters::default() });
     }
-    Ok((threads, Loops { each, slow_lane }))
+    let seating = Seating::new(each);
+    slow_lane.spawn(seating.clone().govern());
+    Ok((threads, Loops { seating, slow_lane }))
 }
 
-impl Loops {
-    /// On the loop with the fewest connections.
-    pub fn seat(&self) -> Seat {
-        let emptiest = self.each.iter().min_by_key(|each| each.connections.load(Relaxed));
-        let emptiest = emptiest.expect("there is at least one loop");
-        emptiest.connections.fetch_add(1, Relaxed);
-        Seat(emptiest.clone())
-    }
+/// A connection, with what it takes to poll it in the right place.
+pub struct Sitter {
+    pub connection: BoxFuture<'static, ()>,
+    pub odometer: Arc<Odometer>,
+    pub seat: Arc<Seat>,
+    pub slow_lane: Handle,
+}
 
-    pub fn connections(&self) -> usize {
-        self.each.iter().map(|each| each.connections.load(Relaxed)).sum()
-    }
+enum Leave {
+    Closed,
+    Moved,
+    Slow,
+}
 
-    /// Polls a connection here, but lends it to the slow lane for the rest of any long request.
-    /// Its socket stays with this loop, which goes on passing it readiness.
-    pub async fn run(&self, mut connection: BoxFuture<'static, ()>, odometer: Arc<Odometer>) {
-        loop {
-            let (mut request, mut spent) = (odometer.read(), Duration::ZERO);
-            let is_long = poll_fn(|task| {
-                let started = Instant::now();
-                if connection.as_mut().poll(task).is_ready() {
-                    return Poll::Ready(false);
-                }
-                let same = std::mem::replace(&mut request, odometer.read()) == request;
-                spent = if same {
-                    spent + started.elapsed().min(LONG_REQUEST / 3)
-                } else {
-                    Duration::ZERO
-                };
-                if spent > LONG_REQUEST { Poll::Ready(true) } else { Poll::Pending }
-            });
-            if !is_long.await {
-                return;
+impl Sitter {
+    /// Runs the connection on its seat's loop, but lends it to the slow lane for the rest of any
+    /// long request. Its socket stays with the loop, which goes on passing it readiness.
+    pub fn sit(mut self) {
+        self.seat.handle.clone().spawn(async move {
+            match self.run_on_loop().await {
+                Leave::Closed => {}
+                Leave::Moved => self.sit(),
+                Leave::Slow => _ = self.slow_lane.clone().spawn(self.finish_request()),
             }
-            let odometer = odometer.clone();
-            let lent = self.slow_lane.spawn(async move {
-                let finishing = poll_fn(|task| match connection.as_mut().poll(task) {
-                    Poll::Pending if odometer.read() == request => Poll::Pending,
-                    polled => Poll::Ready(polled.is_pending()),
-                });
-                finishing.await.then_some(connection)
-            });
-            let Ok(Some(returned)) = lent.await else { return };
-            connection = returned;
+        });
+    }
+
+    async fn run_on_loop(&mut self) -> Leave {
+        let (mut request, mut spent) = (self.odometer.read(), Duration::ZERO);
+        poll_fn(|task| {
+            if self.seat.moves() {
+                return Poll::Ready(Leave::Moved);
+            }
+            let started = Instant::now();
+            if self.connection.as_mut().poll(task).is_ready() {
+                return Poll::Ready(Leave::Closed);
+            }
+            let same = std::mem::replace(&mut request, self.odometer.read()) == request;
+            spent =
+                if same { spent + started.elapsed().min(LONG_REQUEST / 3) } else { Duration::ZERO };
+            if spent > LONG_REQUEST { Poll::Ready(Leave::Slow) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    async fn finish_request(mut self) {
+        let request = self.odometer.read();
+        let finishing = poll_fn(|task| match self.connection.as_mut().poll(task) {
+            Poll::Pending if self.odometer.read() == request => Poll::Pending,
+            polled => Poll::Ready(polled.is_pending()),
+        });
+        if finishing.await {
+            self.sit();
         }
     }
 }
@@ -125,20 +128,6 @@ impl Odometer {
     #[inline]
     pub fn read(&self) -> u32 {
         self.0.load(Relaxed)
-    }
-}
-
-impl Deref for Seat {
-    type Target = Arc<Loop>;
-
-    fn deref(&self) -> &Arc<Loop> {
-        &self.0
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.0.connections.fetch_sub(1, Relaxed);
     }
 }
 

@@ -13,7 +13,7 @@ use ledgerline_sql::session::{Backend, Clearance, Interrupt};
 use ledgerline_value::{Result, SqlError, error};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::loops::Loop;
+use crate::seating::Seat;
 use crate::replies::Replies;
 
 /// A connection that holds this much runs no further request. It is some 1,500 short replies.
@@ -36,7 +36,7 @@ pub struct Outbox {
     /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
     is_sealed: bool,
     backend: Arc<Backend>,
-    home: Arc<Loop>,
+    home: Arc<Seat>,
 }
 
 struct Hold {
@@ -47,7 +47,7 @@ struct Hold {
 }
 
 impl Outbox {
-    pub fn new(backend: Arc<Backend>, home: Arc<Loop>) -> Self {
+    pub fn new(backend: Arc<Backend>, home: Arc<Seat>) -> Self {
         let (bytes, holds) = (Vec::new(), VecDeque::new());
         Self {
             bytes,

@@ -12,11 +12,12 @@ pub const WAIT_BOUNDS_MICROS: [u64; 20] = [
     50_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 10_000_000,
 ];
 
-/// Totals since the server started, except `connections`.
+/// Totals since the server started, except the first two.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
     /// Open now.
     pub connections: u64,
+    pub loops_in_use: u64,
     pub failed_logins: u64,
     pub statements: u64,
     /// Transactions that wrote, and were acknowledged.
@@ -70,6 +71,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         shared.node.engine.host().metrics.sampled(name, help, value);
     };
     sample("connections", "Open client connections", |stats| stats.connections);
+    sample("event_loops", "Event loops that the load needs", |stats| stats.loops_in_use);
     sample("failed_logins", "Logins refused for a wrong password", |stats| stats.failed_logins);
     sample("statements", "Query strings and portals run", |stats| stats.statements);
     sample("statement_errors", "Errors sent to clients", |stats| stats.errors);

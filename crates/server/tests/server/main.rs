@@ -9,3 +9,4 @@ mod node;
 mod raw;
 mod roles;
 mod scripts;
+mod seating;

@@ -1,0 +1,232 @@
+//! Which event loop a connection sits on. Only as many loops are used as the load needs.
+//!
+//! A loop that is woken for a single request, on a core that has since run something else, takes
+//! several times as long over it as a busy one. So a light load is packed onto few loops.
+
+use std::io;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::loops::Loop;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(40);
+/// More loops are used once those in use are this busy, on average.
+const CROWDED: f64 = 0.6;
+/// Fewer are used if they would have been no busier than this...
+const COMFORTABLE: f64 = 0.35;
+/// ...over this many reviews. Every change moves every active connection.
+const CALM_REVIEWS: u32 = 25;
+
+pub struct Seating {
+    pub loops: Vec<Loop>,
+    /// How many of the first loops take connections.
+    width: AtomicUsize,
+    /// Rises when the width changes. A connection then takes a new seat the next time that it runs,
+    /// so the active ones are spread evenly however many are idle.
+    plan: AtomicU32,
+    turn: AtomicUsize,
+    connections: AtomicUsize,
+}
+
+/// One connection's place. Only that connection's task changes it.
+pub struct Seat {
+    seating: Arc<Seating>,
+    index: AtomicUsize,
+    plan: AtomicU32,
+}
+
+impl Seating {
+    pub fn new(loops: Vec<Loop>) -> Arc<Self> {
+        let (width, plan) = (AtomicUsize::new(1), AtomicU32::new(1));
+        let (turn, connections) = Default::default();
+        Arc::new(Self { loops, width, plan, turn, connections })
+    }
+
+    /// Logins are costly and come in crowds, so they are spread over all the loops.
+    pub fn seat_for_login(self: &Arc<Self>) -> Arc<Seat> {
+        let index = self.connections.fetch_add(1, Relaxed) % self.loops.len();
+        Arc::new(Seat { seating: self.clone(), index: index.into(), plan: AtomicU32::new(0) })
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.load(Relaxed)
+    }
+
+    pub fn width(&self) -> usize {
+        self.width.load(Relaxed)
+    }
+
+    /// Keeps the width in line with the load.
+    pub async fn govern(self: Arc<Self>) {
+        let busy = || -> Duration {
+            self.loops.iter().map(|it| it.handle.metrics().worker_total_busy_duration(0)).sum()
+        };
+        let mut governor = Governor::new(self.loops.len());
+        loop {
+            let (started, before) = (Instant::now(), busy());
+            tokio::time::sleep(REVIEW_EVERY).await;
+            let width = governor.review((busy() - before).div_duration_f64(started.elapsed()));
+            if self.width.swap(width, Relaxed) != width {
+                self.plan.fetch_add(1, Relaxed);
+            }
+        }
+    }
+}
+
+struct Governor {
+    most: usize,
+    width: usize,
+    /// Since the width was last in question: how many reviews, and the sum of their loads.
+    reviews: u32,
+    loads: f64,
+}
+
+impl Governor {
+    fn new(most: usize) -> Self {
+        Self { most, width: 1, reviews: 0, loads: 0.0 }
+    }
+
+    /// Takes how many loops' worth of work there has just been, and gives the width.
+    fn review(&mut self, load: f64) -> usize {
+        let enough = |load: f64| ((load / COMFORTABLE).ceil() as usize).clamp(1, self.most);
+        (self.reviews, self.loads) = (self.reviews + 1, self.loads + load);
+        if load > CROWDED * self.width as f64 {
+            self.width = enough(load);
+        } else if self.reviews == CALM_REVIEWS {
+            self.width = self.width.min(enough(self.loads / f64::from(self.reviews)));
+        } else {
+            return self.width;
+        }
+        (self.reviews, self.loads) = (0, 0.0);
+        self.width
+    }
+}
+
+impl Seat {
+    /// Takes a new place if the plan has changed. Says whether that is on another loop.
+    #[inline]
+    pub fn moves(&self) -> bool {
+        let plan = self.seating.plan.load(Relaxed);
+        if self.plan.load(Relaxed) == plan {
+            return false;
+        }
+        self.plan.store(plan, Relaxed);
+        let index = self.seating.turn.fetch_add(1, Relaxed) % self.seating.width();
+        self.index.swap(index, Relaxed) != index
+    }
+}
+
+impl Deref for Seat {
+    type Target = Loop;
+
+    #[inline]
+    fn deref(&self) -> &Loop {
+        &self.seating.loops[self.index.load(Relaxed)]
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.seating.connections.fetch_sub(1, Relaxed);
+    }
+}
+
+/// A socket that is watched by whichever loop its connection sits on.
+///
+/// Moving it forgets who waited for it. That loses nothing: a seat changes only between polls of
+/// the connection's one task, and each poll asks again for all that it waits for.
+pub struct SeatedStream {
+    /// `None` after a failed move.
+    stream: Option<TcpStream>,
+    watcher: usize,
+    seat: Arc<Seat>,
+}
+
+impl SeatedStream {
+    /// `stream` is watched by the seat's present loop.
+    pub fn new(stream: TcpStream, seat: Arc<Seat>) -> Self {
+        Self { stream: Some(stream), watcher: seat.index.load(Relaxed), seat }
+    }
+
+    #[inline]
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        let index = self.seat.index.load(Relaxed);
+        if std::mem::replace(&mut self.watcher, index) != index
+            && let Some(stream) = self.stream.take()
+        {
+            let _inside = self.seat.handle.enter();
+            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+        }
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for SeatedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        task: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(task, buffer)
+    }
+}
+
+impl AsyncWrite for SeatedStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        task: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(task, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        task: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(task, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The widths chosen while `demand` loops' worth of work is offered.
+    fn widths(governor: &mut Governor, demand: f64, reviews: u32) -> Vec<usize> {
+        let review = |_| governor.review(demand.min(governor.width as f64));
+        let mut widths: Vec<_> = (0..reviews).map(review).collect();
+        widths.dedup();
+        widths
+    }
+
+    #[test]
+    fn the_width_rises_at_once_falls_at_leisure_and_holds_under_a_steady_load() {
+        let mut governor = Governor::new(16);
+        assert_eq!(widths(&mut governor, 0.3, 100), [1]);
+        assert_eq!(widths(&mut governor, 12.0, 3), [3, 9, 16]);
+        assert_eq!(widths(&mut governor, 1.0, CALM_REVIEWS - 1), [16]);
+        assert_eq!(widths(&mut governor, 1.0, 100), [3]);
+        assert_eq!(widths(&mut governor, 1.5, 100), [3]);
+    }
+}
