@@ -22,6 +22,15 @@ pub trait Route: Send + Sync {
     /// Queues a message without waiting. False if it was dropped: the link's bounded queue is
     /// full, or the peer is known to be unreachable.
     fn send(&self, message: Bytes) -> bool;
+    /// Like `send`, for small messages that come in floods: it leaves the writing to the link, which
+    /// takes all that have gathered in one system call.
+    fn send_soon(&self, message: Bytes) -> bool {
+        self.send(message)
+    }
+    /// Sends each, in as few system calls as possible.
+    fn send_all(&self, messages: &mut Vec<Bytes>) {
+        messages.drain(..).for_each(|message| _ = self.send(message));
+    }
     /// Bytes accepted and not yet handed to the network.
     fn queued_bytes(&self) -> usize;
     /// True while the connection is known to be closed or refused. A hint: silence leaves it false.

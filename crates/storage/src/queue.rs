@@ -6,6 +6,10 @@ use std::pin::pin;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+/// Where several tasks take from one queue, another is woken for each so many items that wait.
+/// Waking a thread costs as much as serving a page from memory.
+const ITEMS_PER_WAKE: usize = 8;
+
 pub struct Queue<T> {
     inner: Mutex<Inner<T>>,
     arrival: Notify,
@@ -33,8 +37,11 @@ impl<T> Queue<T> {
         }
         inner.weight += weight;
         inner.items.push_back((item, weight));
+        let waiting = inner.items.len();
         drop(inner);
-        self.arrival.notify_one();
+        if waiting % ITEMS_PER_WAKE == 1 {
+            self.arrival.notify_one();
+        }
         Ok(())
     }
 

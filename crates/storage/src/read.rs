@@ -1,6 +1,7 @@
 //! Page reads (R6), and the list of pages that a stretch of the log changed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::Link;
@@ -16,6 +17,9 @@ use crate::tail;
 
 /// More than this would wait longer than it takes to ask another copy.
 const MAX_QUERIES: usize = 4096;
+/// Bound how long an answer waits for others to be sent with.
+const MAX_RUN: usize = 7;
+const MAX_RUN_TIME: Duration = Duration::from_micros(200);
 /// A page that took this many times the records that make a fold is remembered, so that the next
 /// read of a page which changes in every batch starts from there.
 const COSTLY_FOLDS: usize = 2;
@@ -71,26 +75,52 @@ struct Reader {
 pub async fn serve(store: Arc<Store>, remembered: Arc<Remembered>) {
     let (rebuilder, recent) = Default::default();
     let mut reader = Reader { store: store.clone(), remembered, rebuilder, recent };
-    while let Some(query) = store.queries.pop().await {
-        match query {
+    let (mut next, mut replies) = (None, Vec::new());
+    while let Some(query) = if next.is_some() { next } else { store.queries.pop().await } {
+        next = match query {
             Query::Page(link, read) => {
-                let started = store.host.now();
-                let page = reader.read(read).await;
-                match page {
-                    Ok(_) => store.metrics.reads.observe(store.host.now().since(started)),
-                    Err(_) => _ = store.metrics.reads_refused.inc(),
-                }
-                store.reply(&link, Answer::Page { id: read.id, page });
+                let next = reader.answer_run(&link, read, &mut replies).await;
+                link.send_all(&mut replies);
+                next
             }
             Query::Changes(link, list) => {
                 let groups = reader.list(&list).await;
                 store.reply(&link, Answer::Changes { id: list.id, groups });
+                None
             }
-        }
+        };
     }
 }
 
 impl Reader {
+    /// Answers `read` and those from the same link that are queued right behind it, so that they
+    /// share a system call. Gives the query that ended the run, if it took one.
+    async fn answer_run(
+        &mut self,
+        link: &Link,
+        mut read: ReadPage,
+        replies: &mut Vec<Bytes>,
+    ) -> Option<Query> {
+        let began = self.store.host.now();
+        let mut started = began;
+        loop {
+            let page = self.read(read).await;
+            let (store, now) = (&self.store, self.store.host.now());
+            match page {
+                Ok(_) => store.metrics.reads.observe(now.since(started)),
+                Err(_) => _ = store.metrics.reads_refused.inc(),
+            }
+            replies.push(store.encode_reply(Answer::Page { id: read.id, page }));
+            if replies.len() == MAX_RUN || now.since(began) > MAX_RUN_TIME {
+                return None;
+            }
+            match store.queries.try_pop()? {
+                Query::Page(from, next) if Arc::ptr_eq(&from, link) => (read, started) = (next, now),
+                other => return Some(other),
+            }
+        }
+    }
+
     async fn read(&mut self, read: ReadPage) -> Result<Bytes, Refusal> {
         let ReadPage { group, page, upto, .. } = read;
         let segment = self.store.segment(group).ok_or(Refusal::TryAnother)?;

@@ -145,9 +145,13 @@ impl Store {
         self.segments.lock().get(&group).cloned()
     }
 
-    /// The view is read after the answer was made, so it is never older than what the answer holds.
     pub fn reply(&self, link: &Link, body: Answer) {
-        link.send(codec::encode(&Reply { from: self.identity.id, view: self.view(), body }));
+        link.send(self.encode_reply(body));
+    }
+
+    /// The view is read after the answer was made, so it is never older than what the answer holds.
+    pub fn encode_reply(&self, body: Answer) -> bytes::Bytes {
+        codec::encode(&Reply { from: self.identity.id, view: self.view(), body })
     }
 
     pub fn manifest_generation(&self) -> u64 {

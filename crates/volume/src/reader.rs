@@ -127,7 +127,7 @@ impl Reader {
     /// False if the request surely did not go.
     pub fn ask(&self, map: &Map, to: NodeId, body: Ask) -> bool {
         let link = self.0.state.lock().links.get(&map.layout, to).cloned();
-        link.is_some_and(|link| link.send(request(map, to, body)))
+        link.is_some_and(|link| link.send_soon(request(map, to, body)))
     }
 
     fn handle_reply(&self, link: &Link, Reply { from, body, .. }: Reply) {

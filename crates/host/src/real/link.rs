@@ -86,31 +86,51 @@ struct Outbox {
     backlogged: bool,
 }
 
-impl Route for Handle {
-    fn send(&self, message: Bytes) -> bool {
+impl Handle {
+    /// Queues the messages, and writes them too if `directly`. False if any was dropped.
+    #[inline]
+    fn submit(&self, messages: impl Iterator<Item = Bytes>, directly: bool) -> bool {
         let channel = &self.0;
         if self.is_broken() {
             return false;
         }
-        if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes() >= MAX_QUEUED_BYTES {
-            channel.traffic.dropped.inc();
-            return false;
+        let (mut outbox, mut all_taken) = (None, true);
+        for message in messages {
+            if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes() >= MAX_QUEUED_BYTES {
+                channel.traffic.dropped.inc();
+                all_taken = false;
+                continue;
+            }
+            let (header, size) = (frame::header(&message), HEADER_BYTES + message.len());
+            channel.traffic.messages_sent.inc();
+            channel.traffic.bytes_sent.inc_by(size as u64);
+            let outbox = outbox.get_or_insert_with(|| channel.outbox.lock());
+            channel.queued_bytes.fetch_add(size, Relaxed);
+            outbox.frames.push_back((header, message));
         }
-        let (header, size) = (frame::header(&message), HEADER_BYTES + message.len());
-        channel.traffic.messages_sent.inc();
-        channel.traffic.bytes_sent.inc_by(size as u64);
+        if let Some(mut outbox) = outbox.filter(|outbox| !outbox.backlogged) {
+            let directly = directly && self.queued_bytes() <= MAX_DIRECT_BYTES;
+            // Any error is left for the task, which meets it again and closes the connection.
+            if !directly || outbox.write(&channel.queued_bytes).is_err() {
+                outbox.backlogged = true;
+                channel.backlog.notify_one();
+            }
+        }
+        all_taken
+    }
+}
 
-        let mut outbox = channel.outbox.lock();
-        channel.queued_bytes.fetch_add(size, Relaxed);
-        outbox.frames.push_back((header, message));
-        // Any error is left for the task, which meets it again and closes the connection.
-        if !outbox.backlogged
-            && (size > MAX_DIRECT_BYTES || outbox.write(&channel.queued_bytes).is_err())
-        {
-            outbox.backlogged = true;
-            channel.backlog.notify_one();
-        }
-        true
+impl Route for Handle {
+    fn send(&self, message: Bytes) -> bool {
+        self.submit(std::iter::once(message), true)
+    }
+
+    fn send_soon(&self, message: Bytes) -> bool {
+        self.submit(std::iter::once(message), false)
+    }
+
+    fn send_all(&self, messages: &mut Vec<Bytes>) {
+        self.submit(messages.drain(..), true);
     }
 
     fn queued_bytes(&self) -> usize {
