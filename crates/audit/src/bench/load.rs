@@ -1,14 +1,18 @@
 //! Loading the same rows as `load.sql`, in steps that an interrupted load can resume from.
 
+use std::collections::VecDeque;
+
+use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::locator::Locator;
 use super::workload::{DRIVER_BASE, RIDER_BASE};
-use crate::client::Error;
+use crate::client::{Connection, Error};
 
 const SCHEMA: &str = include_str!("../../../../workloads/farepath/schema.sql");
 const DEFAULT_RIDERS: i64 = 1_000_000;
 const ROWS_PER_TRANSACTION: i64 = 250_000;
+const STEPS_AT_ONCE: usize = 4;
 const UNDEFINED_TABLE: &str = "42P01";
 const UNIQUE_VIOLATION: &str = "23505";
 
@@ -40,21 +44,54 @@ pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Resul
         ("driver", DRIVER_BASE, 0, drivers, riders / 10),
         ("rider", RIDER_BASE, 100_000_000, present, riders),
     ] {
-        for first in (done + 1..=total).step_by(ROWS_PER_TRANSACTION as usize) {
+        let steps = (done + 1..=total).step_by(ROWS_PER_TRANSACTION as usize).map(|first| {
             let last = total.min(first + ROWS_PER_TRANSACTION - 1);
             let insert = format!(
                 "INSERT INTO accounts SELECT {base} + g, '{kind}', {balance} \
                  FROM generate_series({first}, {last}) g"
             );
-            insert_once(database, &insert).await?;
-            bar.inc((last - first + 1) as u64);
-        }
+            (insert, (last - first + 1) as u64)
+        });
+        insert_in_order(database, steps.collect(), &bar).await?;
     }
     bar.finish_and_clear();
     if !quiet {
         eprintln!("loaded {rows} accounts in {:.1} s", bar.elapsed().as_secs_f64());
     }
     Ok(riders)
+}
+
+/// Runs several steps at once, but commits them in order, so that what is loaded has no gap. After
+/// any trouble the rest go one at a time.
+async fn insert_in_order(
+    database: &Locator,
+    mut steps: VecDeque<(String, u64)>,
+    bar: &ProgressBar,
+) -> Result<(), Error> {
+    let mut writer = database.writer.clone();
+    let address = writer.borrow_and_update().map(|host| &database.target.addresses[host]);
+    let at_once = async {
+        let Some(address) = address else { return Ok(()) };
+        let begin = |(insert, _): (String, u64)| async move {
+            let mut connection = Connection::open(&database.target, address).await?;
+            connection.query(&format!("BEGIN; {insert}")).await.map(|_| connection)
+        };
+        let mut begun = stream::iter(steps.clone()).map(begin).buffered(STEPS_AT_ONCE);
+        while let Some(connection) = begun.next().await {
+            connection?.query("COMMIT").await?;
+            bar.inc(steps.pop_front().map_or(0, |(_, rows)| rows));
+        }
+        Ok::<_, Error>(())
+    };
+    tokio::select! {
+        _ = at_once => {}
+        _ = writer.changed() => {}
+    }
+    for (insert, rows) in steps {
+        insert_once(database, &insert).await?;
+        bar.inc(rows);
+    }
+    Ok(())
 }
 
 /// A duplicate means that an earlier attempt at the same transaction did commit.

@@ -1,6 +1,7 @@
 //! One transaction's writes, in the order it made them. Nothing is overwritten, so a statement or a
 //! savepoint is just a stamp.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 
@@ -52,7 +53,8 @@ pub(crate) struct Write {
 pub(crate) struct Writes {
     bytes: Vec<u8>,
     writes: Vec<Write>,
-    /// Each key's newest write. Empty while there are few.
+    /// Each key's newest write. Empty while there are few, or while their keys only rise, as a bulk
+    /// load's do: a large index costs two waits for memory a row.
     index: HashTable<u32>,
     next_stamp: u32,
     /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
@@ -109,9 +111,12 @@ impl Writes {
     /// The key's newest write with a stamp below `before`.
     #[inline]
     pub fn find(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
-        if self.index.is_empty() {
+        if self.writes.len() <= UNINDEXED_WRITES {
             let mut writes = self.writes.iter().rev();
             return writes.find(|write| self.is_of(write, row) && write.stamp < before);
+        }
+        if self.index.is_empty() {
+            return self.find_ascending(row).filter(|write| write.stamp < before);
         }
         let newest = self.index.find(row.hash, |&at| self.is_of(&self.writes[at as usize], row))?;
         let mut write = &self.writes[*newest as usize];
@@ -143,7 +148,7 @@ impl Writes {
         self.bytes.extend_from_slice(value.unwrap_or_default());
         if !self.index.is_empty() {
             self.add_to_index(self.writes.len() - 1);
-        } else if self.writes.len() > UNINDEXED_WRITES {
+        } else if self.writes.len() > UNINDEXED_WRITES && !self.still_ascends() {
             (0..self.writes.len()).for_each(|at| self.add_to_index(at));
         }
     }
@@ -199,10 +204,29 @@ impl Writes {
         let positions = 0..self.writes.len() as u32;
         let mut sorted: Vec<u32> = positions.filter(|&at| !superseded[at as usize]).collect();
         sorted.sort_by(|&left, &right| {
-            let (left, right) = (&self.writes[left as usize], &self.writes[right as usize]);
-            left.tree.cmp(&right.tree).then_with(|| compare_keys(self.key(left), self.key(right)))
+            self.compare(&self.writes[left as usize], &self.writes[right as usize])
         });
         sorted
+    }
+
+    fn find_ascending(&self, row: RowKey<'_>) -> Option<&Write> {
+        let compare = |write: &Write| {
+            write.tree.cmp(&row.tree).then_with(|| compare_keys(self.key(write), row.key))
+        };
+        self.writes.last().filter(|last| compare(last).is_ge())?;
+        self.writes.binary_search_by(compare).ok().map(|at| &self.writes[at])
+    }
+
+    fn still_ascends(&self) -> bool {
+        let recent = &self.writes[self.writes.len() - UNINDEXED_WRITES - 1..];
+        let first_time = recent.len() == self.writes.len();
+        let unchecked = if first_time { recent } else { &recent[UNINDEXED_WRITES - 1..] };
+        unchecked.is_sorted_by(|left, right| self.compare(left, right).is_lt())
+    }
+
+    #[inline]
+    fn compare(&self, left: &Write, right: &Write) -> Ordering {
+        left.tree.cmp(&right.tree).then_with(|| compare_keys(self.key(left), self.key(right)))
     }
 
     fn add_to_index(&mut self, at: usize) {
@@ -237,5 +261,34 @@ pub(crate) fn keys_in<'k>(
     match direction {
         Direction::Forward => keys.extend(range.take(limit).map(copy)),
         Direction::Backward => keys.extend(range.rev().take(limit).map(copy)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_is_found_whether_or_not_the_keys_went_on_rising() {
+        fn row(key: &[u8; 4]) -> RowKey<'_> {
+            RowKey::new(TreeId::CATALOG, key)
+        }
+        for (rising, kept) in [(3, 3), (16, 16), (17, 17), (100, 100), (100, 16), (100, 40)] {
+            let mut writes = Writes::default();
+            let mut keys: Vec<_> = (0..rising).map(|at| u32::to_be_bytes(2 * at)).collect();
+            keys.iter().for_each(|key| writes.push(row(key), None, Hint::default()));
+            writes.truncate(kept);
+            keys.truncate(kept as usize);
+            for next in [500, 502, 2, 3, 502].map(u32::to_be_bytes) {
+                for probe in (0..510).map(u32::to_be_bytes) {
+                    let found = writes.find(row(&probe), u32::MAX);
+                    let newest = keys.iter().rposition(|key| *key == probe);
+                    assert_eq!(found.map(|it| it.stamp), newest.map(|at| writes.all()[at].stamp));
+                    assert!(writes.find(row(&probe), 0).is_none());
+                }
+                writes.push(row(&next), None, Hint::default());
+                keys.push(next);
+            }
+        }
     }
 }
