@@ -13,8 +13,8 @@ use ledgerline_sql::session::{Backend, Clearance, Interrupt};
 use ledgerline_value::{Result, SqlError, error};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::seating::Seat;
 use crate::replies::Replies;
+use crate::seating::Seat;
 
 /// A connection that holds this much runs no further request. It is some 1,500 short replies.
 const MAX_HELD_BYTES: usize = 128 << 10;

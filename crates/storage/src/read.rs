@@ -115,7 +115,9 @@ impl Reader {
                 return None;
             }
             match store.queries.try_pop()? {
-                Query::Page(from, next) if Arc::ptr_eq(&from, link) => (read, started) = (next, now),
+                Query::Page(from, next) if Arc::ptr_eq(&from, link) => {
+                    (read, started) = (next, now)
+                }
                 other => return Some(other),
             }
         }

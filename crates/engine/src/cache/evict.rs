@@ -6,7 +6,11 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
+use ledgerline_log::PAGE_SIZE;
+
 use super::{Cache, Entry, SHELF_BUCKETS, State};
+
+const UNASKED_PAGES: usize = (2 << 30) / PAGE_SIZE;
 
 impl Cache {
     /// Pages over the bound.
@@ -17,6 +21,12 @@ impl Cache {
     /// Whether a page could be added without evicting another.
     pub fn has_room(&self) -> bool {
         self.cached.load(Relaxed) < self.capacity - self.capacity / 16
+    }
+
+    /// Whether a replica should take a page that no reader has asked for. It pays for each such page
+    /// with every later record, so a large cache is only partly filled that way.
+    pub fn has_room_for_unasked(&self) -> bool {
+        self.has_room() && self.cached.load(Relaxed) < UNASKED_PAGES.max(self.capacity / 4)
     }
 
     /// Rises by one each time an eighth of the cache has been replaced.

@@ -256,7 +256,8 @@ impl Cache {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
             // Free room is better used to be warm for readers, and for taking over.
-            let wanted = starts_afresh(record.change) && self.has_room() && !self.is_closed();
+            let wanted =
+                starts_afresh(record.change) && self.has_room_for_unasked() && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
         match &mut entry.state {
