@@ -32,6 +32,7 @@ pub enum Event {
     },
     Attempt(Attempt),
     Snapshot(Snapshot),
+    Glance(Glance),
     Lists(ListTransaction),
     /// A read that got an error in place of rows.
     Refusal {
@@ -43,7 +44,7 @@ pub enum Event {
         at: Micros,
         what: String,
     },
-    /// No group had four copies running between these times.
+    /// No group had four sound copies running between these times.
     Blackout {
         from: Micros,
         until: Micros,
@@ -56,6 +57,10 @@ pub enum Event {
     /// The cluster did not come back from a fault.
     Stuck {
         at: Micros,
+        why: String,
+    },
+    /// Farepath's own check, of the payments that ran beside these clients, failed.
+    LedgerWrong {
         why: String,
     },
     End(FinalState),
@@ -130,6 +135,16 @@ pub struct Snapshot {
     pub follows: Option<CallId>,
     /// An earlier read of the same REPEATABLE READ transaction.
     pub repeats: Option<CallId>,
+}
+
+/// One payer's row alone. On a writer that is cut off, a snapshot waits for the commits that are
+/// stuck there, and so can never be stale. A row that seldom changes has only the lease to guard it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Glance {
+    pub call: Call,
+    pub writer: bool,
+    pub payer: usize,
+    pub latest: CallId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -52,13 +52,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 
 async fn trial(args: &run::Args) -> anyhow::Result<()> {
     let mut signals = Signals::watch()?;
-    let payments = tokio::select! {
+    tokio::select! {
         outcome = run::run(args) => outcome?,
         _ = signals.next() => anyhow::bail!("interrupted"),
-    };
-    payments.iter().for_each(|report| print!("{report}"));
+    }
     check(&args.record())?;
-    ensure!(payments.is_some_and(|report| report.passed()), "Farepath's ledger is wrong");
     Ok(std::fs::remove_dir_all(args.dir.join("data"))?)
 }
 

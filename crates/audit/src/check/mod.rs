@@ -13,7 +13,7 @@ mod verdict;
 pub use verdict::{Anomaly, Verdict};
 
 use crate::history::{
-    Attempt, Call, Event, FinalState, ListTransaction, Micros, Outcome, SECOND, Snapshot,
+    Attempt, Call, Event, FinalState, Glance, ListTransaction, Micros, Outcome, SECOND, Snapshot,
 };
 use verdict::seconds;
 
@@ -28,6 +28,7 @@ struct Record<'a> {
     payers: usize,
     attempts: Vec<&'a Attempt>,
     snapshots: Vec<&'a Snapshot>,
+    glances: Vec<&'a Glance>,
     lists: Vec<&'a ListTransaction>,
     blackouts: Vec<(Micros, Micros)>,
     end: Option<&'a FinalState>,
@@ -40,6 +41,10 @@ pub fn check(events: &[Event]) -> Verdict {
             Event::Start { payers, .. } => record.payers = *payers,
             Event::Attempt(attempt) => record.attempts.push(attempt),
             Event::Snapshot(snapshot) => record.snapshots.push(snapshot),
+            Event::Glance(glance) => record.glances.push(glance),
+            Event::LedgerWrong { why } => {
+                verdict.report(Anomaly::LedgerWrong, format_args!("{why}"))
+            }
             Event::Lists(transaction) => record.lists.push(transaction),
             Event::Blackout { from, until } => record.blackouts.push((*from, *until)),
             Event::End(state) => record.end = Some(state),

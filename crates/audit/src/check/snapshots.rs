@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::transfers::{Ledger, Made};
 use super::verdict::seconds;
 use super::{Anomaly, Record, STALENESS_LIMIT, Verdict};
-use crate::history::{ACCOUNTS, Call, CallId, Outcome, Snapshot, Transfer};
+use crate::history::{ACCOUNTS, Call, CallId, Glance, Outcome, Snapshot, Transfer};
 
 /// How many of each payer's transfers are in.
 type State = Vec<usize>;
@@ -22,6 +22,12 @@ pub(super) fn check(record: &Record, ledger: &mut Ledger, verdict: &mut Verdict)
     for (snapshot, state) in &reads {
         check_whole(snapshot, state, ledger, verdict);
         check_recent_prefix(snapshot, state, ledger, verdict);
+    }
+    for &&Glance { call, writer, payer, latest } in &record.glances {
+        let Some(number) = number_of(call, payer, latest, ledger, verdict) else { continue };
+        if let Some(missing) = ledger.payers.get(payer).and_then(|made| made.get(number)) {
+            check_fresh(call, writer, missing, verdict);
+        }
     }
     check_sessions(record, &reads, verdict);
 
@@ -44,15 +50,38 @@ fn state_of(snapshot: &Snapshot, ledger: &Ledger, verdict: &mut Verdict) -> Opti
         verdict.report(Anomaly::PartialTransaction, format_args!("{call} got wrong rows"));
         return None;
     }
-    let number = |(payer, id): (usize, &CallId)| match ledger.made_by.get(id) {
+    let number = |(payer, &id)| number_of(call, payer, id, ledger, verdict);
+    snapshot.latest.iter().enumerate().map(number).collect()
+}
+
+/// How many transfers the payer has made, if `latest` made the last.
+fn number_of(
+    call: Call,
+    payer: usize,
+    latest: CallId,
+    ledger: &Ledger,
+    verdict: &mut Verdict,
+) -> Option<usize> {
+    match ledger.made_by.get(&latest) {
         Some(transfer) if transfer.payer == payer => Some(transfer.number),
-        None if *id == 0 => Some(0),
+        None if latest == 0 => Some(0),
         _ => {
-            verdict.report(Anomaly::ShownThenLost, format_args!("{call} saw call {id}'s write"));
+            verdict
+                .report(Anomaly::ShownThenLost, format_args!("{call} saw call {latest}'s write"));
             None
         }
+    }
+}
+
+fn check_fresh(call: Call, writer: bool, missing: &Made, verdict: &mut Verdict) {
+    let (anomaly, limit) = match writer {
+        true => (Anomaly::StaleWriter, 0),
+        false => (Anomaly::StaleReplica, STALENESS_LIMIT),
     };
-    snapshot.latest.iter().enumerate().map(number).collect()
+    if missing.shown < call.sent.saturating_sub(limit) {
+        let (lacks, shown) = (missing.by.call, seconds(missing.shown));
+        verdict.report(anomaly, format_args!("{call} lacks {lacks}, shown at {shown} s"));
+    }
 }
 
 /// Each payer's last transfer that is in.
@@ -87,12 +116,8 @@ fn check_recent_prefix(snapshot: &Snapshot, state: &State, ledger: &Ledger, verd
         let why = format_args!("{call} saw {} without {lacks}, shown at {shown} s", later.call);
         verdict.report(Anomaly::NoPrefix, why);
     }
-    let (anomaly, limit) = match snapshot.writer {
-        true => (Anomaly::StaleWriter, 0),
-        false => (Anomaly::StaleReplica, STALENESS_LIMIT),
-    };
-    if snapshot.repeats.is_none() && missing.shown < call.sent.saturating_sub(limit) {
-        verdict.report(anomaly, format_args!("{call} lacks {lacks}, shown at {shown} s"));
+    if snapshot.repeats.is_none() {
+        check_fresh(call, snapshot.writer, missing, verdict);
     }
     let epoch = newest(state, ledger).map(|made| made.epoch_at_least).max().unwrap_or(0);
     if let Some(late) = next().find(|made| made.epoch_at_most < epoch) {

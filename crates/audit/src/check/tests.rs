@@ -254,6 +254,14 @@ fn a_replica_may_lag_a_second_and_a_writer_not_at_all() {
             it.read(node, [MADE; 2]);
         });
         assert_eq!(found, expected);
+        let glanced = after(|it| {
+            let latest = it.snapshot(node, [MADE; 2]).latest[0];
+            it.pay(0, MADE + 1, Committed, true);
+            it.now += delay;
+            let (call, writer) = (it.call(node), node == WRITER);
+            it.events.push(Event::Glance(Glance { call, writer, payer: 0, latest }));
+        });
+        assert_eq!(glanced, expected);
     }
 }
 

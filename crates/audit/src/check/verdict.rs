@@ -46,6 +46,8 @@ pub enum Anomaly {
     UnexpectedError,
     /// P6: a node ended by itself, as it does on a broken invariant.
     Crash,
+    /// Farepath's payments are not those that were acknowledged, or do not add up.
+    LedgerWrong,
     /// So little happened that passing would mean nothing.
     TooLittleProgress,
 }

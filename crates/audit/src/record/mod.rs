@@ -124,6 +124,7 @@ impl Recorder {
             clients.spawn(lists::transact(shared.clone(), level));
         }
         for node in 0..shared.nodes() {
+            clients.spawn(readers::glance(shared.clone(), node));
             for pace in [Pace::Straggler; STRAGGLERS_PER_NODE].into_iter().chain([Pace::Reader]) {
                 clients.spawn(readers::watch(shared.clone(), node, pace));
             }

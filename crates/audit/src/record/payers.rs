@@ -12,8 +12,12 @@ use crate::history::{Attempt, CallId, Event, Outcome, Transfer};
 
 const UNIQUE_VIOLATION: &str = "23505";
 
+pub fn is_straggler(payer: usize) -> bool {
+    payer % 3 == 2
+}
+
 pub async fn pay(shared: Arc<Shared>, payer: usize) {
-    let pace = if payer % 3 == 2 { Pace::Straggler } else { Pace::Busy };
+    let pace = if is_straggler(payer) { Pace::Straggler } else { Pace::Busy };
     // Those that give up soon reach a new writer soon. The others are still there to hear what a
     // paused one says when it wakes.
     let patience =
@@ -24,6 +28,10 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
     }
     let (mut transfer, mut node) = (Transfer { payer, number: 1 }, 0);
     while shared.rest(pace).await {
+        // These write on a new writer without first having tried the old one.
+        if payer % 6 == 2 && random_ratio(9, 10) {
+            node = shared.writer.load(Relaxed);
+        }
         shared.under_way[payer].store(transfer.number, Relaxed);
         let Some(made) = attempt(&shared, &mut links[node], transfer).await else {
             node = shared.another_node(node).await;

@@ -1,13 +1,15 @@
 //! Clients that are pinned to one node, and read the state of all transfers there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{random_range, random_ratio};
 
 use super::link::{Failure, Link};
+use super::payers::is_straggler;
 use super::tables::{ASK_ROLE, parse_snapshot};
 use super::{Pace, Shared};
-use crate::history::{CallId, Event, Level, Snapshot};
+use crate::history::{CallId, Event, Glance, Level, Snapshot};
 
 #[derive(Clone, Copy, Default)]
 struct Read {
@@ -30,6 +32,30 @@ pub async fn watch(shared: Arc<Shared>, node: usize, pace: Pace) {
                     hand_off(&shared, &mut links, node, seen).await;
                 }
             }
+        }
+    }
+}
+
+pub async fn glance(shared: Arc<Shared>, node: usize) {
+    let mut link = Link::to_each_node(&shared, Duration::from_secs(1)).swap_remove(node);
+    let stragglers = (0..shared.under_way.len()).filter(|&payer| is_straggler(payer));
+    for payer in stragglers.cycle() {
+        if !shared.rest(Pace::Reader).await {
+            return;
+        }
+        let Some(call) = link.begin().await else { continue };
+        let sql = format!("{ASK_ROLE}; {}; {ASK_ROLE}", shared.tables.glance(payer));
+        let answer = link.ask(&sql).await;
+        let call = link.end(call);
+        let parse = |rows| {
+            let seen = parse_snapshot(&rows).filter(|seen| seen.latest.len() == 1);
+            let seen = seen.ok_or_else(|| Failure::garbled(rows))?;
+            Ok(Glance { call, writer: seen.writer, payer, latest: seen.latest[0] })
+        };
+        match answer.and_then(parse) {
+            Ok(glance) => shared.tape.write(Event::Glance(glance)),
+            Err(Failure::Error(error)) => shared.tape.write(Event::Refusal { call, error }),
+            Err(Failure::Silence) => {}
         }
     }
 }

@@ -93,6 +93,11 @@ impl Tables {
         parts.join(" UNION ALL ") + " ORDER BY 1, 2"
     }
 
+    pub fn glance(&self, payer: usize) -> String {
+        let id = payer * SPACING;
+        format!("SELECT 'payers', {payer}, value FROM {}.payers WHERE id = {id}", self.schema)
+    }
+
     pub fn append(&self, key: u64, item: u64) -> String {
         format!(
             "INSERT INTO {}.lists VALUES ({key}, '{item}', {FILLER}) \

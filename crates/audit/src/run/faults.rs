@@ -38,6 +38,8 @@ pub enum Fault {
     Blackout,
     /// P1: cut the writer, a zone and one more node off together, then kill them and wipe the disks
     LoseZoneAndNode,
+    /// P5, P6: offer recovery only a zone that missed the last commits, and a zone of empty disks
+    HideLastCommits,
     /// Give one node or a whole zone an old copy of its disk, and perhaps kill the writer
     OldDisks,
     /// Flip bits in one node's files, and perhaps kill the writer
@@ -57,7 +59,7 @@ enum Cut {
 impl Trial {
     pub(super) async fn inject(&mut self, fault: Fault) -> io::Result<()> {
         use Fault::*;
-        if matches!(fault, LoseZoneAndNode | OldDisks | DamagedDisk) {
+        if matches!(fault, LoseZoneAndNode | HideLastCommits | OldDisks | DamagedDisk) {
             self.until_healthy().await?;
         }
         let writer = Nodes::from([self.until_writer().await?]);
@@ -85,6 +87,7 @@ impl Trial {
             KillEverything => return self.kill(&self.cluster.select(|_| true)).await,
             Blackout => return self.blackout(zone, &writer).await,
             LoseZoneAndNode => return self.lose_zone_and_node(zone, &writer).await,
+            HideLastCommits => return self.hide_last_commits(zone, &writer).await,
             OldDisks => return self.old_disks(zone, &writer).await,
             DamagedDisk => return self.damaged_disk(zone, &writer).await,
             InterruptDrain => return self.interrupt_drain(zone, &writer).await,
@@ -237,6 +240,24 @@ impl Trial {
         if self.random.random() && self.stores(zone + 1).len() > 2 {
             self.until_commits().await?;
         }
+        Ok(())
+    }
+
+    async fn hide_last_commits(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
+        let [behind, emptied, hidden] = [0, 1, 2].map(|step| self.stores(zone + step));
+        self.partition(&behind, &(&self.cluster.select(|_| true) - &behind), Cut::BothWays);
+        self.until_commits().await?;
+        self.kill(&(&(&emptied | &hidden) | writer)).await?;
+        let from = self.tape.now();
+        self.cluster.network.reset();
+        self.cluster.network.heal();
+        self.note("wipe and start", &emptied);
+        for &at in &emptied {
+            self.cluster.wipe(at).await?;
+            self.cluster.start(at)?;
+        }
+        self.wait(4000..6000).await;
+        self.tape.write(Event::Blackout { from, until: self.tape.now() });
         Ok(())
     }
 

@@ -72,8 +72,8 @@ impl Args {
     }
 }
 
-/// Leaves a record to be checked, and returns `bench`'s own check of Farepath's ledger.
-pub async fn run(args: &Args) -> Result<Option<bench::Report>, Error> {
+/// Leaves a record to be checked.
+pub async fn run(args: &Args) -> Result<(), Error> {
     if args.dir.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(Error::Setup(format!("{} is not empty", args.dir.display())));
     }
@@ -91,22 +91,32 @@ pub async fn run(args: &Args) -> Result<Option<bench::Report>, Error> {
     }
     let tape = Arc::new(Tape::create(&args.record())?);
     let recorder = Recorder::start(Target::parse(&dsn, None)?, tape.clone()).await?;
-    let (mut trial, live) = (Trial { cluster, recorder, tape, random }, bench::Live::default());
+    let (mut trial, live) =
+        (Trial { cluster, recorder, tape: tape.clone(), random }, bench::Live::default());
     let suffer = async {
         // Payers that are still connecting take a fault for a mistake in the set-up.
-        live.next_second().await;
+        tokio::time::timeout(PATIENCE, live.next_second()).await.ok();
         if let Err(why) = trial.suffer(&faults).await {
-            trial.tape.write(Event::Stuck { at: trial.tape.now(), why: why.to_string() });
+            tape.write(Event::Stuck { at: tape.now(), why: why.to_string() });
             trial.heal()?;
         }
         live.stop();
+        io::Result::Ok(())
+    };
+    let pay = async {
+        match bench::run(&load, &live).await {
+            Ok(Some(report)) if report.passed() => eprint!("{report}"),
+            Ok(report) => tape.write(Event::LedgerWrong {
+                why: report.iter().map(ToString::to_string).collect(),
+            }),
+            Err(error) => tape.write(Event::LedgerWrong { why: error.to_string() }),
+        }
         Ok(())
     };
-    let ((), report) = tokio::try_join!(suffer, bench::run(&load, &live))?;
+    tokio::try_join!(suffer, pay)?;
     let Trial { mut cluster, recorder, .. } = trial;
     recorder.finish().await?;
-    cluster.stop(&cluster.select(|_| true), Signal::KILL).await?;
-    Ok(report)
+    Ok(cluster.stop(&cluster.select(|_| true), Signal::KILL).await?)
 }
 
 /// Returns the connection string.

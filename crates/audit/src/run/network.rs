@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,6 +14,8 @@ use tokio::sync::{Notify, OnceCell, watch};
 use tokio::task::JoinSet;
 
 const CHUNK_BYTES: usize = 64 << 10;
+/// Finding a caller is slow. Left until a partition, it would hold up both sides as they part.
+const IDENTIFY_AFTER: Duration = Duration::from_millis(300);
 
 /// Nodes, by their position in the cluster.
 pub type Nodes = BTreeSet<usize>;
@@ -36,7 +38,7 @@ struct Connection {
     ports: (u16, u16),
     opened: Instant,
     callee: usize,
-    /// Found only once there is a partition. `status` is no node, and always gets through.
+    /// `status` is no node, and always gets through.
     caller: OnceCell<Option<usize>>,
 }
 
@@ -82,7 +84,13 @@ impl Network {
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
         let ((requests, to_caller), (replies, to_callee)) = (near.split(), far.split());
+        let identify = async {
+            tokio::time::sleep(IDENTIFY_AFTER).await;
+            connection.caller.get_or_init(|| self.caller(&connection)).await;
+            std::future::pending().await
+        };
         tokio::select! {
+            never = identify => never,
             outcome = self.forward(&connection, true, requests, to_callee) => outcome,
             outcome = self.forward(&connection, false, replies, to_caller) => outcome,
             () = self.reset.notified() => Ok(()),

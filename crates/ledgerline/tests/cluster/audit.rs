@@ -25,6 +25,6 @@ async fn promises_hold_while_processes_and_the_network_fail() {
 #[tokio::test]
 async fn promises_hold_while_disks_and_quorums_are_lost() {
     let faults = "lose-zone-and-node,blackout,old-disks,hurt-metadata,interrupt-recovery,\
-                  damaged-disk,kill-everything";
+                  hide-last-commits,damaged-disk,kill-everything";
     audit(&format!("--groups 40 --etcd --fan-out relays --cache-mb 4 --faults {faults}")).await;
 }
