@@ -1,7 +1,7 @@
 DIR ?= data
 LEDGERLINE := target/release/ledgerline
 
-.PHONY: run demo stop build test lint
+.PHONY: run demo stop build test lint fuzz
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -19,6 +19,10 @@ build:
 test: ## Every test, optimised because many run whole clusters
 	@scripts/setup.sh test
 	cargo test --workspace --locked --profile quick --no-fail-fast
+
+fuzz: ## Ten minutes of bad bytes at every door
+	@scripts/setup.sh test
+	fuzz/run
 
 lint:
 	@scripts/setup.sh test

@@ -44,6 +44,7 @@ struct Nodes {
 #[derive(Default)]
 struct Store(Mutex<BTreeMap<PageId, Stored>>);
 
+#[derive(Clone)]
 struct Stored {
     newest: Page,
     records: Vec<(Lsn, Change)>,
@@ -59,6 +60,14 @@ impl MemoryVolume {
     pub fn new() -> Arc<Self> {
         let host = ledgerline_host::real::host(None);
         Arc::new(Self { host, nodes: Mutex::default(), store: Arc::default() })
+    }
+
+    /// A volume of its own with what is durable here, whose engines run on `host`.
+    pub fn copy_on(&self, host: Host) -> Arc<Self> {
+        let nodes = self.nodes.lock();
+        let store = Arc::new(Store(Mutex::new(self.store.0.lock().clone())));
+        let nodes = Nodes { epoch: nodes.epoch, durable: nodes.durable, ..Nodes::default() };
+        Arc::new(Self { host, nodes: Mutex::new(nodes), store })
     }
 
     /// A ready writer, which deposes the one before it.

@@ -21,3 +21,23 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         _ => Err(Malformed("message: its format version is not this build's")),
     }
 }
+
+/// Makes a value fail to decode unless `is_sound`, so that whoever holds one may rely on that. The
+/// type derives both traits with `#[serde(remote = "Self")]`.
+macro_rules! decode_only_if_sound {
+    ($name:ident) => {
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+                $name::serialize(self, out)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+                let unsound = || serde::de::Error::custom(concat!("unsound ", stringify!($name)));
+                Some($name::deserialize(input)?).filter($name::is_sound).ok_or_else(unsound)
+            }
+        }
+    };
+}
+pub(crate) use decode_only_if_sound;

@@ -3,6 +3,8 @@
 use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::decode_only_if_sound;
+
 /// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cut {
@@ -13,6 +15,7 @@ pub struct Cut {
 /// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
 /// other and their lengths compare them. An epoch that died in recovery has no entry, and no slices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct History(Vec<Cut>);
 
 /// What a sender knows of epochs and cuts. Every message carries one (R5).
@@ -22,7 +25,14 @@ pub struct View {
     pub history_len: u32,
 }
 
+decode_only_if_sound!(History);
+
 impl History {
+    fn is_sound(&self) -> bool {
+        self.0.is_sorted_by(|a, b| a.epoch < b.epoch && a.at <= b.at)
+            && self.0.iter().all(|cut| cut.at.epoch() < cut.epoch)
+    }
+
     pub fn cuts(&self) -> &[Cut] {
         &self.0
     }

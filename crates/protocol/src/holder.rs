@@ -217,6 +217,8 @@ impl Holder {
                     self.quorum.handle_progress(from, progress);
                 }
             }
+            // The cut lies in an earlier epoch, and only once it is open has this one any batch.
+            Answer::Report(report) if report.highest().epoch() >= self.state.epoch => {}
             Answer::Report(report) if self.is_sound(now, from, report.boot, report.position) => {
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);

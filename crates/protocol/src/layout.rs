@@ -6,6 +6,8 @@ use std::fmt;
 use ledgerline_log::{GroupId, PageId};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::decode_only_if_sound;
+
 pub const COPIES: usize = 6;
 /// Survives the loss of a zone, and meets every read quorum (P2).
 pub const WRITE_QUORUM: usize = 4;
@@ -35,12 +37,20 @@ impl fmt::Debug for NodeId {
 /// Fixed when the volume is made. Pages are striped over `stripe_groups` groups; when those are
 /// full, the next pages are striped over as many new ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Geometry {
     pub stripe_groups: u32,
     pub group_pages: u64,
 }
 
+decode_only_if_sound!(Geometry);
+
 impl Geometry {
+    fn is_sound(&self) -> bool {
+        (1..=MAX_GROUPS).contains(&self.stripe_groups)
+            && self.group_pages.checked_mul(self.stripe_groups.into()).is_some_and(|all| all > 0)
+    }
+
     pub fn stripe_pages(&self) -> u64 {
         u64::from(self.stripe_groups) * self.group_pages
     }
@@ -85,6 +95,7 @@ pub struct Node {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Layout {
     pub geometry: Geometry,
     /// Rises with every change.
@@ -95,7 +106,17 @@ pub struct Layout {
     pub next_segment: SegmentId,
 }
 
+decode_only_if_sound!(Layout);
+
 impl Layout {
+    fn is_sound(&self) -> bool {
+        let segments = || self.groups.iter().flatten().flat_map(Seat::segments);
+        let mut ids: Vec<_> = segments().map(|segment| segment.id).collect();
+        ids.sort_unstable();
+        ids.is_sorted_by(|a, b| a < b)
+            && segments().all(|segment| self.nodes.contains_key(&segment.node))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Seats)> {
         (0..).map(GroupId).zip(&self.groups)
     }

@@ -180,6 +180,14 @@ pub struct Report {
     pub segments: Vec<SegmentReport>,
 }
 
+impl Report {
+    /// The latest batch that it names.
+    pub fn highest(&self) -> Lsn {
+        let slices = self.segments.iter().flat_map(|it| it.above.iter().chain([&it.settled]));
+        slices.chain(self.batches.iter().map(|it| &it.lsn)).fold(self.durable, |a, &b| a.max(b))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SegmentReport {
     pub segment: SegmentId,

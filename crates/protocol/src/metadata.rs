@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_log::Epoch;
+use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::decode_only_if_sound;
 use crate::{History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
@@ -21,12 +22,23 @@ pub const DATABASE_PREFIX: &str = "database/";
 
 /// Changed only by a claim, or by the epoch's holder.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VolumeState {
     pub epoch: Epoch,
     pub holder: Claimant,
     pub history: History,
     pub layout: Layout,
     pub marks: BTreeMap<NodeId, Mark>,
+}
+
+decode_only_if_sound!(VolumeState);
+
+impl VolumeState {
+    /// Whether the next epoch can be claimed, and its cut recorded.
+    fn is_sound(&self) -> bool {
+        self.epoch < Lsn::MAX.epoch()
+            && self.history.cuts().last().is_none_or(|cut| cut.epoch <= self.epoch)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

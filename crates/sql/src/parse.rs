@@ -11,6 +11,10 @@ use prost::Message;
 /// Every pass over a parse tree recurses, down to its `Drop`. A level of SQL nesting is two or
 /// three messages, so this admits some 500 nested operators and keeps hostile SQL off the stack.
 const MAX_MESSAGE_DEPTH: usize = 1000;
+/// A tree takes up to 500 bytes for a token, and making one cannot be cancelled.
+const MAX_TOKENS: usize = 2_000_000;
+/// Counting tokens takes memory too. Of any two in a row, one has such a mark in or before it.
+const MAX_MARKS: usize = 8_000_000;
 /// The most stack that parsing and decoding take for one byte of SQL, in an unoptimised build.
 const STACK_PER_BYTE: usize = if cfg!(debug_assertions) { 64 << 10 } else { 2 << 10 };
 const LEAST_STACK: usize = 256 << 10;
@@ -37,6 +41,7 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 }
 
 pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
+    check_tokens(sql)?;
     let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
     let tree = stacker::maybe_grow(stack, MOST_STACK, || raw_parse(sql, mode))?;
     let statements = tree.stmts.into_iter().filter_map(|raw| {
@@ -45,6 +50,21 @@ pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
         Some(Statement { node: raw.stmt?.node?, range: start..end })
     });
     Ok(statements.collect())
+}
+
+fn check_tokens(sql: &str) -> Result<()> {
+    if sql.len() <= MAX_TOKENS {
+        return Ok(());
+    }
+    let is_mark = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+    let unreadable = |error: pg_query::Error| SqlError::new(state::SYNTAX_ERROR, error.to_string());
+    if sql.bytes().filter(is_mark).count() > MAX_MARKS
+        || pg_query::scan(sql).map_err(unreadable)?.tokens.len() > MAX_TOKENS
+    {
+        return Err(SqlError::new(state::PROGRAM_LIMIT_EXCEEDED, "the query string is too long")
+            .with_hint("Split it, pass long values as parameters, or use COPY."));
+    }
+    Ok(())
 }
 
 /// Parses one scalar expression, such as the catalog stores for a default or a check.
@@ -177,6 +197,15 @@ fn nests_too_deeply(encoded: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_text_whose_tree_would_fill_the_memory_is_refused() {
+        for items in [MAX_TOKENS, 10 * MAX_MARKS] {
+            let list = format!("SELECT ARRAY[1{}]", ",1".repeat(items));
+            assert_eq!(parse(&list).unwrap_err().state, state::PROGRAM_LIMIT_EXCEEDED);
+        }
+        assert!(parse(&format!("SELECT '{}'", ",1".repeat(MAX_TOKENS))).is_ok());
+    }
 
     #[test]
     fn hostile_nesting_is_an_error_and_not_a_crash() {

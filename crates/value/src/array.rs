@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use crate::extent::Extent;
 use crate::{MAX_VALUE_BYTES, Result, SqlError, Value, bail, error};
 
 pub(crate) const MAX_DIMENSIONS: usize = 6;
@@ -47,6 +48,7 @@ impl Array {
         if Array::count(&dimensions)? != items.len() {
             return Err(ragged());
         }
+        Extent::of(&items)?;
         let dimensions = if items.is_empty() { Vec::new() } else { dimensions };
         Ok(Array { dimensions, items, vector: false })
     }
@@ -97,7 +99,9 @@ impl Array {
 
     /// The same shape with other items.
     pub fn map(&self, change: impl FnMut(&Value) -> Result<Value>) -> Result<Array> {
-        let items = self.items.iter().map(change).collect::<Result<_>>()?;
+        let mut extent = Extent::default();
+        let counted = |item: Result<Value>| item.and_then(|item| extent.add(&item).map(|()| item));
+        let items = self.items.iter().map(change).map(counted).collect::<Result<_>>()?;
         Ok(Array { dimensions: self.dimensions.clone(), items, vector: false })
     }
 
@@ -165,6 +169,10 @@ impl Array {
         let Some(offset) = self.offset(subscripts) else {
             bail!(ARRAY_SUBSCRIPT_ERROR, "array subscript out of range");
         };
+        // Only an item that is above its share calls for a look at all the others.
+        if Extent::of(std::slice::from_ref(&value))?.0 * self.items.len() > MAX_VALUE_BYTES {
+            Extent::of(&self.items)?.add(&value)?;
+        }
         self.items[offset] = value;
         Ok(())
     }

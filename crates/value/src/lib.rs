@@ -9,6 +9,7 @@ mod cast;
 mod context;
 pub mod datetime;
 mod error;
+mod extent;
 pub mod json;
 pub mod key;
 mod numeric;

@@ -100,6 +100,15 @@ fn huge_results_are_refused_before_they_are_built() {
 }
 
 #[test]
+fn a_like_that_would_run_for_hours_gives_up() {
+    let like = builtin::operator("~~", &[Type::Text, Type::Text]).expect("a built-in");
+    let Body::Scalar(call) = like.target.body else { unreachable!() };
+    let args = ["a".repeat(10_000_000), format!("%{}b", "_".repeat(1_000_000))].map(Value::text);
+    let outcome = call(&Context::new(), &args).map_err(|error| error.state);
+    assert_eq!(outcome, Err(state::PROGRAM_LIMIT_EXCEEDED));
+}
+
+#[test]
 fn deep_nesting_is_an_error_and_not_a_stack_overflow() {
     for (ty, open) in [(Type::Json, "["), (Type::Jsonb, "{\"a\":"), (Type::Int4.array(), "{ ")] {
         assert!(wire::parse_text(&Context::new(), &ty, &open.repeat(1_000_000)).is_err());

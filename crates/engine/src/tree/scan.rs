@@ -7,7 +7,7 @@ use std::ops::RangeBounds;
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Lsn, Page, PageId};
 
-use super::{TreeId, child, route};
+use super::{BAD_TREE, TreeId, child, route};
 use crate::cache::{Ahead, Base};
 use crate::{Key, Result};
 
@@ -175,7 +175,9 @@ impl Scan {
             };
             let Some(next) = next else {
                 self.held = held;
-                return Ok(());
+                // Keys out of order could send the caller back to where it has been, for ever.
+                let stuck = window.is_empty() && !whole.is_empty();
+                return if stuck { Err(BAD_TREE.into()) } else { Ok(()) };
             };
             (id, above) = next;
         }

@@ -1,6 +1,7 @@
 //! The engine through its public interface, on a volume in memory.
 
 mod concurrency;
+mod damage;
 mod durability;
 mod isolation;
 mod locks;

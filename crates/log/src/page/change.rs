@@ -183,6 +183,10 @@ impl Page {
             }
             INSERT_ONE | INSERT_MANY => {
                 let count = if kind == INSERT_ONE { 1 } else { number(input)? };
+                // Nothing would check the slot, and the undo would not apply.
+                if count == 0 {
+                    return Err(MISFIT);
+                }
                 for index in 0..count {
                     self.insert_encoded(slot + index, index > 0, input)?;
                 }

@@ -129,3 +129,9 @@ fn a_change_that_starts_afresh_ignores_the_old_page() {
     dirty.apply(Lsn(3), &change).unwrap();
     assert!(clean == dirty);
 }
+
+#[test]
+fn inserting_no_cells_is_malformed_since_it_could_not_be_undone() {
+    let insert_many_at_slot_nine = [9 << 3 | 2, 0];
+    assert!(Page::zeroed().apply(Lsn(1), &insert_many_at_slot_nine).is_err());
+}

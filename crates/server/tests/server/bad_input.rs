@@ -1,5 +1,6 @@
 //! Bad bytes close the one connection that sent them, and bad SQL is only an error.
 
+use futures::TryStreamExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
@@ -129,4 +130,59 @@ async fn endless_recursion_is_an_error() {
     assert_eq!(code(client.batch_execute("SELECT f(0)").await), "54001");
     let nested = format!("DO $$ {} NULL; {} $$", "BEGIN ".repeat(5000), "END; ".repeat(5000));
     assert_eq!(code(client.batch_execute(&nested).await), "54001");
+}
+
+#[tokio::test]
+async fn a_default_that_calls_its_own_function_is_an_error() {
+    let node = Node::writer();
+    let client = node.client().await;
+    for default in ["1", "f()"] {
+        let create = format!(
+            "CREATE OR REPLACE FUNCTION f(n int = {default}) RETURNS int LANGUAGE sql AS 'SELECT 1'"
+        );
+        client.batch_execute(&create).await.unwrap();
+    }
+    assert_eq!(code(client.batch_execute("SELECT f()").await), "54001");
+}
+
+#[tokio::test]
+async fn a_value_too_large_or_too_deep_to_print_is_never_built() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let grow = |step: &str| {
+        let body = format!("r := ROW(1); FOR i IN 1..500000 LOOP {step}; END LOOP");
+        format!(
+            "DO $$ DECLARE r record; a text[]; t text := repeat('x', 9000000); BEGIN {body}; END $$"
+        )
+    };
+    for text in [
+        format!("SELECT {}'a b'{}", "ROW(".repeat(40), ")".repeat(40)),
+        "SELECT array_fill(repeat('b', 100000), ARRAY[100000])".to_owned(),
+        "SELECT array_fill('a'::text, ARRAY[10000])::char(10000000)[]".to_owned(),
+        grow("r := ROW(r, r)"),
+        grow("SELECT r AS inside INTO r"),
+        grow("a[i] := t"),
+    ] {
+        assert_eq!(code(client.batch_execute(&text).await), "54000", "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_row_of_over_a_gigabyte_is_not_copied_out() {
+    let node = Node::writer();
+    let rows = format!("SELECT x{} FROM repeat('x', 20000000) x", ", x".repeat(60));
+    let client = node.client().await;
+    let data = client.copy_out(&format!("COPY ({rows}) TO STDOUT (FORMAT binary)")).await;
+    let data = std::pin::pin!(data.unwrap());
+    assert_eq!(code(data.try_for_each(async |_| Ok(())).await), "54000");
+}
+
+#[tokio::test]
+async fn searches_of_long_lists_finish() {
+    let node = Node::writer();
+    let text = "SELECT length(translate(a, b, '')), length(btrim(a, b || 'a')), \
+                    string_to_array(a, NULL) && string_to_array(b, NULL) \
+                FROM repeat('a', 500000) a, repeat('b', 500000) b";
+    let row = node.client().await.query_one(text, &[]).await.unwrap();
+    assert_eq!((row.get(0), row.get(1), row.get(2)), (500_000, 0, false));
 }

@@ -306,8 +306,7 @@ impl Binder<'_> {
         self.found.calls_stable_routines |= function.volatility != Volatility::Volatile;
         let mut given: Vec<_> = order.iter().copied().zip(args).collect();
         for (at, input) in function.inputs().enumerate().filter(|(at, _)| !order.contains(at)) {
-            let default =
-                self.stored_expr(input.default.as_ref().ok_or_else(malformed)?, Vec::new())?;
+            let default = self.default_argument(input.default.as_ref().ok_or_else(malformed)?)?;
             given.push((at, self.coerce(default, &input.ty, Coercion::Assignment)?));
         }
         given.sort_by_key(|(at, _)| *at);

@@ -60,6 +60,7 @@ pub struct Binder<'a> {
     /// so belong to that query: the column that stands for each, the query's level, and the call.
     outer_aggregates: Vec<(ColId, usize, Expr)>,
     from_items: usize,
+    default_depth: usize,
     nodes: usize,
     volatile_calls: usize,
     /// Inside a view or a stored expression, whose dependencies are its own.
@@ -103,6 +104,7 @@ impl<'a> Binder<'a> {
             nesting: with::Nesting::default(),
             outer_aggregates: Vec::new(),
             from_items: 0,
+            default_depth: 0,
             nodes: 0,
             volatile_calls: 0,
             in_stored_sql: false,

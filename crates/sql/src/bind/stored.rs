@@ -14,7 +14,9 @@ use crate::catalog::{
 };
 use crate::expr::{ColId, Expr};
 use crate::logical::{BoundIndex, Branch};
-use crate::parse::{parse, parse_expression};
+use crate::parse::{parse, parse_expression, too_deep};
+
+const MAX_DEFAULT_DEPTH: usize = 16;
 
 /// Stored SQL names all but built-in objects with their schemas, and was allowed to when it was stored.
 pub(super) fn path() -> SearchPath {
@@ -43,6 +45,17 @@ impl Binder<'_> {
             binder.level().items = items;
             binder.expr_in(Place::plain("a stored expression"), &parse_expression(&stored.sql)?)
         })
+    }
+
+    /// A parameter's default may call a function that has defaults, even the same one.
+    pub(super) fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
+        if self.default_depth == MAX_DEFAULT_DEPTH {
+            return Err(too_deep());
+        }
+        self.default_depth += 1;
+        let bound = self.stored_expr(stored, Vec::new());
+        self.default_depth -= 1;
+        bound
     }
 
     pub(super) fn view(

@@ -1,11 +1,13 @@
 //! Rows into the three formats of `COPY`.
 
-use ledgerline_value::{self as value, Result, Value, wire};
+use ledgerline_value::{self as value, Result, Value, bail, wire};
 
 use super::options::{Format, Options};
 use crate::ResultColumn;
 
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+/// As in PostgreSQL. Columns may share one large value, so a row can be far larger written out.
+const MAX_LINE_BYTES: usize = 1 << 30;
 
 pub struct Encoder {
     pub options: Options,
@@ -43,6 +45,7 @@ impl Encoder {
                 self.field.clear();
                 wire::write_text(env, value, &mut self.field);
                 self.escape(&self.field, self.options.force_quote[index], row.len(), line);
+                check_length(line)?;
             }
         }
         line.push(b'\n');
@@ -85,7 +88,15 @@ fn binary_row(columns: &[ResultColumn], row: &[Value], line: &mut Vec<u8>) -> Re
             wire::write_binary(&column.ty, value, line)?;
             let length = (line.len() - start) as i32;
             line[start - 4..start].copy_from_slice(&length.to_be_bytes());
+            check_length(line)?;
         }
+    }
+    Ok(())
+}
+
+fn check_length(line: &[u8]) -> Result<()> {
+    if line.len() > MAX_LINE_BYTES {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY exceeds 1 GB");
     }
     Ok(())
 }

@@ -216,7 +216,7 @@ impl Run<'_> {
                 }
                 let value = match &subplan.test {
                     SubqueryTest::Row(fields) => {
-                        Value::record(fields.clone(), rows.take().collect())
+                        Value::record(fields.clone(), rows.take().collect()).bounded()?
                     }
                     _ => rows.take().next().unwrap_or_default(),
                 };
@@ -237,7 +237,7 @@ impl Run<'_> {
                 if items.iter().any(|item| item.as_array().is_some()) {
                     return Ok(Value::Array(Arc::new(Array::stack(&items)?)));
                 }
-                Ok(Value::array(items))
+                Value::array(items).bounded()
             }
             SubqueryTest::Quantified { operator, all } => {
                 let (mut result, mut want) = (Some(*all), 1);

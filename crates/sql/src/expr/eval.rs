@@ -183,8 +183,8 @@ impl Expr {
             Kind::Array if self.args.first().is_some_and(|arg| arg.ty == self.ty) => {
                 Array::stack(args)?.into()
             }
-            Kind::Array => Value::array(args.iter().cloned()),
-            Kind::Row(fields) => Value::record(fields.clone(), args.to_vec()),
+            Kind::Array => Value::array(args.iter().cloned()).bounded()?,
+            Kind::Row(fields) => Value::record(fields.clone(), args.to_vec()).bounded()?,
             Kind::Field(at) => {
                 args[0].as_record().and_then(|row| row.values.get(*at)).cloned().unwrap_or_default()
             }

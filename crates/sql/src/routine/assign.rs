@@ -48,9 +48,9 @@ pub fn reshape<'a>(
     fields.iter().map(next).collect()
 }
 
-pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Value {
+pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Value> {
     let field = |column: &ResultColumn| Field { name: column.name.clone(), ty: column.ty.clone() };
-    Value::record(columns.iter().map(field).collect(), values)
+    Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 
 impl Frame<'_> {
@@ -62,6 +62,7 @@ impl Frame<'_> {
         from: &Type,
     ) -> Result<()> {
         let variable = &self.routine.program.namespace.variables[target.slot];
+        let value = if matches!(value, Value::Record(_)) { value.bounded()? } else { value };
         if target.field.is_some() || !target.subscripts.is_empty() {
             return self.assign_part(cx, target, value, from);
         }
@@ -147,7 +148,7 @@ impl Frame<'_> {
         if let [only] = targets
             && self.takes_row(only)
         {
-            let record = record_of_row(columns, values.take(columns.len()).collect());
+            let record = record_of_row(columns, values.take(columns.len()).collect())?;
             return self.assign(cx, only, record, &Type::Unknown);
         }
         for (index, target) in targets.iter().enumerate() {

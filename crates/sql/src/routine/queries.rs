@@ -298,7 +298,7 @@ impl Frame<'_> {
                 let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
                 Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
             }
-            _ => Ok(record_of_row(columns, row)),
+            _ => record_of_row(columns, row),
         }
     }
 

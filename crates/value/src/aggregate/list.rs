@@ -79,7 +79,7 @@ impl List {
                 }
                 Some(_) => values.iter().filter_map(Value::as_str).collect::<String>().into(),
             }),
-            Gather::Array => Ok(Value::array(values.iter().cloned())),
+            Gather::Array => Value::array(values.iter().cloned()).bounded(),
             Gather::Arrays => Array::stack(values).map(Value::from),
             Gather::Json => self.json_lines(context),
             Gather::Jsonb => jsonb_array(context, values),

@@ -1,7 +1,9 @@
 //! Operators and functions on arrays.
 
+use std::collections::BTreeSet;
+
 use super::series::rows;
-use super::{Args, Registry, text};
+use super::{Args, MAX_SCANNED, Registry, text};
 use crate::array::{MAX_ITEMS, too_large};
 use crate::{Array, Dimension, Result, Value, bail, wire};
 
@@ -129,7 +131,12 @@ pub(super) fn dimension(args: &[Value]) -> Result<Option<Dimension>> {
 }
 
 fn found_in(wanted: &Array, among: &Array) -> impl Iterator<Item = bool> {
-    wanted.items().iter().map(|item| !item.is_null() && among.items().contains(item))
+    let (wanted, among) = (wanted.items(), among.items());
+    let set = (wanted.len().min(among.len()) > MAX_SCANNED).then(|| BTreeSet::from_iter(among));
+    wanted.iter().map(move |item| {
+        !item.is_null()
+            && set.as_ref().map_or_else(|| among.contains(item), |set| set.contains(item))
+    })
 }
 
 /// Other items, in one dimension that starts where the original's does.

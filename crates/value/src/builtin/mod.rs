@@ -38,6 +38,9 @@ pub(crate) use registry::Registry;
 
 use crate::{Aggregate, Context, Field, Resolved, Result, Signature, Type, Value};
 
+/// A longer list is sorted before it is searched again and again, since a call cannot be cancelled.
+const MAX_SCANNED: usize = 32;
+
 /// Arguments come cast to [`Resolved::args`]; variadic ones come flat, not in an array.
 pub type ScalarFn = fn(&Context, &[Value]) -> Result<Value>;
 pub type SetFn = fn(&Context, &[Value]) -> Result<Rows>;

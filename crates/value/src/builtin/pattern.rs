@@ -9,6 +9,9 @@ use super::{Args, Registry};
 use crate::value::check_size;
 use crate::{Result, Value, bail, error};
 
+/// A match cannot be cancelled, and may take as many steps as the product of the two lengths.
+const MAX_LIKE_STEPS: usize = 4 * crate::MAX_VALUE_BYTES;
+
 pub(super) fn register(r: &mut Registry) {
     for ty in ["text", "name", "bpchar"] {
         let operands = format!("({ty}, text) bool");
@@ -56,7 +59,7 @@ pub(super) fn register(r: &mut Registry) {
 fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
     let (mut text, mut pattern) = (args.str(0)?.chars(), args.str(1)?.chars());
     let mut retry = None;
-    loop {
+    for _ in 0..MAX_LIKE_STEPS {
         let matched = match pattern.next() {
             Some('%') if pattern.as_str().is_empty() => return Ok(true),
             Some('%') => {
@@ -85,6 +88,7 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
             (text, pattern) = (from.clone(), after_percent.clone());
         }
     }
+    bail!(PROGRAM_LIMIT_EXCEEDED, "this LIKE pattern takes too long to match")
 }
 
 fn escape_char(text: &str) -> Result<Option<char>> {

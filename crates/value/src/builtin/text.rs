@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::{Args, Registry, out_of_range};
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Args, MAX_SCANNED, Registry, out_of_range};
 use crate::value::{check_size, unpadded};
 use crate::{Context, Result, Value, bail, wire};
 
@@ -72,9 +74,9 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("replace(text, text, text) text", |_, a| join(split(a.str(0)?, a.str(1)?), a.str(2)?));
     r.scalar("translate(text, text, text) text", |_, a| {
-        let (from, to) = (a.str(1)?, a.str(2)?);
-        let change =
-            |c| from.chars().position(|known| known == c).map_or(Some(c), |at| to.chars().nth(at));
+        let (mut changes, mut to) = (BTreeMap::new(), a.str(2)?.chars());
+        a.str(1)?.chars().for_each(|from| _ = changes.entry(from).or_insert(to.next()));
+        let change = |c| changes.get(&c).copied().unwrap_or(Some(c));
         Ok(a.str(0)?.chars().filter_map(change).collect::<String>().into())
     });
     r.scalar("split_part(text, text, int4) text", |_, a| {
@@ -156,7 +158,8 @@ pub(super) fn as_text(context: &Context, value: &Value) -> String {
 
 fn trimmed(args: &[Value]) -> impl Fn(char) -> bool {
     let set = args.optional_str(1).unwrap_or(" ");
-    move |c| set.contains(c)
+    let sorted = (set.len() > MAX_SCANNED).then(|| BTreeSet::from_iter(set.chars()));
+    move |c| sorted.as_ref().map_or_else(|| set.contains(c), |sorted| sorted.contains(&c))
 }
 
 /// The text, cut to the width, and the filling that it still needs.

@@ -1,0 +1,35 @@
+//! Pages that are well formed, and wrong.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{Engine, Error, TreeId};
+use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_log::page::{Cell, Change};
+use ledgerline_log::port::{Compute, Pages, ReadError, Tails};
+use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
+
+use crate::{TINY_CACHE, all_rows, begin};
+
+/// A root whose keys are all the same, over an empty leaf.
+struct RepeatedKeys;
+
+impl Pages for RepeatedKeys {
+    fn read(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (mut page, mut change, is_root) = (Page::zeroed(), Vec::new(), id.0 == 1);
+        Change(&mut change).format(TreeId::CATALOG.0, is_root.into());
+        if is_root {
+            Change(&mut change).insert(0, [Cell::new(b"m", &[100, 0, 0, 0]); 6].into_iter());
+        }
+        page.apply(Lsn(1), &change).unwrap();
+        Box::pin(async { Ok(page) })
+    }
+}
+
+#[tokio::test]
+async fn a_scan_over_keys_that_are_out_of_order_fails_and_does_not_go_round_for_ever() {
+    let engine = Engine::new(ledgerline_host::real::host(None), TINY_CACHE, Arc::new(RepeatedKeys));
+    engine.skip(ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: Vec::new() })), None);
+    engine.fresh(Instant::from_nanos(u64::MAX - 1));
+    let rows = all_rows(&mut begin(&engine), TreeId::CATALOG).await;
+    assert!(matches!(rows, Err(Error::Corrupt(_))), "{rows:?}");
+}

@@ -1,0 +1,93 @@
+//! Changes SQL a token or a bracket at a time, since few changes of single bytes still parse.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use ledgerline_simhost::Rng;
+use ledgerline_value::builtin;
+
+static DICTIONARY: LazyLock<Vec<&str>> = LazyLock::new(|| {
+    let lines = include_str!("../sql.dict").lines();
+    lines.filter_map(|line| line.strip_prefix('"')?.strip_suffix('"')).collect()
+});
+static FUNCTIONS: LazyLock<Vec<(&str, usize)>> =
+    LazyLock::new(|| builtin::all().map(|it| (it.name, it.signature.params.len())).collect());
+
+fn is_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+}
+
+/// Words, short strings, and single marks.
+fn tokens(text: &[u8]) -> Vec<Range<usize>> {
+    let (mut tokens, mut at) = (Vec::new(), 0);
+    while let Some(&first) = text.get(at) {
+        let rest = text[at + 1..].iter();
+        let length = 1 + match first {
+            b'\'' => rest.take(40).position(|&byte| byte == b'\'').map_or(0, |end| end + 1),
+            _ if is_word(first) => rest.take_while(|&&byte| is_word(byte)).count(),
+            _ => 0,
+        };
+        tokens.extend((!first.is_ascii_whitespace()).then_some(at..at + length));
+        at += length;
+    }
+    tokens
+}
+
+/// A few tokens in a row, and as many more as close their brackets.
+fn phrase(text: &[u8], rng: &mut Rng) -> Range<usize> {
+    let tokens = tokens(text);
+    if tokens.is_empty() {
+        return 0..0;
+    }
+    let tokens = &tokens[rng.below(tokens.len())..];
+    let (wanted, mut depth, mut end) = (*rng.pick(&[1, 1, 1, 2, 2, 3, 5, 9]), 0, tokens[0].start);
+    for (index, token) in tokens.iter().enumerate() {
+        match text[token.start] {
+            _ if depth == 0 && index >= wanted => break,
+            b')' | b']' if depth == 0 => break,
+            b')' | b']' => depth -= 1,
+            b'(' | b'[' => depth += 1,
+            _ => {}
+        }
+        end = token.end;
+    }
+    tokens[0].start..end
+}
+
+/// A constant if there is one, since any expression may stand in its place.
+fn constant(text: &[u8], rng: &mut Rng) -> Range<usize> {
+    let mut tokens = tokens(text);
+    tokens.retain(|token| matches!(text[token.start], b'0'..=b'9' | b'\''));
+    if tokens.is_empty() { phrase(text, rng) } else { rng.pick(&tokens).clone() }
+}
+
+fn value(rng: &mut Rng) -> String {
+    let values = DICTIONARY.split(|entry| *entry == "SELECT").next().unwrap();
+    rng.pick(values).to_string()
+}
+
+/// Changes `text` in one place, perhaps with a piece of `donor`.
+pub fn mutate(text: &[u8], donor: &[u8], rng: &mut Rng) -> Vec<u8> {
+    let (place, constant) = (phrase(text, rng), constant(text, rng));
+    let piece = String::from_utf8_lossy(&donor[phrase(donor, rng)]).into_owned();
+    let (place, new) = match rng.below(12) {
+        0 => (place, String::new()),
+        1 | 2 => (place, piece),
+        3 => (place.end..place.end, piece),
+        4 => (constant, piece),
+        5 => (place, rng.pick(&DICTIONARY).to_string()),
+        6 | 7 => (place.end..place.end, rng.pick(&DICTIONARY).to_string()),
+        8 | 9 => (constant, value(rng)),
+        10 => {
+            let &(name, count) = rng.pick(&FUNCTIONS);
+            let args: Vec<_> = (0..count).map(|_| value(rng)).collect();
+            (constant, format!("{name}({})", args.join(", ")))
+        }
+        _ => {
+            let donor = String::from_utf8_lossy(donor);
+            let statements: Vec<_> = donor.split("\n\n").collect();
+            (text.len()..text.len(), format!("\n\n{}", rng.pick(&statements)))
+        }
+    };
+    [&text[..place.start], b" ", new.as_bytes(), b" ", &text[place.end..]].concat()
+}
