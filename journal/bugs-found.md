@@ -45,3 +45,20 @@ A seed drifts as the code changes, so each bug also has a test of its own.
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
 | A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |
 | An etcd test timed out | A member's port was an ephemeral one, which a connection had taken. | Each test cluster has its own loopback address and fixed ports. |
+
+## By fuzzing
+[fuzzing.md](fuzzing.md) has the targets. "By hand" is hostile SQL that was written to be large or
+deep, which a few kilobytes of mutated text seldom are.
+
+| Bug | Found by | Mend | Test |
+|---|---|---|---|
+| A recorded layout that seats an unlisted node stopped the node that claimed it. | `frames`, `files` | A layout, geometry, history or volume state that contradicts itself does not decode. | `a_volume_that_contradicts_itself_does_not_decode` |
+| One report that named a batch of the claimant's own epoch became the cut, and stopped the claimant. | `frames` | Such a report is ignored. | `a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut` |
+| A record that inserted no cells, at any slot, applied. Its undo did not, which would have stopped a replica. | `pages` | It is malformed. | `inserting_no_cells_is_malformed_since_it_could_not_be_undone` |
+| A scan over keys that were out of order went round for ever. | `trees` | A step that gets nowhere is `XX001`. | `a_scan_over_keys_that_are_out_of_order_fails_and_does_not_go_round_for_ever` |
+| Arrays and records could be small in memory and without bound to print, compare or cast: 40 nested `ROW`s double every quote 40 times. | By hand | Their extent is bounded when they are built. | `a_value_too_large_or_too_deep_to_print_is_never_built` |
+| A parameter's default that called its own function recursed on an ever growing stack. | By hand | Defaults nest 16 deep. | `a_default_that_calls_its_own_function_is_an_error` |
+| A query string of 2 MB took 1 GB, and one of 256 MB was let in. | By hand | Two million tokens at most. | `a_text_whose_tree_would_fill_the_memory_is_refused` |
+| `translate`, `trim`, `&&` and `@>` took quadratic time, and could not be cancelled. | By hand | They sort a long list first. | `searches_of_long_lists_finish` |
+| So did `LIKE`. | By hand | It gives up after 2³⁰ steps. | `a_like_that_would_run_for_hours_gives_up` |
+| A line of `COPY TO` had no bound, though a result row had. | Reading | 1 GB for both. | `a_row_of_over_a_gigabyte_is_not_copied_out` |
