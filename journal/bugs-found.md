@@ -11,6 +11,7 @@ Each test failed before its mend.
 | A replica would follow any writer at its writer's address, even another volume's. | A probe names the claim. | `a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address` |
 | A journal write that a full disk refused could be stored whole. If the frame then grew and went to the start of the ring, replay took the stale one, and lost acknowledged slices without lowering its position. | The start of the ring wins. | `a_refused_write_that_was_stored_whole_does_not_hide_the_frame_that_replaced_it` |
 | Leaves logged ahead of large commits had no weight, so many loads on a stalled fleet broke R3. | They are weighed and admitted like commits. | `leaves_that_are_logged_ahead_of_their_commits_count_towards_the_bound` |
+| **A build that read another disk format condemned every disk**, and so lost the volume. Seen on real processes. | A node condemns its disk only once three other voters of each of its groups answer. Until then it changes nothing. | `a_fleet_whose_disks_all_fail_their_check_condemns_none_of_them` |
 | A session outlived its advisory lock. After a failover its queries went on working on the old writer, now a replica, while the new one granted the lock to another. | Its next transaction ends the connection. | `a_session_that_loses_an_advisory_lock_in_a_failover_is_ended` |
 | A node that was removed and at once started again counted its boots from one, and the writer ignored it for good as a late echo. | An unknown name's boots start above all earlier ones. | `a_node_that_is_removed_and_at_once_started_again_is_used_again` |
 
@@ -36,10 +37,16 @@ A seed drifts as the code changes, so each bug also has a test of its own.
 | A node registered its disk before formatting it. After a crash in between, a new volume was laid out on disks that never existed, and never opened. | 5889 | Format, then register. | `a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume` |
 | A thousand clients' repeats kept a slow embedded metadata store from ever catching up, so the cluster never started. | 14999; 69999 after the first mend | A client's back-off lasts from call to call; and one whose answers come too late falls silent for a while. | `a_silent_server_is_not_buried_in_repeats`, `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
 
+### Found once short stalls were left unhealed again
+On seed 14999 a slow replica that had lost its writer asked 1,000 nodes about it ten times a second.
+No answer came in time and it never found the new writer: by all signs it was buried in replies. It
+now asks only a sample until some answer comes in time:
+`a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet`.
+
 ### Failures that were the test's own
 | Failure | Why the test was wrong | Change |
 |---|---|---|
-| Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls end with the last healing. Progress with nodes absent is still demanded under them. |
+| Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls of over 20 ms end with the last healing. Progress with nodes absent is still demanded under them. |
 | Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
 | Seed 69999, once it started: on 1,000 nodes no replica ever claimed | The simulated reader took one message a turn, and any turn could stall, which by accident capped a machine at some 1,300 messages a second. **The weakness is real, though, and not mended:** a suspicious replica asks the fleet again every 100 ms whether or not it has read the last answers, so one too slow for that never takes over. | A reader also takes whatever waits beyond 64 messages. |
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |

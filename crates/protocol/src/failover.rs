@@ -97,7 +97,9 @@ impl Suspicion {
 
     fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Seats] {
         let hurried = !self.is_stuck(now) && now.since(self.heard) < SILENCE + STUCK;
-        let sample = hurried && layout.nodes.len() > SAMPLE_GROUPS * COPIES;
+        // If no answer comes in time we are cut off or swamped, and asking more would keep us so.
+        let unanswered = || self.answers.keys().all(|&node| self.answer(now, node).is_none());
+        let sample = layout.nodes.len() > SAMPLE_GROUPS * COPIES && (hurried || unanswered());
         layout.groups.get(..SAMPLE_GROUPS).filter(|_| sample).unwrap_or(&layout.groups)
     }
 

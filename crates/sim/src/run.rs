@@ -16,6 +16,8 @@ use crate::healing::PATIENCE;
 use crate::plan::Plan;
 
 pub(crate) const OPENINGS: &str = "epochs opened";
+/// Longer stalls end with the last healing: under them a copy in tiny steps outlasts our patience.
+const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
     "engine_cache_misses",
@@ -90,7 +92,9 @@ async fn phases(chaos: &Chaos) {
     world.demand_progress().await;
 
     say("HEALED entirely");
-    world.sim.set_scheduling(Scheduling::default());
+    if world.plan.scheduling.longest_stall > LONGEST_LASTING_STALL {
+        world.sim.set_scheduling(Scheduling::default());
+    }
     absent.iter().for_each(|node| absence.end(chaos, node));
     world.excuse(&[]);
     world.demand_progress().await;

@@ -21,7 +21,7 @@ use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::store::{Known, Store, WRITE_RETRY};
-use crate::{Config, read};
+use crate::{Config, read, second_opinion};
 
 const METADATA_RETRY: Duration = Duration::from_millis(100);
 
@@ -108,13 +108,14 @@ impl Process {
         let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
         let volume = volume.map(|it| it.value);
 
+        let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
         let mut condemned = None;
         let mut sound = None;
         if let Some(identity) = identity {
             let id = identity.id;
             let judged = if accused == Some(id) {
                 Err("the writer remembers more of it than it has".to_owned())
-            } else if registered.as_ref().is_some_and(|it| it.condemned.contains(&id)) {
+            } else if was_condemned(id) {
                 Err("it was condemned before".to_owned())
             } else {
                 self.examine(&identity, volume.as_ref()).await?
@@ -123,7 +124,7 @@ impl Process {
                 Ok(loaded) => sound = Some((identity, loaded)),
                 Err(reason) => condemned = Some((id, reason)),
             }
-        } else if let Some(id) = registered.map(|it| it.id) {
+        } else if let Some(id) = registered.as_ref().map(|it| it.id) {
             let names = disk.list().await.map_err(LoadError::Io)?;
             let has_files = names.iter().any(|name| files::owner(name) == Some(id));
             condemned = has_files.then(|| (id, "its identity is missing or damaged".to_owned()));
@@ -131,7 +132,10 @@ impl Process {
 
         // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
         // is registered only once it exists, or a new volume could be laid out on one that never will.
-        if let Some((id, _)) = condemned {
+        if let Some((id, ref reason)) = condemned {
+            if accused != Some(id) && !was_condemned(id) {
+                second_opinion::wait(host, &*self.meta, id, reason).await;
+            }
             let sentence = |entry: Option<Registration>| {
                 let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
                 entry.condemned.push(id);

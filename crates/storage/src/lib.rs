@@ -21,6 +21,7 @@ mod peer;
 mod queue;
 mod read;
 mod relay;
+mod second_opinion;
 mod segment;
 mod stack;
 mod store;

@@ -142,6 +142,12 @@ async fn start(
 fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_storage::Config {
     let mut limits = ledgerline_storage::Limits::default();
     if let Some(megabytes) = cluster.journal_mb {
+        if megabytes < limits.journal_bytes >> 20 {
+            tracing::warn!(
+                "a journal of {megabytes} MB is for trials: if large commits in flight outgrow it, \
+                 all commits wait until the writer is restarted"
+            );
+        }
         limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;
         limits.journal_bytes = megabytes << 20;
     }

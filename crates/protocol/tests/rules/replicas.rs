@@ -119,3 +119,12 @@ fn a_replica_of_last_resort_gives_the_others_a_start() {
     assert!(!suspicion.should_claim(at(1500), &layout(6, 4)));
     assert!(suspicion.should_claim(at(2000), &layout(6, 4)));
 }
+
+#[test]
+fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
+    let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
+    assert!(suspicion.poll_inquiry(at(5000), &layout).len() <= 36);
+    suspicion.handle_hearing(NodeId(0), at(5000), Duration::ZERO);
+    assert_eq!(suspicion.poll_inquiry(at(5100), &layout).len(), 300);
+    assert!(suspicion.poll_inquiry(at(6000), &layout).len() <= 36);
+}

@@ -186,3 +186,11 @@ async fn searches_of_long_lists_finish() {
     let row = node.client().await.query_one(text, &[]).await.unwrap();
     assert_eq!((row.get(0), row.get(1), row.get(2)), (500_000, 0, false));
 }
+
+#[tokio::test]
+async fn a_temporary_table_is_refused_and_not_made_as_an_ordinary_one() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    assert_eq!(raw.query("CREATE TEMPORARY TABLE scratch (n int)").await, "ERROR 0A000, ready I");
+    assert_eq!(raw.query("TABLE scratch").await, "ERROR 42P01, ready I");
+}

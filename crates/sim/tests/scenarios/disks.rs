@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use ledgerline_protocol::message::{Answer, Ask};
-use ledgerline_sim::cluster::Above;
+use ledgerline_sim::cluster::{Above, Kind};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
 use ledgerline_simhost::{DiskConditions, FailedSync};
@@ -190,4 +190,30 @@ fn a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume() {
         nodes.iter().for_each(|node| node.drive().change_conditions(|disk| disk.full = false));
         stage.heal_and_audit().await;
     });
+}
+
+#[test]
+fn a_fleet_whose_disks_all_fail_their_check_condemns_none_of_them() {
+    for unreadable in ["identity", "manifest"] {
+        play_times(2, six_nodes, async |stage| {
+            let (acknowledged, storage) = (stage.commit().await, stage.of_kind(Kind::Storage));
+            stage.power_off(&stage.all());
+            // As under a build that reads another format.
+            let images: Vec<_> = storage.iter().map(|node| node.drive().image()).collect();
+            for node in &storage {
+                let disk = node.start().disk();
+                let names = disk.list().await.unwrap();
+                let name = names.iter().find(|name| name.ends_with(unreadable)).unwrap();
+                disk.open(name).await.unwrap().write_at(0, b"other").await.unwrap();
+            }
+            stage.restart(&stage.all());
+            let spared = || stage.counter("storage_condemned") == 0;
+            stage.always("no disk is condemned", 10 * SECOND, spared).await;
+
+            stage.power_off(&storage);
+            storage.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+            stage.heal_and_audit().await;
+            assert!(stage.last_cut() >= acknowledged);
+        });
+    }
 }

@@ -37,6 +37,21 @@ fn a_gap_is_filled_from_a_peer_unasked_though_the_nearest_is_dead() {
 }
 
 #[test]
+fn a_gap_in_durable_slices_is_filled_unasked_though_the_peer_may_have_flushed_them() {
+    simulate(2, 3, async |fleet| {
+        fleet.commit(5, &[0, 1, 2]).await;
+        fleet.machines[0].power_off();
+        fleet.commit(3, &[1]).await;
+        for _ in 0..40 {
+            fleet.commit(1, &[1]).await;
+            fleet.send(2, fleet.append(vec![fleet.model.batches.last().unwrap().shipment.clone()]));
+        }
+        fleet.until_it_has(2, fleet.durable).await;
+        assert!(fleet.metric(2, "storage_pulled_slices") + fleet.metric(2, "storage_copies") > 0);
+    });
+}
+
+#[test]
 fn slices_pulled_in_recovery_come_with_their_headers() {
     simulate(3, 2, async |fleet| {
         fleet.commit(3, &[0, 1]).await;

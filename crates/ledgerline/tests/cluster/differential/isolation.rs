@@ -47,6 +47,8 @@ const SCHEDULES: &[(&str, &str)] = &[
         a INSERT INTO t VALUES (4, 0); b INSERT INTO t VALUES (3, 0); a COMMIT; b COMMIT"),
     ("a stale read with no cycle", "a SELECT v FROM t WHERE id = 1; b UPDATE t SET v = 11 WHERE id = 1; b COMMIT;
         a INSERT INTO child VALUES (1, NULL); a COMMIT"),
+    ("a stale read and an insert beside it", "a SELECT v FROM t WHERE id = 1; b UPDATE t SET v = 11 WHERE id = 1; b COMMIT;
+        a INSERT INTO t VALUES (3, 30); a COMMIT"),
     ("update of a deleted row", "a DELETE FROM t WHERE id = 1; b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),
     ("update of a row whose key moved", "a UPDATE t SET id = 5 WHERE id = 1; b UPDATE t SET v = 0 WHERE v = 10; a COMMIT; b COMMIT"),
     ("duplicate key", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a COMMIT; b COMMIT"),
@@ -62,6 +64,8 @@ const SCHEDULES: &[(&str, &str)] = &[
         b SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; b SELECT id FROM t FOR UPDATE NOWAIT; a COMMIT; b COMMIT"),
     ("a lock given up with its savepoint", "a SAVEPOINT p; a SELECT v FROM t WHERE id = 1 FOR UPDATE;
         b UPDATE t SET v = 12 WHERE id = 1; a ROLLBACK TO p; b COMMIT; a COMMIT"),
+    ("a write given up with its savepoint", "a SAVEPOINT p; a UPDATE t SET v = 11 WHERE id = 1;
+        b UPDATE t SET v = 12 WHERE id = 1; a ROLLBACK TO p; b COMMIT; a COMMIT"),
     ("a child of an updated parent", "a UPDATE t SET v = 11 WHERE id = 1; b INSERT INTO child VALUES (1, 1); b COMMIT; a COMMIT"),
     ("a child of a deleted parent", "a DELETE FROM t WHERE id = 1; b INSERT INTO child VALUES (1, 1); a COMMIT; b COMMIT"),
     ("deleting a new child's parent", "a INSERT INTO child VALUES (1, 1); b DELETE FROM t WHERE id = 1; a COMMIT; b COMMIT"),
@@ -71,11 +75,40 @@ const SCHEDULES: &[(&str, &str)] = &[
         b SELECT pg_advisory_xact_lock(1); a COMMIT; b COMMIT"),
 ];
 
-/// Where Ledgerline is stricter, as docs/sql.md says: it fails with 40001 and PostgreSQL does not.
-const STRICTER: &[(&str, &str)] = &[
-    ("a stale read with no cycle", "SERIALIZABLE"),
-    ("a write during a change of schema", "REPEATABLE READ"),
-    ("a write during a change of schema", "SERIALIZABLE"),
+/// Where the two differ only in which step fails with 40001, as docs/sql.md allows: the step that
+/// does in Ledgerline, and a statement for what the tables must hold afterwards.
+const OTHERWISE: &[(&str, &str, Option<&str>, &str)] = &[
+    (
+        "a stale read with no cycle",
+        "SERIALIZABLE",
+        Some("a COMMIT"),
+        "UPDATE t SET v = 11 WHERE id = 1",
+    ),
+    (
+        "a write during a change of schema",
+        "REPEATABLE READ",
+        Some("b INSERT"),
+        "ALTER TABLE t ADD w int DEFAULT 5",
+    ),
+    (
+        "a write during a change of schema",
+        "SERIALIZABLE",
+        Some("b INSERT"),
+        "ALTER TABLE t ADD w int DEFAULT 5",
+    ),
+    // In these PostgreSQL sees a cycle, since it locks all of so small a table for reading.
+    (
+        "a stale read and an insert beside it",
+        "SERIALIZABLE",
+        Some("a COMMIT"),
+        "UPDATE t SET v = 11 WHERE id = 1",
+    ),
+    (
+        "a write given up with its savepoint",
+        "SERIALIZABLE",
+        None,
+        "UPDATE t SET v = 12 WHERE id = 1",
+    ),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,10 +121,21 @@ async fn each_anomaly_at_each_level_ends_as_in_postgresql() {
                 play(&servers.ours(), level, steps).await,
                 play(&servers.theirs(), level, steps).await,
             );
-            let first_difference = ours.iter().zip(&theirs).find(|(ours, theirs)| ours != theirs);
-            let stricter = first_difference.is_some_and(|(ours, _)| ours.ends_with("40001"));
-            let as_expected =
-                if STRICTER.contains(&(name, level)) { stricter } else { ours == theirs };
+            let as_expected = match OTHERWISE.iter().find(|it| (it.0, it.1) == (name, level)) {
+                None => ours == theirs,
+                Some((.., failing, survivor)) => {
+                    let alone =
+                        play(&servers.theirs(), level, &format!("a {survivor}; a COMMIT")).await;
+                    let failed: Vec<_> = ours.iter().filter(|it| it.ends_with("40001")).collect();
+                    let mut pairs = ours.iter().zip(&theirs);
+                    let first_difference = pairs.find(|(ours, theirs)| ours != theirs);
+                    first_difference
+                        .is_some_and(|(a, b)| a.ends_with("40001") || b.ends_with("40001"))
+                        && failed.len() == failing.iter().len()
+                        && failing.is_none_or(|step| failed[0].starts_with(step))
+                        && ours.last_chunk::<2>() == alone.last_chunk()
+                }
+            };
             if !as_expected {
                 differences.push(format!(
                     "{name} at {level}\nLedgerline: {ours:#?}\nPostgreSQL: {theirs:#?}"
