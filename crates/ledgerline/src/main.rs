@@ -1,6 +1,7 @@
 //! The one binary: every role of a node, and every operator's tool.
 
 mod admin;
+mod allocator;
 mod audit;
 mod cli;
 mod clients;
@@ -21,10 +22,8 @@ use std::process::{ExitCode, exit};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
+    allocator::keep_memory();
     // A writer has a socket for each client and two for each storage node.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
