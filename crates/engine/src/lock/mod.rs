@@ -11,7 +11,7 @@ mod wait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 use std::time::Duration;
 
 use ledgerline_host::Host;
@@ -49,6 +49,8 @@ pub(crate) struct Owner {
     cancelled: AtomicBool,
     /// It held a session lock when this node stopped being the writer.
     pub revoked: AtomicBool,
+    /// In a row.
+    spins_in_vain: AtomicU8,
     state: Mutex<OwnerState>,
 }
 
@@ -113,10 +115,18 @@ impl Locks {
         let mut owners = self.owners.lock();
         let mut ids = std::iter::repeat_with(|| self.next_owner.fetch_add(1, Relaxed));
         let id = ids.find(|id| !owners.contains_key(id)).expect("the iterator is endless");
-        let (wake, cancelled, revoked, state) = Default::default();
+        let (wake, cancelled, revoked, spins_in_vain, state) = Default::default();
         owners
             .entry(id)
-            .or_insert(Arc::new(Owner { id, label, wake, cancelled, revoked, state }))
+            .or_insert(Arc::new(Owner {
+                id,
+                label,
+                wake,
+                cancelled,
+                revoked,
+                spins_in_vain,
+                state,
+            }))
             .clone()
     }
 

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use hashbrown::HashTable;
 use parking_lot::Mutex;
@@ -112,8 +113,15 @@ impl Shard {
     }
 }
 
+#[derive(Default)]
+struct Guarded {
+    shard: Mutex<Shard>,
+    /// Counts releases. Those who spin watch this, and leave the mutex to the holder.
+    releases: AtomicU32,
+}
+
 pub(super) struct Table {
-    shards: Box<[Padded<Mutex<Shard>>]>,
+    shards: Box<[Padded<Guarded>]>,
 }
 
 impl Table {
@@ -189,7 +197,8 @@ impl Table {
 
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
-        let mut shard = self.shard(key).lock();
+        let Guarded { shard, releases } = self.guarded(key);
+        let mut shard = shard.lock();
         let Some(lock) = shard.get(key) else { return };
         change(lock);
         let (unused, woken) = match lock {
@@ -201,12 +210,24 @@ impl Table {
         if unused {
             shard.remove(key);
         }
+        releases.store(releases.load(Relaxed).wrapping_add(1), Relaxed);
         drop(shard);
         woken.iter().for_each(|owner| owner.wake.notify_one());
     }
 
+    /// Changes whenever the lock is released, and now and then for another lock.
+    #[inline]
+    pub fn releases(&self, key: u64) -> u32 {
+        self.guarded(key).releases.load(Relaxed)
+    }
+
     #[inline]
     fn shard(&self, key: u64) -> &Mutex<Shard> {
+        &self.guarded(key).shard
+    }
+
+    #[inline]
+    fn guarded(&self, key: u64) -> &Guarded {
         // The table itself uses the lowest and the highest bits.
         &self.shards[(key >> 32) as usize % SHARDS]
     }

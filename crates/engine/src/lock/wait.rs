@@ -10,10 +10,13 @@ use super::{LockName, Locks, Owner};
 use crate::{Error, Result};
 
 /// A holder that is running is done in a few microseconds, which is less than a sleep costs.
-const SPINS: usize = 48;
-const PAUSES_PER_SPIN: usize = 12;
+const SPINS: usize = 256;
+const PAUSES_PER_SPIN: usize = 4;
+const MAX_HALVINGS: u8 = 3;
 /// How often a row's waiter is woken in vain before it lets nobody overtake it.
 const MAX_SETBACKS: usize = 2;
+/// And how long it has waited by then. While it wakes the row stands idle, and a queue forms.
+const MIN_WAIT_TO_INSIST: Duration = Duration::from_millis(5);
 /// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
 /// it, as the others have backed off.
 const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
@@ -46,14 +49,29 @@ impl Locks {
     /// Tries for as long as only holders are in the way, up to a bound.
     #[inline]
     pub(super) fn spin(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
-        let mut outcome = self.table.attempt(owner, request, Stance::Leave, queued);
-        for _ in 0..if self.parallel { SPINS } else { 0 } {
-            if outcome != Outcome::Busy {
-                break;
-            }
-            (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
-            outcome = self.table.attempt(owner, request, Stance::Leave, queued);
+        match self.table.attempt(owner, request, Stance::Leave, queued) {
+            Outcome::Busy if self.parallel => self.keep_spinning(owner, request, queued),
+            outcome => outcome,
         }
+    }
+
+    /// Spinning is no use against holders that are waiting for their clients, so an owner that has
+    /// spun in vain spins less the next time.
+    fn keep_spinning(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
+        let in_vain = owner.spins_in_vain.load(Relaxed);
+        let (mut outcome, mut tried_at) = (Outcome::Busy, None);
+        for _ in 0..SPINS >> in_vain {
+            (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
+            let releases = Some(self.table.releases(request.key));
+            if std::mem::replace(&mut tried_at, releases) != releases {
+                outcome = self.table.attempt(owner, request, Stance::Leave, queued);
+                if outcome != Outcome::Busy {
+                    break;
+                }
+            }
+        }
+        let in_vain = if outcome == Outcome::Busy { MAX_HALVINGS.min(in_vain + 1) } else { 0 };
+        owner.spins_in_vain.store(in_vain, Relaxed);
         outcome
     }
 
@@ -87,7 +105,10 @@ impl Locks {
                     break;
                 }
                 setbacks += 1;
-                if stance == Stance::Queue && setbacks >= MAX_SETBACKS {
+                if stance == Stance::Queue
+                    && setbacks >= MAX_SETBACKS
+                    && self.host.now().since(started) >= MIN_WAIT_TO_INSIST
+                {
                     stance = Stance::InsistIfFirst;
                 }
             }
