@@ -28,6 +28,7 @@ SCENARIOS = {
     "steady": "--rate {rate} --clients 1000 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "open": "--rate {rate}",
+    "overload": "--rate {rate} --pipeline 1024 --give-up",
     "flat": "",
     "pipelined": "--pipeline 8 --clients 256",
     "hot-one": "--hot one",

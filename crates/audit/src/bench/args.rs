@@ -45,6 +45,9 @@ pub struct Args {
     /// Send each payment as separate statements in BEGIN … COMMIT, rather than call pay_ride
     #[arg(long, conflicts_with = "pipeline")]
     pub statements: bool,
+    /// Drop a payment that is refused for overload, rather than send it again
+    #[arg(long)]
+    pub give_up: bool,
     /// Look-ups a second on the replicas, open loop
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub lookup_rate: Option<u32>,

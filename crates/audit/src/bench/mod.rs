@@ -80,6 +80,7 @@ pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
         riders,
         hot: args.hot,
         statements: args.statements,
+        give_up: args.give_up,
         ledger: live.ledger.clone(),
         sampler: args.lag.then(|| Arc::new(Sampler::new())),
     };

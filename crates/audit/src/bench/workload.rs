@@ -18,6 +18,7 @@ pub(super) const DRIVER_BASE: i64 = 1000;
 pub(super) const KEYS_PER_RUN: i64 = 100_000_000 * MAX_CLIENTS;
 /// Every 50th call repeats the one before it, as a client's retry would.
 pub(super) const REPEAT_EVERY: i64 = 50;
+const OVERLOADED: &str = "53000";
 
 /// One client's source of requests, and judge of their replies.
 pub(super) trait Workload {
@@ -93,6 +94,7 @@ pub(super) struct Payer {
     calls: i64,
     last: Payment,
     last_acknowledged: i64,
+    last_given_up: i64,
     random: SmallRng,
 }
 
@@ -103,6 +105,7 @@ pub(super) struct Mix {
     pub riders: i64,
     pub hot: Hot,
     pub statements: bool,
+    pub give_up: bool,
     pub ledger: Arc<Ledger>,
     pub sampler: Option<Arc<Sampler>>,
 }
@@ -110,7 +113,7 @@ pub(super) struct Mix {
 impl Payer {
     pub(super) fn new(mix: Mix, client: usize) -> Self {
         let (last, random) = (Payment::default(), SmallRng::from_os_rng());
-        Self { mix, client: client as i64, calls: 0, last, last_acknowledged: -1, random }
+        Self { mix, client: client as i64, calls: 0, last, last_acknowledged: -1, last_given_up: -1, random }
     }
 
     fn draw(&mut self) -> Payment {
@@ -137,6 +140,11 @@ impl Payer {
     }
 
     fn refused(&mut self, request: &mut PaymentRequest, error: &ServerError) -> Verdict {
+        // Only a payment that certainly never ran, so that the ledger can be held to its absence.
+        if self.mix.give_up && !request.retried && error.code == OVERLOADED {
+            self.last_given_up = if request.repeat { -1 } else { request.payment.id };
+            return Verdict::Refused { retry: false };
+        }
         self.restart(request);
         if error.is_transient() {
             return Verdict::Refused { retry: true };
@@ -146,7 +154,7 @@ impl Payer {
 
     fn acknowledged(&mut self, request: &PaymentRequest, posted: bool, now: Instant) -> Verdict {
         let id = request.payment.id;
-        if request.repeat {
+        if request.repeat && id != self.last_given_up {
             if posted && self.last_acknowledged == id {
                 return Verdict::Failed(format!(
                     "payment {id} was acknowledged, then posted again"
