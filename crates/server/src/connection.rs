@@ -145,6 +145,7 @@ impl Connection<'_> {
             || if backend.is_terminated() { backend.check_interrupt() } else { Ok(()) };
         if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
             self.client.requests_this_turn = 0;
+            self.client.backlog.grew(std::time::Instant::now());
             tokio::task::yield_now().await;
         }
         let (idle_limit, mut idle) = (self.session.idle_limit(), None);

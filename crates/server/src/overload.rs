@@ -2,15 +2,16 @@
 //!
 //! A client that waits for its replies cannot overload us. One that pipelines without limit fills
 //! its socket instead, and every request then waits behind that backlog. So a connection whose
-//! socket has not once been emptied for a while has its new transactions refused until it is. A
-//! refusal costs a small part of a statement, so the rate of real work holds.
+//! requests have waited for a while, in its socket or in our buffer, has its new transactions
+//! refused until it has caught up. A refusal costs a small part of a statement, so the rate of real
+//! work holds.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use ledgerline_value::{SqlError, error};
 
-/// About the longest that a request waits in its socket under overload.
+/// Under overload a request waits about this long in its socket, and as long again in our buffer.
 const MAX_BACKLOG: Duration = Duration::from_millis(250);
 
 pub struct Pressure {
@@ -37,7 +38,7 @@ impl Pressure {
 }
 
 impl Backlog<'_> {
-    /// A read left bytes in the socket.
+    /// A read left bytes in the socket, or a turn left requests in the buffer.
     pub fn grew(&mut self, now: Instant) {
         if now - *self.since.get_or_insert(now) > MAX_BACKLOG && !self.is_behind {
             self.is_behind = true;
