@@ -113,7 +113,15 @@ pub(super) struct Mix {
 impl Payer {
     pub(super) fn new(mix: Mix, client: usize) -> Self {
         let (last, random) = (Payment::default(), SmallRng::from_os_rng());
-        Self { mix, client: client as i64, calls: 0, last, last_acknowledged: -1, last_given_up: -1, random }
+        Self {
+            mix,
+            client: client as i64,
+            calls: 0,
+            last,
+            last_acknowledged: -1,
+            last_given_up: -1,
+            random,
+        }
     }
 
     fn draw(&mut self) -> Payment {
