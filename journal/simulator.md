@@ -1,0 +1,45 @@
+# The simulator: what it watches, and whether it can fail
+
+**Problem.** A lost commit needs several rare things at once: a batch on too few copies, then the
+loss of just those copies and of the writer. Waiting for clients to notice finds few such bugs.
+
+**Choice** (2027-01-01). A referee checks each rule where it is applied: when a batch is called
+durable, when a cut or a set of voters is proposed, when a disk acknowledges. Clients' checks remain,
+for the engine. The executor is our own and small, because the product already reaches the machine
+only through `Host`, and the disk model was the larger part; `turmoil` was not tried.
+
+**Planted bugs** (`crates/sim/planted/run`, at fac7f48). Seeds run from 0 until ten had failed; those
+already under way finished, hence counts above ten.
+
+| Bug | Seeds run | Failures, by check |
+|---|---|---|
+| 01-acknowledge-at-three | 16 | FourCopies 16 |
+| 02-skip-fsync | 16 | AcknowledgedIsSynced 16 |
+| 03-skip-epoch-check | 102 | CutKeepsCommits 10, OneLease 4 |
+| 04-read-tails-before-fencing | 326 | CutKeepsCommits 10 |
+| 05-record-cut-before-copying | 93 | CopiedBeforeRecorded 16 |
+| 06-let-an-empty-disk-vote | 848 | SixCopies 11, CutKeepsCommits 1 |
+| 07-count-a-newcomer-early | 126 | NewcomerCaughtUp 12 |
+| 08-reply-before-durability | 86 | Monotonic 8, RepliesStayTrue 5, Freshness 3 |
+| 09-apply-half-a-batch | 31 | WholeTransactions 7, Freshness 5, PageBytes 2, RepliesStayTrue 1, Monotonic 1 |
+| 10-skip-staleness-check | 149 | Freshness 11 |
+| 11-open-within-the-old-lease | 243 | OneLease 13 |
+| 12-trust-a-restarted-disk | 937 | CutKeepsCommits 9, ReplicaFeed 1 |
+| 13-take-a-lost-slice-for-an-idle-group | 1025 | CopiedBeforeRecorded 10 |
+| 14-keep-annulled-slices | 733 | Progress 7, PageBytes 2, SixCopies 1, ReplicaFeed 1 |
+| 15-read-without-a-lease | 1581 | Freshness 10 |
+
+**A wrong guess.** Independent random faults were expected to find all of these. Bug 12 escaped
+2,000 seeds: it needs a zone that missed the last commits, a disk that lost them, a dead writer and
+slow good copies, all together. That conjunction is now one fault, `hide_the_last_commits`. Others
+as deep may be missing, and even now the rarest planted bugs fail only about one seed in a hundred.
+
+**Runs**, on a busy 32-core machine.
+
+| Code | Seeds | Failed | Failovers | Simulated |
+|---|---|---|---|---|
+| An early build | 16,000 | 5 | 31,501 | 75.5 h |
+| 180cf0e | 72,000, stopped before the totals were printed | 1 | | |
+
+Each failure is in `bugs-found.md`. A small seed took about 0.16 s of CPU in a release build at
+180cf0e (the mean of 80), and one with 1,000 nodes takes from five seconds up.
