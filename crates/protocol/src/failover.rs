@@ -99,8 +99,15 @@ impl Suspicion {
         let hurried = !self.is_stuck(now) && now.since(self.heard) < SILENCE + STUCK;
         // If no answer comes in time we are cut off or swamped, and asking more would keep us so.
         let unanswered = || self.answers.keys().all(|&node| self.answer(now, node).is_none());
-        let sample = layout.nodes.len() > SAMPLE_GROUPS * COPIES && (hurried || unanswered());
-        layout.groups.get(..SAMPLE_GROUPS).filter(|_| sample).unwrap_or(&layout.groups)
+        let convicts = |sample: &[Seats]| {
+            let tallies = || sample.iter().map(|seats| self.tally(now, seats));
+            !self.is_stuck(now)
+                && tallies().all(|(answering, _)| answering >= READ_QUORUM)
+                && tallies().any(|(_, deaf)| deaf >= READ_QUORUM)
+        };
+        let large = layout.nodes.len() > SAMPLE_GROUPS * COPIES;
+        let suffices = |sample: &&[Seats]| large && (hurried || unanswered() || convicts(sample));
+        layout.groups.get(..SAMPLE_GROUPS).filter(suffices).unwrap_or(&layout.groups)
     }
 
     /// Whether the holder cannot commit, and we could recover.

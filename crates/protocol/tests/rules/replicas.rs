@@ -128,3 +128,13 @@ fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
     assert_eq!(suspicion.poll_inquiry(at(5100), &layout).len(), 300);
     assert!(suspicion.poll_inquiry(at(6000), &layout).len() <= 36);
 }
+
+#[test]
+fn a_sample_of_the_fleet_convicts_a_silent_holder_however_late() {
+    let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
+    for node in suspicion.poll_inquiry(at(9000), &layout) {
+        suspicion.handle_hearing(node, at(9000), Duration::from_secs(9));
+    }
+    assert!(suspicion.should_claim(at(9100), &layout));
+    assert!(suspicion.poll_inquiry(at(9100), &layout).len() <= 36);
+}
