@@ -14,6 +14,8 @@ use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
 
 /// A commit that has waited this long is worth explaining.
 const STALL: Duration = Duration::from_millis(500);
+/// A disk that is slow for less than this has had a hiccup, which is not worth reporting.
+const SLOW_FOR: Duration = Duration::from_secs(2);
 
 impl Holder {
     pub fn status(&self, now: Instant) -> FleetStatus {
@@ -62,7 +64,7 @@ impl Holder {
             zone: node.zone.clone(),
             address: node.address.clone(),
             state,
-            slow: contact.slow_since.is_some(),
+            slow: contact.slow_since.is_some_and(|since| now.since(since) > SLOW_FOR),
             draining: self.repair.is_leaving(now, &self.roster, id),
             segments: 0,
             segments_behind: 0,
