@@ -14,8 +14,8 @@
 
 use std::ops::Range;
 
-use super::edit::MISFIT;
-use super::{Cell, PAGE_SIZE, Page};
+use super::edit::{MISFIT, slot_at};
+use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES};
 use crate::{Lsn, Malformed, varint};
 
 const FORMAT: usize = 0;
@@ -187,8 +187,12 @@ impl Page {
                 if count == 0 {
                     return Err(MISFIT);
                 }
-                for index in 0..count {
-                    self.insert_encoded(slot + index, index > 0, input)?;
+                let mut slots = slot..slot + count;
+                while let Some(next) = slots.next() {
+                    let new = self.insert_encoded(next, next > slot, input)?;
+                    if !slots.is_empty() && next + 1 == self.len() {
+                        slots.start += self.append_lookalikes(&new, slots.len(), input);
+                    }
                 }
                 if let Some(mut undo) = undo {
                     undo.remove(slot..slot + count);
@@ -223,7 +227,7 @@ impl Page {
         slot: usize,
         relative: bool,
         input: &mut &[u8],
-    ) -> Result<(), Malformed> {
+    ) -> Result<Place, Malformed> {
         let shared = if relative { [number(input)?, number(input)?] } else { [0, 0] };
         let (key_length, tagged) = (number(input)?, number(input)?);
         let key = input.split_off(..key_length).ok_or(MISFIT)?;
@@ -242,7 +246,43 @@ impl Page {
         }
         self.0[new.key.start + shared[0]..new.key.end].copy_from_slice(key);
         self.0[new.value.start + shared[1]..new.value.end].copy_from_slice(value);
-        Ok(())
+        Ok(new)
+    }
+
+    /// A shortcut for filling a new page, which every replica does and storage does for many reads.
+    /// Appends up to `most` cells for as long as they have the lengths of `last`, the cell just
+    /// added at the end, and need no compaction. Each is a copy of the one before, with new endings.
+    #[inline]
+    fn append_lookalikes(&mut self, last: &Place, most: usize, input: &mut &[u8]) -> usize {
+        let bytes = last.value.end - last.start;
+        let (cells, heap) = (self.len(), self.field(HEAP));
+        let most = most.min((CAPACITY - cells * SLOT_BYTES - heap) / (SLOT_BYTES + bytes));
+        let mut added = 0;
+        while added < most
+            && let [shared_key, shared_value, key, tagged, ref rest @ ..] = **input
+            && (shared_key | shared_value | key | tagged) < 0x80
+            && usize::from(shared_key + key) == last.key.len()
+            && usize::from(shared_value + (tagged >> 1)) == last.value.len()
+            && (tagged & 1 == 1) == last.external
+            && let Some((key, rest)) = rest.split_at_checked(key.into())
+            && let Some((value, rest)) = rest.split_at_checked((tagged >> 1).into())
+        {
+            let start = last.start - (added + 1) * bytes;
+            let (cell, before) = self.0[start..].split_at_mut(bytes);
+            cell.copy_from_slice(&before[..bytes]);
+            for (ending, end) in [(key, last.key.end - last.start), (value, bytes)] {
+                match *ending {
+                    [] => {}
+                    [byte] => cell[end - 1] = byte,
+                    _ => cell[end - ending.len()..end].copy_from_slice(ending),
+                }
+            }
+            self.set_field(slot_at(cells + added), start);
+            (*input, added) = (rest, added + 1);
+        }
+        self.set_field(CELLS, cells + added);
+        self.set_field(HEAP, heap + added * bytes);
+        added
     }
 
     fn save_cells(&self, slots: Range<usize>, mut undo: Change<'_>) -> Result<(), Malformed> {

@@ -152,12 +152,12 @@ impl Page {
         Ok(())
     }
 
-    fn set_field(&mut self, at: usize, value: usize) {
+    pub(super) fn set_field(&mut self, at: usize, value: usize) {
         self.0[at..at + 2].copy_from_slice(&(value as u16).to_le_bytes());
     }
 }
 
-fn slot_at(slot: usize) -> usize {
+pub(super) fn slot_at(slot: usize) -> usize {
     SLOTS + slot * SLOT_BYTES
 }
 

@@ -135,3 +135,24 @@ fn inserting_no_cells_is_malformed_since_it_could_not_be_undone() {
     let insert_many_at_slot_nine = [9 << 3 | 2, 0];
     assert!(Page::zeroed().apply(Lsn(1), &insert_many_at_slot_nine).is_err());
 }
+
+#[test]
+fn a_run_of_like_cells_gives_the_same_bytes_as_adding_them_one_by_one() {
+    let rows: Vec<_> = (0..600_u32)
+        .map(|at| ((at * 37).to_be_bytes(), vec![at as u8 / 3; 2 + usize::from(at % 50 == 0)]))
+        .collect();
+    let cell = |at: usize| Cell { external: at % 70 == 0, ..Cell::new(&rows[at].0, &rows[at].1) };
+    // The dead space makes the run compact the page on its way.
+    let mut start = sample_change(true, &[7; PAGE_SIZE / 2]);
+    Change(&mut start).remove(0..1);
+    let (mut together, mut singly) = (start.clone(), start);
+    Change(&mut together).insert(0, (0..rows.len()).map(cell));
+    (0..rows.len()).for_each(|at| Change(&mut singly).insert(at, [cell(at)].into_iter()));
+
+    let [together, singly] = [together, singly].map(|change| {
+        let mut page = Page::zeroed();
+        page.apply(Lsn(1), &change).unwrap();
+        page
+    });
+    assert!(together == singly && together.check().is_ok());
+}
