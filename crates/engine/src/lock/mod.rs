@@ -146,6 +146,10 @@ impl Locks {
         self.table.release(owner.id, row.request());
     }
 
+    pub fn is_awaited(&self, row: HeldRow) -> bool {
+        self.table.has_waiters(row.key)
+    }
+
     /// Takes a lock for the transaction, if that needs neither the table nor a wait.
     #[inline]
     pub fn note(&self, owner: &Owner, term: u64, name: LockName, mode: LockMode) -> bool {

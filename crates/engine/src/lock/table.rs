@@ -215,6 +215,10 @@ impl Table {
         woken.iter().for_each(|owner| owner.wake.notify_one());
     }
 
+    pub fn has_waiters(&self, key: u64) -> bool {
+        matches!(self.shard(key).lock().get(key), Some(Lock::Shared(it)) if !it.waiters.is_empty())
+    }
+
     /// Changes whenever the lock is released, and now and then for another lock.
     #[inline]
     pub fn releases(&self, key: u64) -> u32 {

@@ -260,6 +260,9 @@ impl Transaction {
 
     /// Brings back the leaves that were evicted since they were written, so that the wait is this
     /// transaction's and not the applier's.
+    ///
+    /// A small one that others are queued behind does not wait. The queue would move at one read from
+    /// storage a commit, and so keep everyone in it for long enough to lose their leaves too.
     async fn fetch_leaves(&self, commit: &Commit) -> Result<()> {
         let hinted = commit.writes.all().iter().filter_map(|write| write.hint.leaf());
         let mut previous = None;
@@ -276,6 +279,10 @@ impl Transaction {
         }
         let cache = &self.view.base.cache;
         leaves.retain(|&leaf| cache.peek(leaf, |_| ()).is_none());
+        let locks = &self.client.engine().locks;
+        if commit.large.is_none() && self.row_locks.iter().any(|&row| locks.is_awaited(row)) {
+            leaves.drain(..).for_each(|leaf| cache.prefetch(leaf));
+        }
         for leaves in leaves.chunks(COMMIT_READS) {
             self.client.check_cancelled()?;
             futures::future::try_join_all(leaves.iter().map(|&leaf| cache.load(leaf, false)))
