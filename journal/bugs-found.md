@@ -48,7 +48,7 @@ now asks only a sample until some answer comes in time:
 |---|---|---|
 | Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls of over 20 ms end with the last healing. Progress with nodes absent is still demanded under them. |
 | Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
-| Seed 69999, once it started: on 1,000 nodes no replica ever claimed | The simulated reader took one message a turn, and any turn could stall, which by accident capped a machine at some 1,300 messages a second. **The weakness was real, though:** a suspicious replica asked the whole fleet again every 100 ms whether or not it had read the last answers. It now keeps to a sample while that is unanswered or convicts the holder. With the old reader seed 14999 then passes, but **this seed still fails**: once its storage nodes have started, one timely answer widens the inquiry, and the replica is swamped again. | A reader also takes whatever waits beyond 64 messages. |
+| Seed 69999, once it started: on 1,000 nodes no replica ever claimed | The simulated reader took one message a turn, and any turn could stall, which by accident capped a machine at some 1,300 messages a second. **The weakness was real, though:** a suspicious replica asked the whole fleet again every 100 ms whether or not it had read the last answers. It now keeps to a sample while that is unanswered or convicts the holder, and asks everyone only every 400 ms. With the old reader seed 14999 then passes, and here the replica takes over; but **this seed still fails** with it, as that writer's commits stall on nodes that it does not hear in time. | A reader also takes whatever waits beyond 64 messages. |
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
 | A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |
 | An etcd test timed out | A member's port was an ephemeral one, which a connection had taken. | Each test cluster has its own loopback address and fixed ports. |

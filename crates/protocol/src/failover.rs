@@ -24,6 +24,8 @@ const STUCK: Duration = Duration::from_secs(2);
 /// have not heard it either.
 const STUCK_EVIDENCE: Duration = Duration::from_secs(1);
 const INQUIRE_EVERY: Duration = Duration::from_millis(100);
+/// All of a large fleet is asked only as often as keeps its answers alive, or they would swamp us.
+const SURVEY_EVERY: Duration = Duration::from_millis(400);
 /// An answer older than this says nothing of the present.
 const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
@@ -40,6 +42,7 @@ pub struct Suspicion {
     absent: bool,
     stuck_since: Option<Instant>,
     inquired: Option<Instant>,
+    surveyed: Option<Instant>,
     /// For each node: when we asked, and how long it had not heard the holder.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
@@ -53,6 +56,7 @@ impl Suspicion {
             absent: false,
             stuck_since: None,
             inquired: None,
+            surveyed: None,
             answers: BTreeMap::new(),
             guilty_since: None,
             last_resort,
@@ -88,7 +92,15 @@ impl Suspicion {
             return BTreeSet::new();
         }
         self.inquired = Some(now);
-        self.witnesses(now, layout).iter().flatten().map(|seat| seat.voter.node).collect()
+        let mut groups = self.witnesses(now, layout);
+        if groups.len() > SAMPLE_GROUPS && layout.nodes.len() > SAMPLE_GROUPS * COPIES {
+            if self.surveyed.is_some_and(|at| now.since(at) < SURVEY_EVERY) {
+                groups = &groups[..SAMPLE_GROUPS];
+            } else {
+                self.surveyed = Some(now);
+            }
+        }
+        groups.iter().flatten().map(|seat| seat.voter.node).collect()
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {

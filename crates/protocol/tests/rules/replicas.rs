@@ -126,6 +126,7 @@ fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
     assert!(suspicion.poll_inquiry(at(5000), &layout).len() <= 36);
     suspicion.handle_hearing(NodeId(0), at(5000), Duration::ZERO);
     assert_eq!(suspicion.poll_inquiry(at(5100), &layout).len(), 300);
+    assert!(suspicion.poll_inquiry(at(5200), &layout).len() <= 36, "nor does it ask them often");
     assert!(suspicion.poll_inquiry(at(6000), &layout).len() <= 36);
 }
 
