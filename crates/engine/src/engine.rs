@@ -139,6 +139,12 @@ impl Engine {
         }
     }
 
+    /// Cheaper than [`Self::role`].
+    #[inline]
+    pub fn is_writer(&self) -> bool {
+        self.views.is_writer()
+    }
+
     /// How stale reads may be: zero on a writer within its lease, `None` if unknown.
     pub fn lag(&self) -> Option<Duration> {
         match &self.views.current().state {

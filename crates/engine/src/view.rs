@@ -1,8 +1,8 @@
 //! The newest state of the database, and snapshots of it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 
@@ -65,6 +65,8 @@ pub(crate) struct Views {
     current: Mutex<Arc<View>>,
     /// Counts views. Changes only under the lock on `current`.
     serial: Padded<AtomicU64>,
+    /// Of the current view. Every request asks, so it is written only when it changes.
+    is_writer: Padded<AtomicBool>,
     stripes: [Padded<Mutex<Option<Arc<Local>>>>; STRIPES],
     /// The view that the engine started with, which holds nothing.
     blank: Arc<View>,
@@ -74,7 +76,8 @@ impl Views {
     pub fn new(view: View) -> Self {
         let blank = Arc::new(view);
         let current = Mutex::new(blank.clone());
-        Self { current, serial: Padded::default(), stripes: Default::default(), blank }
+        let (serial, is_writer, stripes) = Default::default();
+        Self { current, serial, is_writer, stripes, blank }
     }
 
     /// For an idle transaction. Never current.
@@ -86,9 +89,18 @@ impl Views {
         self.current.lock().clone()
     }
 
+    #[inline]
+    pub fn is_writer(&self) -> bool {
+        self.is_writer.load(Acquire)
+    }
+
     pub fn publish(&self, view: View) {
+        let is_writer = matches!(view.state, State::Writer(_));
         let view = Arc::new(view);
         let mut current = self.current.lock();
+        if self.is_writer() != is_writer {
+            self.is_writer.store(is_writer, Release);
+        }
         let _old = std::mem::replace(&mut *current, view);
         self.serial.fetch_add(1, Release);
         drop(current);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::Role;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, VariableSetKind, VariableSetStmt, a_const::Val};
@@ -188,7 +187,7 @@ impl Context {
     }
 
     pub(crate) fn is_standby(&self) -> bool {
-        self.session.node.engine.role() != Role::Writer
+        !self.session.node.engine.is_writer()
     }
 
     pub(crate) fn setting(&self, name: &str) -> Result<String> {
