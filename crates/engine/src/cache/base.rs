@@ -147,7 +147,7 @@ impl Base {
 
     fn rewind(&self, id: PageId) -> Option<Page> {
         let (page, link) = self.cache.peek(id, |frame| (frame.page.clone(), frame.undo))?;
-        self.cache.undo.rewind(id, page, link, self.lsn())
+        self.cache.undo.rewind(page, link, self.lsn())
     }
 
     fn keep(&self, id: PageId, page: Page) {

@@ -132,7 +132,7 @@ impl Cache {
         let frame = page.and_then(|page| {
             let mut frame = Frame::new(page, load.pinned);
             for (lsn, change) in &load.missed {
-                self.apply_to(&mut frame, *lsn, ledgerline_log::Record { page: id, change })?;
+                self.apply_to(&mut frame, (*lsn, self.undo.take_turn()), change)?;
             }
             Ok(frame)
         });

@@ -19,7 +19,7 @@ use load::{Load, WARMING_PAGES};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
-use undo::{Link, Undo};
+use undo::{Link, Turn, Undo};
 
 use crate::Padded;
 use crate::engine::Counters;
@@ -191,14 +191,14 @@ impl Cache {
 
     /// Applies a batch on the writer, where each page is pinned or else starts afresh.
     pub fn apply(&self, lsn: Lsn, records: &[Record<'_>]) {
-        self.pipeline(records, |record| self.apply_own(lsn, record));
+        self.pipeline(records, |turn, record| self.apply_own(lsn, turn, record));
     }
 
     /// Applies a batch on a replica, to the pages that are cached or on their way.
     pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
         let mut absent = SmallVec::<[PageId; WARMING_PAGES]>::new();
-        self.pipeline(records, |record| {
-            if !self.follow_record(lsn, record) && absent.len() < WARMING_PAGES {
+        self.pipeline(records, |turn, record| {
+            if !self.follow_record(lsn, turn, record) && absent.len() < WARMING_PAGES {
                 absent.push(record.page);
             }
         });
@@ -207,7 +207,7 @@ impl Cache {
 
     /// Asks for each record's bucket, page and cell in turn, some records ahead of applying it.
     #[inline]
-    fn pipeline(&self, records: &[Record<'_>], mut apply: impl FnMut(Record<'_>)) {
+    fn pipeline(&self, records: &[Record<'_>], mut apply: impl FnMut(Turn, Record<'_>)) {
         for records in records.chunks(APPLY_STRIDE) {
             records.iter().for_each(|record| self.expect(record.page));
             let mut cached = [false; APPLY_STRIDE];
@@ -217,11 +217,12 @@ impl Cache {
             for (record, _) in records.iter().zip(cached).filter(|(_, cached)| *cached) {
                 self.glance(record.page, |page| page.expect_cell(record.change));
             }
-            records.iter().for_each(|&record| apply(record));
+            let turn = self.undo.take_turn();
+            records.iter().for_each(|&record| apply(turn, record));
         }
     }
 
-    fn apply_own(&self, lsn: Lsn, record: Record<'_>) {
+    fn apply_own(&self, lsn: Lsn, turn: Turn, record: Record<'_>) {
         let mut bucket = self.bucket(record.page).write();
         if self.is_closed() {
             return;
@@ -229,7 +230,8 @@ impl Cache {
         if let Some(Entry { state: State::Ready(frame), .. }) =
             bucket.iter_mut().find(|entry| entry.id == record.page)
         {
-            self.apply_to(frame, lsn, record).expect("a record fits the page it was planned for");
+            self.apply_to(frame, (lsn, turn), record.change)
+                .expect("a record fits the page it was planned for");
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
@@ -252,7 +254,7 @@ impl Cache {
 
     /// False if the page is neither cached nor on its way.
     #[inline]
-    fn follow_record(&self, lsn: Lsn, record: Record<'_>) -> bool {
+    fn follow_record(&self, lsn: Lsn, turn: Turn, record: Record<'_>) -> bool {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
             // Free room is better used to be warm for readers, and for taking over.
@@ -263,7 +265,7 @@ impl Cache {
         match &mut entry.state {
             State::Loading(load) => load.missed.push((lsn, record.change.to_vec())),
             State::Ready(frame) => {
-                if let Err(error) = self.apply_to(frame, lsn, record) {
+                if let Err(error) = self.apply_to(frame, (lsn, turn), record.change) {
                     tracing::error!(page = record.page.0, %lsn, %error, "dropping a cached page");
                     self.remove(&mut bucket, record.page);
                 }
@@ -292,11 +294,16 @@ impl Cache {
     }
 
     #[inline]
-    fn apply_to(&self, frame: &mut Frame, lsn: Lsn, record: Record<'_>) -> Result<(), Malformed> {
+    fn apply_to(
+        &self,
+        frame: &mut Frame,
+        (lsn, turn): (Lsn, Turn),
+        change: &[u8],
+    ) -> Result<(), Malformed> {
         // A page that has just come from storage may have this batch already.
         if frame.page.lsn() < lsn {
-            let target = (record.page, &mut frame.page, &mut frame.undo);
-            if self.undo.apply(target, lsn, record.change)? {
+            let target = (turn, &mut frame.page, &mut frame.undo);
+            if self.undo.apply(target, lsn, change)? {
                 frame.reshaped = lsn;
             }
         }

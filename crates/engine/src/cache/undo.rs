@@ -1,9 +1,12 @@
 //! Recent changes in reverse, so that a slightly old snapshot need not ask storage for a page.
 //!
 //! Entries lie in rings of fixed size, and each page's entries are linked from newest to oldest.
-//! Nothing is ever freed: an entry is gone once its ring has come round.
+//! Nothing is ever freed: an entry is gone once its ring has come round. Those who apply records
+//! take turns at the rings, so that two of them seldom write to the same memory.
 
-use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use ledgerline_log::{Lsn, Malformed, Page};
 use parking_lot::Mutex;
 
 use crate::Padded;
@@ -13,17 +16,34 @@ const RINGS: usize = 16;
 /// the entry before it) and then the change.
 const HEADER_BYTES: usize = 24;
 
-/// Counts all the bytes that ever passed through a ring.
+/// A ring, and a position that counts all the bytes that ever passed through it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Link(u64);
 
 impl Link {
     pub const NONE: Self = Self(u64::MAX);
+
+    fn new(ring: Turn, position: u64) -> Self {
+        Self(position * RINGS as u64 + ring.0 as u64)
+    }
+
+    fn ring(self) -> usize {
+        (self.0 % RINGS as u64) as usize
+    }
+
+    fn position(self) -> u64 {
+        self.0 / RINGS as u64
+    }
 }
+
+/// The ring for the next few records.
+#[derive(Clone, Copy)]
+pub(super) struct Turn(usize);
 
 pub(super) struct Undo {
     rings: [Padded<Mutex<Ring>>; RINGS],
     ring_bytes: usize,
+    turns: Padded<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -35,17 +55,21 @@ struct Ring {
 
 impl Undo {
     pub fn new(bytes: usize) -> Self {
-        Self { rings: Default::default(), ring_bytes: bytes / RINGS }
+        Self { rings: Default::default(), ring_bytes: bytes / RINGS, turns: Padded::default() }
+    }
+
+    pub fn take_turn(&self) -> Turn {
+        Turn(self.turns.fetch_add(1, Relaxed) % RINGS)
     }
 
     /// Applies a record and moves `link` to its reverse. Says whether any cell left the page.
     pub fn apply(
         &self,
-        (id, page, link): (PageId, &mut Page, &mut Link),
+        (turn, page, link): (Turn, &mut Page, &mut Link),
         lsn: Lsn,
         change: &[u8],
     ) -> Result<bool, Malformed> {
-        let ring = &mut *self.ring(id).lock();
+        let ring = &mut *self.rings[turn.0].lock();
         ring.entry.clear();
         ring.entry
             .extend_from_slice([0, page.lsn().0, link.0].map(u64::to_le_bytes).as_flattened());
@@ -62,30 +86,26 @@ impl Undo {
                 ring.end = ring.end.next_multiple_of(self.ring_bytes as u64);
             }
             ring.bytes[self.offset(ring.end)..][..length].copy_from_slice(&ring.entry);
-            *link = Link(ring.end);
+            *link = Link::new(turn, ring.end);
             ring.end += length as u64;
         }
         Ok(shrank)
     }
 
     /// Takes a copy of a page back to `to`, unless an entry on the way is gone.
-    pub fn rewind(&self, id: PageId, mut page: Page, mut link: Link, to: Lsn) -> Option<Page> {
+    pub fn rewind(&self, mut page: Page, mut link: Link, to: Lsn) -> Option<Page> {
         while page.lsn() > to {
-            let ring = self.ring(id).lock();
-            if link == Link::NONE || ring.end - link.0 > self.ring_bytes as u64 {
+            let ring = self.rings[link.ring()].lock();
+            if link == Link::NONE || ring.end - link.position() > self.ring_bytes as u64 {
                 return None;
             }
-            let (header, rest) = ring.bytes[self.offset(link.0)..].split_at(HEADER_BYTES);
+            let (header, rest) = ring.bytes[self.offset(link.position())..].split_at(HEADER_BYTES);
             let [length, lsn, older] =
                 [0, 1, 2].map(|i| u64::from_le_bytes(header.as_chunks().0[i]));
             page.apply(Lsn(lsn), &rest[..length as usize]).expect("a change can be undone");
             link = Link(older);
         }
         Some(page)
-    }
-
-    fn ring(&self, id: PageId) -> &Mutex<Ring> {
-        &self.rings[id.0 as usize % RINGS]
     }
 
     fn offset(&self, position: u64) -> usize {
