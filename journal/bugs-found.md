@@ -36,6 +36,7 @@ A seed drifts as the code changes, so each bug also has a test of its own.
 | Recovery kept a node's report from before its restart. An operator could vouch only for the new boot, so recovery waited for ever. | 1205, 1902, 2020, 2118, 2859 | A node that has restarted is asked again. | `an_operator_can_vouch_for_a_disk_that_restarted_during_recovery` |
 | A node registered its disk before formatting it. After a crash in between, a new volume was laid out on disks that never existed, and never opened. | 5889 | Format, then register. | `a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume` |
 | A thousand clients' repeats kept a slow embedded metadata store from ever catching up, so the cluster never started. | 14999; 69999 after the first mend | A client's back-off lasts from call to call; and one whose answers come too late falls silent for a while. | `a_silent_server_is_not_buried_in_repeats`, `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
+| On 1,000 nodes, a database node that could read only some 1,300 messages a second buried itself. As a replica it asked the whole fleet about the writer every 100 ms, unread answers or not. As the writer it took every node for unreached by its relays, sent to all directly, and so never caught up. This was first blamed on the simulated reader, which was made quicker; that has been undone. | 69999 | A replica keeps to a sample while that is unanswered. A writer bypasses relays for about fifty nodes at a time. | The seed, with the reader as it was. |
 
 ### Found once short stalls were left unhealed again
 On seed 14999 a slow replica that had lost its writer asked 1,000 nodes about it ten times a second.
@@ -48,7 +49,6 @@ now asks only a sample until some answer comes in time:
 |---|---|---|
 | Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls of over 20 ms end with the last healing. Progress with nodes absent is still demanded under them. |
 | Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
-| Seed 69999, once it started: on 1,000 nodes no replica ever claimed | The simulated reader took one message a turn, and any turn could stall, which by accident capped a machine at some 1,300 messages a second. **The weakness was real, though:** a suspicious replica asked the whole fleet again every 100 ms whether or not it had read the last answers. It now keeps to a sample while that is unanswered or convicts the holder, and asks everyone only every 400 ms. With the old reader seed 14999 then passes, and here the replica takes over; but **this seed still fails** with it, as that writer's commits stall on nodes that it does not hear in time. | A reader also takes whatever waits beyond 64 messages. |
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
 | A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |
 | An etcd test timed out | A member's port was an ephemeral one, which a connection had taken. | Each test cluster has its own loopback address and fixed ports. |

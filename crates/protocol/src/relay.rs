@@ -11,6 +11,7 @@ use ledgerline_host::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::message::{Ask, Branch, Request};
+use crate::placement::scramble;
 use crate::roster::Roster;
 use crate::{Layout, NodeId, View, codec};
 
@@ -22,6 +23,10 @@ const FLAT_UP_TO_NODES: usize = 20;
 const CANDIDATES: usize = 3;
 /// A node that its relays have brought nothing from for this long is tried directly as well.
 const REACHED_WITHIN: Duration = Duration::from_millis(300);
+/// To a holder that is slow to read, every node looks unreached. Were all then sent to directly,
+/// their answers would keep it so. Nodes therefore take turns, about this many at a time.
+const BYPASSED_AT_ONCE: usize = 50;
+const BYPASS_TURN: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FanOut {
@@ -121,16 +126,21 @@ impl Relays {
                 let candidates: Vec<NodeId> = others.take(CANDIDATES - 1).copied().collect();
                 tree.turn += 1;
                 tree.waiting_since = None;
-                if let Some(&relay) = candidates.get(tree.turn % candidates.len().max(1)) {
-                    tracing::debug!(from = ?tree.relay, to = ?relay, "routing around a slow relay");
-                    tree.relay = relay;
-                }
+                // With no node of the tree heard from, any is as likely to work as another.
+                let choice = if candidates.is_empty() { &tree.nodes } else { &candidates };
+                let relay = choice[tree.turn % choice.len()];
+                tracing::debug!(from = ?tree.relay, to = ?relay, "routing around a slow relay");
+                tree.relay = relay;
             }
         }
     }
 
-    pub fn reaches(&self, now: Instant, node: NodeId) -> bool {
-        self.leaves.get(&node).is_some_and(|&(_, reached)| now.since(reached) < REACHED_WITHIN)
+    /// Whether to send to the node directly: its relays bring nothing from it, and it is its turn.
+    pub fn should_bypass(&self, now: Instant, node: NodeId) -> bool {
+        let turns = self.leaves.len().div_ceil(BYPASSED_AT_ONCE).max(1) as u64;
+        let turn = now.as_nanos() / BYPASS_TURN.as_nanos() as u64;
+        self.leaves.get(&node).is_none_or(|&(_, reached)| now.since(reached) >= REACHED_WITHIN)
+            && scramble(node, 0) % turns == turn % turns
     }
 
     /// Packs one frame for each of many nodes into one for each lane. `expecting` is when they were

@@ -107,7 +107,6 @@ fn a_silent_server_is_not_buried_in_repeats() {
 fn a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time() {
     let (sim, _, _) = served(1);
     // Some 700 messages a second.
-    sim.net().set_conditions(NetConditions { backlog: usize::MAX, ..NetConditions::default() });
     sim.set_scheduling(Scheduling { stall_chance: 0.1, longest_stall: Duration::from_millis(100) });
     let read = async |_| {
         let client = client(&sim);

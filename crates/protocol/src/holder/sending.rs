@@ -77,7 +77,11 @@ impl Holder {
         }
         tracing::debug!(nodes = parcels.len(), again, "resending slices");
         let frames = self.appends(now, parcels, false);
-        if again { self.send_frames(frames) } else { self.send_by_relays(frames, Some(now)) }
+        if again {
+            self.send_or_bypass(now, frames)
+        } else {
+            self.send_by_relays(frames, Some(now))
+        }
     }
 
     fn heartbeat(&mut self, now: Instant) {
@@ -85,10 +89,11 @@ impl Holder {
         let everyone = self.state.layout.nodes.keys().map(|&node| (node, Vec::new())).collect();
         let mut frames = self.appends(now, everyone, full);
         if let Some(relays) = &self.relays {
-            let unreached = frames.iter().filter(|(node, _)| full && !relays.reaches(now, **node));
+            let unreached =
+                frames.iter().filter(|(node, _)| full && relays.should_bypass(now, **node));
             self.actions
                 .extend(unreached.map(|(&to, frame)| Action::Send { to, frame: frame.clone() }));
-            frames.retain(|&node, _| self.roster.takes_slices(now, node));
+            frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
         }
         self.send_by_relays(frames, Some(now));
     }
@@ -129,11 +134,17 @@ impl Holder {
         parcels.into_iter().map(append).collect()
     }
 
-    /// Through relays where they are known to get through, and otherwise directly.
+    /// Through relays, except to nodes that they do not seem to reach.
     pub(super) fn send_each(&mut self, now: Instant, asks: Vec<(NodeId, Ask)>) {
-        let reached = |node| self.relays.as_ref().is_some_and(|relays| relays.reaches(now, node));
-        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask)));
-        let (relayed, direct): (Frames, Frames) = frames.partition(|&(node, _)| reached(node));
+        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask))).collect();
+        self.send_or_bypass(now, frames);
+    }
+
+    fn send_or_bypass(&mut self, now: Instant, frames: Frames) {
+        let bypass =
+            |node| self.relays.as_ref().is_none_or(|relays| relays.should_bypass(now, node));
+        let (direct, relayed): (Frames, Frames) =
+            frames.into_iter().partition(|&(node, _)| bypass(node));
         self.send_frames(direct);
         self.send_by_relays(relayed, None);
     }

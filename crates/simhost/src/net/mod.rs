@@ -30,9 +30,6 @@ pub struct NetConditions {
     pub longest_delay: Duration,
     /// What a link takes beyond its socket's buffer before it refuses messages.
     pub queue_bytes: usize,
-    /// A process is handed one message for each turn of its reader, plus any beyond this many that
-    /// are waiting. Without that, stalls between turns would cap it at a thousand or so a second.
-    pub backlog: usize,
 }
 
 impl Default for NetConditions {
@@ -44,7 +41,6 @@ impl Default for NetConditions {
             late_chance: 0.0,
             longest_delay: Duration::from_secs(2),
             queue_bytes: 16 << 20,
-            backlog: 64,
         }
     }
 }

@@ -103,18 +103,8 @@ impl Port {
         self.state.lock().generation += 1;
     }
 
-    /// Usually delivers one message for each poll, so that other tasks can come between two.
+    /// Delivers one message for each poll, so that other tasks can come between two.
     fn poll_read(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<()> {
-        let backlog = self.net.0.state.lock().conditions.backlog;
-        loop {
-            self.deliver_one(context);
-            if self.state.lock().arrived.len() <= backlog {
-                return Poll::Pending;
-            }
-        }
-    }
-
-    fn deliver_one(self: &Arc<Self>, context: &mut Context<'_>) {
         let mut state = self.state.lock();
         let packet = state.arrived.pop_front();
         if state.arrived.is_empty() {
@@ -122,7 +112,7 @@ impl Port {
         } else {
             context.waker().wake_by_ref();
         }
-        let Some(packet) = packet else { return };
+        let Some(packet) = packet else { return Poll::Pending };
         let connection = &packet.connection;
         let target = if packet.dialled {
             let inbox = state.listening.get(&connection.address).cloned();
@@ -135,6 +125,7 @@ impl Port {
         if let Some((link, inbox)) = target {
             inbox(&link, packet.message.clone());
         }
+        Poll::Pending
     }
 
     fn accept(self: &Arc<Self>, connection: &Arc<Connection>, generation: u64) -> Link {
