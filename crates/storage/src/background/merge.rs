@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_protocol::SegmentId;
 
@@ -14,6 +15,9 @@ use crate::files;
 use crate::layer::{Cursor, Draft, Output};
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
+
+/// Many segments fall due together. A rest after each file, as long as the file took, spreads them.
+const MAX_REST: Duration = Duration::from_millis(500);
 
 pub async fn run(store: Arc<Store>) {
     let mut predecessors_removed = false;
@@ -68,11 +72,15 @@ async fn merge_some(store: &Store) -> io::Result<bool> {
     let merges = plan(&segments, store.known().floor, store.identity.id.0, &store.limits);
     let Some(deepest) = merges.first() else { return Ok(false) };
     let behind = deepest.stack.layers().len() > 2 * store.limits.layers;
+    let started = store.host.now();
     let mut output = Output::new(store, &store.metrics.merge_written, move || behind);
     let drafts = write_layers(store, &mut output, merges).await;
     let additions = finish_file(output, drafts).await?;
     if !additions.is_empty() {
         store.install(additions, None).await?;
+    }
+    if !behind {
+        store.host.sleep(store.host.now().since(started).min(MAX_REST)).await;
     }
     Ok(true)
 }

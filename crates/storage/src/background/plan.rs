@@ -10,6 +10,9 @@ use crate::Limits;
 use crate::segment::Segment;
 use crate::stack::Stack;
 
+/// Segments grow in step, so each rewrites its bottom layer early by a share of its own.
+const MOST_HASTE_PERCENT: u64 = 40;
+
 pub struct Merge {
     pub segment: Arc<Segment>,
     pub stack: Arc<Stack>,
@@ -30,7 +33,8 @@ pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -
         let sizes: Vec<u64> = layers.iter().map(|layer| layer.info.bytes).collect();
         let spread = (salt ^ u64::from(segment.id.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let depth = limits.layers + spread as usize % (limits.layers / 2 + 1);
-        let for_shape = by_size(&sizes, depth, limits.merge_bytes / 8);
+        let haste = (spread >> 16) % (MOST_HASTE_PERCENT + 1);
+        let for_shape = by_size(&sizes, depth, limits.merge_bytes / 8, haste);
         let for_file = layers.iter().position(|layer| Some(layer.file.number) == wasteful);
         let for_floor = (0..layers.len()).find(|&at| {
             let info = &layers[at].info;
@@ -47,9 +51,9 @@ pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -
 
 /// Size-tiered: a layer is rewritten only when those above it have grown to its own size, so each
 /// byte is rewritten a logarithmic number of times, and the whole is at most twice the bottom.
-fn by_size(sizes: &[u64], depth: usize, least_bytes: u64) -> Option<usize> {
+fn by_size(sizes: &[u64], depth: usize, least_bytes: u64, haste_percent: u64) -> Option<usize> {
     let (bottom, upper) = sizes.split_first()?;
-    if upper.iter().sum::<u64>() >= least_bytes.max(*bottom) {
+    if upper.iter().sum::<u64>() >= least_bytes.max(bottom - bottom * haste_percent / 100) {
         return Some(0);
     }
     if sizes.len() <= depth.max(1) {
@@ -90,7 +94,7 @@ mod tests {
         let (mut sizes, mut written) = (vec![], 0);
         for _ in 0..2000 {
             sizes.push(1);
-            if let Some(from) = by_size(&sizes, 10, 4) {
+            if let Some(from) = by_size(&sizes, 10, 4, MOST_HASTE_PERCENT) {
                 let merged = sizes.drain(from..).sum();
                 written += merged;
                 sizes.push(merged);
