@@ -15,12 +15,34 @@ pub fn for_reading<T>(_place: &T) {
 }
 
 #[inline(always)]
-pub fn for_writing<T>(_place: &T) {
+pub fn for_writing<T>(place: &T) {
+    at_address(std::ptr::from_ref(place).addr());
+}
+
+#[inline(always)]
+fn at_address(_address: usize) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: as above. Processors without this instruction treat it as doing nothing.
+    // SAFETY: as above, whatever the address. Processors without this instruction ignore it.
     unsafe {
-        let address = std::ptr::from_ref(_place);
-        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        std::arch::asm!("prefetchw [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// Places to be written, which are noted under their latches and asked for together afterwards.
+/// Letting a latch go waits for the address of every earlier prefetch to be translated, which for a
+/// cold page takes longer than the fetch itself.
+#[derive(Default)]
+pub struct Wishes(Vec<usize>);
+
+impl Wishes {
+    #[inline]
+    pub fn add(&mut self, place: &u8) {
+        self.0.push(std::ptr::from_ref(place).addr());
+    }
+
+    #[inline]
+    pub fn ask(&mut self) {
+        self.0.drain(..).for_each(at_address);
     }
 }
 

@@ -208,15 +208,18 @@ impl Cache {
     /// Asks for each record's bucket, page and cell in turn, some records ahead of applying it.
     #[inline]
     fn pipeline(&self, records: &[Record<'_>], mut apply: impl FnMut(Turn, Record<'_>)) {
+        let mut wishes = prefetch::Wishes::default();
         for records in records.chunks(APPLY_STRIDE) {
             records.iter().for_each(|record| self.expect(record.page));
             let mut cached = [false; APPLY_STRIDE];
             for (record, cached) in records.iter().zip(&mut cached) {
-                *cached = self.glance(record.page, |page| page.expect_record(record.change));
+                *cached = self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
             }
+            wishes.ask();
             for (record, _) in records.iter().zip(cached).filter(|(_, cached)| *cached) {
-                self.glance(record.page, |page| page.expect_cell(record.change));
+                self.glance(record.page, |page| page.expect_cell(record.change, &mut wishes));
             }
+            wishes.ask();
             let turn = self.undo.take_turn();
             records.iter().for_each(|&record| apply(turn, record));
         }

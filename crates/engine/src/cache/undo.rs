@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use ledgerline_log::{Lsn, Malformed, Page};
+use ledgerline_log::{Lsn, Malformed, Page, prefetch};
 use parking_lot::Mutex;
 
 use crate::Padded;
@@ -15,6 +15,8 @@ const RINGS: usize = 16;
 /// An entry is three words (the length of its change, the page's LSN before it, and the link to
 /// the entry before it) and then the change.
 const HEADER_BYTES: usize = 24;
+/// A ring is far larger than the processor's caches, so its memory is asked for this much early.
+const WRITE_AHEAD_BYTES: usize = 512;
 
 /// A ring, and a position that counts all the bytes that ever passed through it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,12 +84,15 @@ impl Undo {
             if ring.bytes.is_empty() {
                 ring.bytes = vec![0; self.ring_bytes];
             }
-            if self.offset(ring.end) + length > self.ring_bytes {
-                ring.end = ring.end.next_multiple_of(self.ring_bytes as u64);
+            let mut offset = self.offset(ring.end);
+            if offset + length > self.ring_bytes {
+                (ring.end, offset) = (ring.end.next_multiple_of(self.ring_bytes as u64), 0);
             }
-            ring.bytes[self.offset(ring.end)..][..length].copy_from_slice(&ring.entry);
+            ring.bytes[offset..][..length].copy_from_slice(&ring.entry);
             *link = Link::new(turn, ring.end);
             ring.end += length as u64;
+            let ahead = ring.bytes.get(offset + length + WRITE_AHEAD_BYTES);
+            ahead.into_iter().for_each(prefetch::for_writing);
         }
         Ok(shrank)
     }

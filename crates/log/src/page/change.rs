@@ -16,6 +16,7 @@ use std::ops::Range;
 
 use super::edit::{MISFIT, slot_at};
 use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES};
+use crate::prefetch::Wishes;
 use crate::{Lsn, Malformed, varint};
 
 const FORMAT: usize = 0;
@@ -118,18 +119,19 @@ pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {
 impl Page {
     /// Asks for the header and for the slot that `change` starts at.
     #[inline]
-    pub fn expect_record(&self, mut change: &[u8]) {
+    pub fn expect_record(&self, mut change: &[u8], wishes: &mut Wishes) {
         let head = number(&mut change).unwrap_or(0);
-        self.expect_change(head >> KIND_BITS, 0, head % (1 << KIND_BITS) == INSERT_ONE);
+        let inserts = head % (1 << KIND_BITS) == INSERT_ONE;
+        self.visit_slots(head >> KIND_BITS, inserts, |byte| wishes.add(byte));
     }
 
     /// Asks for the part of the heap that `change` starts at. Best some time after `expect_record`.
     #[inline]
-    pub fn expect_cell(&self, mut change: &[u8]) {
+    pub fn expect_cell(&self, mut change: &[u8], wishes: &mut Wishes) {
         let head = number(&mut change).unwrap_or(0);
         let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
         let old = kind >= REMOVE && slot < self.len();
-        self.expect_change(slot, self.heap_offset(old.then_some(slot)), false);
+        self.visit_cell(self.heap_offset(old.then_some(slot)), |byte| wishes.add(byte));
     }
 
     /// Applies one record of the batch `lsn`. After an error the page is of no use.

@@ -171,14 +171,23 @@ impl Page {
     /// Asks for what a change at `slot` and near `offset` will touch.
     #[inline]
     pub fn expect_change(&self, slot: usize, offset: usize, inserts: bool) {
+        self.visit_slots(slot, inserts, prefetch::for_writing);
+        self.visit_cell(offset, prefetch::for_writing);
+    }
+
+    /// The header and the slots that a change at `slot` touches, a byte for each cache line.
+    #[inline]
+    fn visit_slots(&self, slot: usize, inserts: bool, mut visit: impl FnMut(&u8)) {
         let slot = SLOTS + slot * SLOT_BYTES;
-        [0, offset, offset + 31].into_iter().for_each(|at| prefetch::for_writing(self.byte(at)));
-        match inserts {
-            true => (slot..=slot.max(USUAL_SLOT_BYTES))
-                .step_by(64)
-                .for_each(|at| prefetch::for_writing(self.byte(at))),
-            false => prefetch::for_reading(self.byte(slot)),
-        }
+        let last = if inserts { slot.max(USUAL_SLOT_BYTES) } else { slot };
+        visit(self.byte(0));
+        (slot / 64..last / 64 + 1).for_each(|line| visit(self.byte(line * 64)));
+    }
+
+    #[inline]
+    fn visit_cell(&self, offset: usize, mut visit: impl FnMut(&u8)) {
+        visit(self.byte(offset));
+        visit(self.byte(offset + 31));
     }
 
     /// Verifies that the header adds up and that every slot holds a cell.
