@@ -107,7 +107,8 @@ def measure(target, command, begins, seconds):
 
 
 def run_bench(args, target, dsn, name):
-    options = SCENARIOS[name].format(rate=args.rate, lookups=args.lookups).split()
+    scenario, _, rate = name.partition("@")
+    options = SCENARIOS[scenario].format(rate=rate or args.rate, lookups=args.lookups).split()
     options += [] if "--clients" in options else ["--clients", args.clients]
     start = int(time.time()) + 4
     command = [args.binary, "bench", "--dsn", dsn, "--quiet", "--json", "-", "--check", "payments",
@@ -147,7 +148,7 @@ def run_pgbench(args, target, dsn):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument("scenarios", nargs="+", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS))
     parser.add_argument("--peer", action="store_true", help="measure PostgreSQL with five standbys")
     parser.add_argument("--binary", default="target/release/ledgerline")
     parser.add_argument("--up", default="", help="further options for `ledgerline up`")
@@ -158,6 +159,9 @@ def main():
     for name, default in numbers.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"default {default}")
     args = parser.parse_args()
+    for name in args.scenarios:
+        if name.partition("@")[0] not in SCENARIOS:
+            parser.error(f"there is no scenario {name}")
 
     parent = tempfile.mkdtemp(prefix="ledgerline-benchmark-")
     os.chmod(parent, 0o755)

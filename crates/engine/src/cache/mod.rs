@@ -213,7 +213,8 @@ impl Cache {
             records.iter().for_each(|record| self.expect(record.page));
             let mut cached = [false; APPLY_STRIDE];
             for (record, cached) in records.iter().zip(&mut cached) {
-                *cached = self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
+                *cached =
+                    self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
             }
             wishes.ask();
             for (record, _) in records.iter().zip(cached).filter(|(_, cached)| *cached) {
