@@ -42,8 +42,9 @@ for ever. The options:
 
 Only the third was built, limited to 1,600 pages a second: 13 MB/s, so over a minute for each
 gigabyte. These trials come every few seconds, so most of them promote a node that is still cold.
-The switchovers show the cost: the first two, to warm replicas, kept the full rate, and the third,
-back to the first writer, made 17,682 payments in its first second. A writer that hands over could
+The switchovers show the cost: the first two kept the full rate, and the third, which we take to
+have gone to a former writer, made 17,682 payments in its first second.
+A writer that hands over could
 keep its cache, since all of it is durable by then; it does not yet.
 
 A successor also asks storage which pages changed between its position and the cut, and drops its
