@@ -71,13 +71,13 @@ impl Server {
             is_closing: AtomicBool::new(false),
         });
         stats::register(&shared);
-        let slow_lane = &shared.loops.slow_lane;
+        let chores = &shared.loops.chores;
         let listener = {
-            let _inside = slow_lane.enter();
+            let _inside = chores.enter();
             tokio::net::TcpListener::from_std(listener)?
         };
-        slow_lane.spawn(shared.clone().bootstrap_when_writer());
-        let accepting = slow_lane.spawn(listener::accept(listener, shared.clone()));
+        chores.spawn(shared.clone().bootstrap_when_writer());
+        let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
     }
 

@@ -24,7 +24,21 @@ pub struct Threads(Vec<Runtime>);
 
 pub struct Loops {
     pub seating: Arc<Seating>,
-    pub slow_lane: Handle,
+    pub slow_lane: SlowLane,
+    /// For accepting, and for other chores that no request may hold up.
+    pub chores: Handle,
+}
+
+/// Threads that steal no work from each other: a request that yields would otherwise go on, nearly
+/// every time, on a core whose caches know nothing of it.
+#[derive(Clone)]
+pub struct SlowLane(Arc<[Handle]>);
+
+impl SlowLane {
+    fn emptiest(&self) -> Handle {
+        let emptiest = self.0.iter().min_by_key(|thread| thread.metrics().num_alive_tasks());
+        emptiest.expect("there is at least one thread").clone()
+    }
 }
 
 pub struct Loop {
@@ -39,27 +53,24 @@ pub struct Odometer(AtomicU32);
 pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
     let mut threads = Threads(Vec::new());
     // Unlike the single-threaded runtime, this one takes no system call to wake while it is busy.
-    let mut spawn = |name: &str, workers| -> io::Result<Handle> {
+    let mut spawn = |name: &str| -> io::Result<Handle> {
         let mut builder = Builder::new_multi_thread();
-        builder
-            .worker_threads(workers)
-            .thread_name(name)
-            .thread_stack_size(STACK_BYTES)
-            .enable_all();
+        builder.worker_threads(1).thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         threads.0.push(runtime);
         Ok(handle)
     };
-    let slow_lane = spawn("sql-slow", count)?;
+    let chores = spawn("sql-door")?;
+    let slow_lane = SlowLane((0..count).map(|_| spawn("sql-slow")).collect::<io::Result<_>>()?);
     let mut each = Vec::new();
     for _ in 0..count {
-        let handle = spawn("sql", 1)?;
+        let handle = spawn("sql")?;
         each.push(Loop { handle, counters: Counters::default() });
     }
     let seating = Seating::new(each);
-    slow_lane.spawn(seating.clone().govern());
-    Ok((threads, Loops { seating, slow_lane }))
+    chores.spawn(seating.clone().govern());
+    Ok((threads, Loops { seating, slow_lane, chores }))
 }
 
 /// A connection, with what it takes to poll it in the right place.
@@ -67,7 +78,7 @@ pub struct Sitter {
     pub connection: BoxFuture<'static, ()>,
     pub odometer: Arc<Odometer>,
     pub seat: Arc<Seat>,
-    pub slow_lane: Handle,
+    pub slow_lane: SlowLane,
 }
 
 enum Leave {
@@ -84,7 +95,7 @@ impl Sitter {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.sit(),
-                Leave::Slow => _ = self.slow_lane.clone().spawn(self.finish_request()),
+                Leave::Slow => _ = self.slow_lane.emptiest().spawn(self.finish_request()),
             }
         });
     }
