@@ -6,10 +6,19 @@ use crate::SqlError;
 
 const FAMILIES: &str = "pg_ txid_ lo_ ts_ regr_ inet_ range_ brin_ gin_ xml xpath jsonb_path_";
 const MARKS: &str = "_xml tsvector tsquery multirange _populate_record";
-const NAMES: &str = "@@ @? <-> ~<~ ~<=~ ~>~ ~>=~ acosd acosh asind asinh atan2d atand atanh bit_count corr cosd cotd covar_pop \
-    covar_samp current_query daterange get_bit host int4range int8range is_normalized isempty json_strip_nulls \
-    jsonb_set_lax normalize numrange parse_ident point regexp_instr set_bit setweight sind tand timeofday to_ascii \
-    to_number tsrange tstzrange unistr";
+const NAMES: &str = "\
+    <-> @? @@ abbrev aclexplode acosd acosh area asind asinh atan2d atand atanh bit_count \
+    bound_box broadcast cash_words center corr cosd cotd covar_pop covar_samp current_query \
+    daterange dexp diagonal diameter dlog1 dlog10 dround dtrunc get_bit get_current_ts_config \
+    getpgusername has_foreign_data_wrapper_privilege has_language_privilege \
+    has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege \
+    height host hostmask int4range int8range is_normalized isclosed isempty ishorizontal isopen \
+    isparallel isperp isvertical json_strip_nulls jsonb_set_lax lower_inc lower_inf makeaclitem \
+    masklen mxid_age netmask network normalize notlike npoints numnode numrange oidvectortypes \
+    parse_ident pclose point popen querytree radius regexp_instr row_security_active set_bit \
+    set_masklen setweight similar_escape sind slope strip tand textlen timeofday to_ascii \
+    to_number to_regcollation to_regoper to_regoperator tsrange tstzrange unistr upper_inc \
+    upper_inf ~<=~ ~<~ ~>=~ ~>~";
 
 /// Only for a name that has no overloads here.
 pub(crate) fn is_missing(name: &str) -> bool {

@@ -17,6 +17,7 @@ mod missing;
 mod number_format;
 mod pattern;
 mod regex;
+mod regex_choice;
 mod registry;
 mod series;
 mod text;

@@ -38,17 +38,23 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("regexp_like(text, text, text?) bool", |_, a| Ok(once(a)?.is_match(a.str(0)?).into()));
     r.scalar("regexp_substr(text, text) text", |_, a| {
-        Ok(once(a)?.matches(a.str(0)?).next().map(|found| found.groups[0]).into())
+        let found = once(a)?.matches(a.str(0)?, false).next().transpose()?;
+        Ok(found.map(|found| found.groups[0]).into())
     });
     r.scalar("regexp_count(text, text) int4", |_, a| {
-        Ok((once(a)?.matches(a.str(0)?).count() as i64).into())
+        once(a)?
+            .matches(a.str(0)?, false)
+            .map(|found| found.map(|_| 1))
+            .sum::<Result<_>>()
+            .map(Value::Int)
     });
     r.scalar("regexp_match(text, text, text?) text[]", |_, a| {
-        Ok(once(a)?.matches(a.str(0)?).next().map(groups).into())
+        Ok(once(a)?.matches(a.str(0)?, true).next().transpose()?.map(groups).into())
     });
     r.set("regexp_matches(text, text, text?) text[]", |_, a| {
         let (regex, limit) = repeated(a, 2)?;
-        collect(regex.matches(a.str(0)?).take(limit).map(groups)).map(rows)
+        collect_all(regex.matches(a.str(0)?, true).take(limit).map(|found| found.map(groups)))
+            .map(rows)
     });
     r.scalar("regexp_replace(text, text, text, text?) text", |_, a| replace(a));
     r.scalar("regexp_split_to_array(text, text, text?) text[]", |_, a| split(a).map(Value::array));
@@ -136,12 +142,6 @@ fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
                 brackets += i32::from(c == '[') - i32::from(closes);
                 out.push(c);
             }
-            // What comes before the returned part takes as little as it can.
-            '%' if markers.len() == 2
-                && escape.is_some_and(|e| chars.as_str().contains(&format!("{e}\""))) =>
-            {
-                out.push_str(".*?");
-            }
             '%' => out.push_str(".*"),
             '_' => out.push('.'),
             '(' => out.push_str("(?:"),
@@ -178,14 +178,15 @@ fn groups(found: Match) -> Value {
 }
 
 fn first_group(text: &str, pattern: &str) -> Result<Value> {
-    let found = compile(pattern, Flags::default())?.matches(text).next();
+    let found = compile(pattern, Flags::default())?.matches(text, true).next().transpose()?;
     Ok(found.and_then(|found| found.groups[usize::from(found.groups.len() > 1)]).into())
 }
 
 fn replace(args: &[Value]) -> Result<Value> {
     let (text, replacement, (regex, limit)) = (args.str(0)?, args.str(2)?, repeated(args, 3)?);
     let (mut out, mut copied) = (String::new(), 0);
-    for Match { range: whole, groups } in regex.matches(text).take(limit) {
+    for found in regex.matches(text, replacement.contains('\\')).take(limit) {
+        let Match { range: whole, groups } = found?;
         out.push_str(&text[copied..whole.start]);
         copied = whole.end;
         let mut chars = replacement.chars().peekable();
@@ -207,11 +208,20 @@ fn replace(args: &[Value]) -> Result<Value> {
 fn split(args: &[Value]) -> Result<Vec<Value>> {
     let (text, regex) = (args.str(0)?, once(args)?);
     let mut last_end = 0;
-    let separators = regex.matches(text).map(|found| found.range).filter(|found| {
+    let separators = regex.matches(text, false).map(|found| found.map(|found| found.range));
+    let separators = separators.filter(|found| {
+        let Ok(found) = found else { return true };
         found.end > std::mem::replace(&mut last_end, found.end) && found.start < text.len()
     });
     let mut start = 0;
-    collect(separators.chain(std::iter::once(text.len()..text.len())).map(|separator| {
-        text[std::mem::replace(&mut start, separator.end)..separator.start].into()
+    collect_all(separators.chain([Ok(text.len()..text.len())]).map(|separator| {
+        let separator = separator?;
+        Ok(text[std::mem::replace(&mut start, separator.end)..separator.start].into())
     }))
+}
+
+fn collect_all(items: impl Iterator<Item = Result<Value>>) -> Result<Vec<Value>> {
+    let mut outcome = Ok(());
+    let items = collect(items.map_while(|item| item.map_err(|error| outcome = Err(error)).ok()));
+    outcome.and(items)
 }

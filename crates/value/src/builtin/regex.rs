@@ -9,8 +9,9 @@ use std::rc::Rc;
 use std::str::Chars;
 
 use regex_automata::util::syntax;
-use regex_automata::{Anchored, Input, MatchKind, meta};
+use regex_automata::{Input, MatchKind, meta};
 
+use super::regex_choice::{self, Chooser, Greed, Part, Repeat, Token};
 use crate::{Result, SqlError, bail, error};
 
 const CACHED_PER_THREAD: usize = 32;
@@ -67,36 +68,31 @@ fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
     if let Some(rest) = pattern.strip_prefix("(?i)") {
         (pattern, flags.ignore_case) = (rest, true);
     }
-    let mut translator =
-        Translator { input: pattern.chars().peekable(), out: String::new(), flags, lazy: false };
+    let (input, out, tokens) = (pattern.chars().peekable(), String::new(), Vec::new());
+    let mut translator = Translator { input, out, tokens, flags };
     translator.run()?;
-    let engine = |kind| {
-        meta::Builder::new()
-            .configure(
-                meta::Config::new().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES)),
-            )
-            .syntax(
-                syntax::Config::new()
-                    .multi_line(flags.by_line)
-                    .dot_matches_new_line(!flags.by_line),
-            )
-            .build(&translator.out)
-            .map_err(|_| invalid())
-    };
-    let longest = (!translator.lazy).then(|| engine(MatchKind::All)).transpose()?;
-    Ok(Regex { leftmost: engine(MatchKind::LeftmostFirst)?, longest })
+    let leftmost = engine(&translator.out, flags, MatchKind::LeftmostFirst)?;
+    Ok(Regex { leftmost, flags, whole: regex_choice::parse(translator.tokens) })
+}
+
+pub(super) fn engine(translated: &str, flags: Flags, kind: MatchKind) -> Result<meta::Regex> {
+    let syntax =
+        syntax::Config::new().multi_line(flags.by_line).dot_matches_new_line(!flags.by_line);
+    let config = meta::Config::new().match_kind(kind).nfa_size_limit(Some(MAX_COMPILED_BYTES));
+    meta::Builder::new().configure(config).syntax(syntax).build(translated).map_err(|_| invalid())
 }
 
 pub(super) struct Regex {
+    /// Says whether there is a match, and where the first one starts.
     leftmost: meta::Regex,
-    /// Of the matches that start at one place PostgreSQL takes the longest, and not, like Perl, the
-    /// first alternative that fits.
-    longest: Option<meta::Regex>,
+    flags: Flags,
+    /// With its number of groups.
+    whole: Result<(Part, usize)>,
 }
 
 pub(super) struct Match<'a> {
     pub range: Range<usize>,
-    /// The whole match, then each group.
+    /// The whole match, then each group if they were asked for.
     pub groups: Vec<Option<&'a str>>,
 }
 
@@ -106,21 +102,29 @@ impl Regex {
     }
 
     /// One after another. An empty match may come just after another.
-    pub fn matches<'a>(&self, text: &'a str) -> impl Iterator<Item = Match<'a>> {
-        let engine = self.longest.as_ref().unwrap_or(&self.leftmost);
-        let (mut from, mut captures) = (Some(0), engine.create_captures());
+    pub fn matches<'a>(
+        &self,
+        text: &'a str,
+        with_groups: bool,
+    ) -> impl Iterator<Item = Result<Match<'a>>> {
+        let (mut from, mut chooser) = (Some(0), Chooser::new(text, self.flags));
         std::iter::from_fn(move || {
-            let start = self.leftmost.find(Input::new(text).range(from?..))?.start();
-            engine.captures(Input::new(text).range(start..).anchored(Anchored::Yes), &mut captures);
-            let range = captures.get_match()?.range();
-            from = match range.is_empty() {
-                true => text[range.end..].chars().next().map(|c| range.end + c.len_utf8()),
-                false => Some(range.end),
+            let start = self.leftmost.find(Input::new(text).range(from.take()?..))?.start();
+            let mut choose = || {
+                let (whole, count) = self.whole.as_ref().map_err(SqlError::clone)?;
+                let range = start..chooser.end(whole, start)?.ok_or_else(invalid)?;
+                let mut groups = vec![Some(&text[range.clone()])];
+                if with_groups {
+                    groups.resize(1 + count, None);
+                    chooser.divide(whole, range.clone(), &mut groups)?;
+                }
+                from = match range.is_empty() {
+                    true => text[range.end..].chars().next().map(|c| range.end + c.len_utf8()),
+                    false => Some(range.end),
+                };
+                Ok(Match { range, groups })
             };
-            Some(Match {
-                range,
-                groups: captures.iter().map(|span| text.get(span?.range())).collect(),
-            })
+            Some(choose())
         })
     }
 }
@@ -128,9 +132,9 @@ impl Regex {
 struct Translator<'a> {
     input: Peekable<Chars<'a>>,
     out: String,
+    /// The same as `out`, in pieces.
+    tokens: Vec<Token>,
     flags: Flags,
-    /// Whether any quantifier takes as little as it can.
-    lazy: bool,
 }
 
 impl Translator<'_> {
@@ -139,6 +143,7 @@ impl Translator<'_> {
         while let Some(c) = self.input.next() {
             let is_bound = c == '{' && self.input.peek().is_some_and(char::is_ascii_digit);
             let is_repeat = !self.flags.literal && (is_bound || matches!(c, '*' | '+' | '?'));
+            let start = self.out.len();
             match c {
                 _ if self.flags.literal => self.literal(c),
                 _ if is_repeat && !repeatable => return Err(invalid()),
@@ -147,10 +152,7 @@ impl Translator<'_> {
                     while is_bound && !self.out.ends_with('}') {
                         self.out.push(self.input.next().ok_or_else(invalid)?);
                     }
-                    if let Some(mark) = self.input.next_if_eq(&'?') {
-                        self.out.push(mark);
-                        self.lazy = true;
-                    }
+                    self.out.extend(self.input.next_if_eq(&'?'));
                 }
                 '(' if self.input.next_if_eq(&'?').is_some() => match self.input.next() {
                     Some(':') => self.out.push_str("(?:"),
@@ -165,6 +167,16 @@ impl Translator<'_> {
                 }
                 _ => self.literal(c),
             }
+            if self.out.len() > MAX_COMPILED_BYTES {
+                return Err(invalid());
+            }
+            self.tokens.push(match &self.out[start..] {
+                text if is_repeat => Token::Repeat(repeat(text).ok_or_else(invalid)?),
+                text @ ("(" | "(?:") => Token::Open { captures: text == "(" },
+                ")" => Token::Close,
+                "|" => Token::Or,
+                text => Token::Atom(text.into()),
+            });
             repeatable = !is_repeat && !matches!(c, '(' | '|' | '^' | '$');
         }
         Ok(())
@@ -263,7 +275,24 @@ impl Translator<'_> {
     }
 }
 
-fn refused(what: &str) -> SqlError {
+fn repeat(quantifier: &str) -> Option<Repeat> {
+    let is_lazy = quantifier.len() > 1 && quantifier.ends_with('?');
+    let greed = Some(if is_lazy { Greed::Least } else { Greed::Most });
+    let count = |digits: &str| digits.parse::<u8>().ok().map(u32::from);
+    let (min, max, greed) = match &quantifier[..quantifier.len() - usize::from(is_lazy)] {
+        "*" => (0, None, greed),
+        "+" => (1, None, greed),
+        "?" => (0, Some(1), greed),
+        bound => match (&bound[1..bound.len() - 1], bound[1..bound.len() - 1].split_once(',')) {
+            (times, None) => (count(times)?, count(times), None),
+            (_, Some((min, ""))) => (count(min)?, None, greed),
+            (_, Some((min, max))) => (count(min)?, Some(count(max)?), greed),
+        },
+    };
+    Some(Repeat { min, max, greed })
+}
+
+pub(super) fn refused(what: &str) -> SqlError {
     SqlError::unsupported(format_args!("{what} in a regular expression"))
 }
 

@@ -5,12 +5,14 @@ use std::fmt;
 
 use super::interval::DAYS_PER_MONTH;
 use super::{Clock, Interval, IntervalFields, MICROS_PER_DAY, Unit};
-use crate::{Result, error, wire};
+use crate::{Result, SqlError, error, wire};
 
 const MAX_BYTES: usize = 256;
 
 enum Fault {
     Syntax,
+    /// PostgreSQL reads it in a way of its own.
+    Unusual,
     Range,
 }
 
@@ -21,6 +23,10 @@ pub(crate) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Inter
         Some(designators) => sum.read_iso(designators),
         None => sum.read_words(&text.to_ascii_lowercase(), fields),
     };
+    let outcome = outcome.map_err(|fault| match fault {
+        Fault::Syntax if may_be_unusual(text) => Fault::Unusual,
+        fault => fault,
+    });
     let narrow = |part: i128| i32::try_from(part).map_err(|_| Fault::Range);
     let parts = outcome.and_then(|()| {
         let micros = i64::try_from(sum.micros).map_err(|_| Fault::Range)?;
@@ -32,6 +38,9 @@ pub(crate) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Inter
     });
     match parts {
         Ok((months, days, micros)) => Interval::checked(months, days.into(), micros.into()),
+        Err(Fault::Unusual) => {
+            Err(SqlError::unsupported(format_args!("the form of the interval \"{text}\"")))
+        }
         Err(Fault::Syntax) => Err(error!(
             INVALID_DATETIME_FORMAT,
             "invalid input syntax for type interval: \"{text}\""
@@ -40,6 +49,21 @@ pub(crate) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Inter
             Err(error!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{text}\""))
         }
     }
+}
+
+/// Whether PostgreSQL might read a text that we cannot: ISO 8601's alternative form, or one with
+/// stray punctuation.
+fn may_be_unusual(text: &str) -> bool {
+    let is_stray = |c: char| c.is_ascii_punctuation() && !"+-.:@,".contains(c);
+    let is_open = |word: &String| word.ends_with(':') || word.contains("::") || word.contains(":.");
+    text.contains(|c: char| c.is_ascii_digit())
+        && (text.starts_with('P') || text.contains(is_stray) || words(text).iter().any(is_open))
+}
+
+/// Two fields with no space between them.
+fn is_run_together(word: &str) -> bool {
+    word.contains('-') && word.contains(['.', ':'])
+        || word.split_once('.').is_some_and(|(_, rest)| rest.contains(['.', ':']))
 }
 
 #[derive(Default)]
@@ -109,6 +133,8 @@ impl Sum {
                 ago = true;
             } else if word.starts_with(|c: char| c.is_ascii_alphabetic()) {
                 unit = Unit::parse(&word).ok_or(Fault::Syntax)?;
+            } else if word.contains(':') && self.micros != 0 || is_run_together(unsigned) {
+                return Err(Fault::Unusual);
             } else if word.contains(':') {
                 self.read_clock(negative, unsigned, fields)?;
                 unit = Unit::Day;

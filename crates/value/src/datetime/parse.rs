@@ -4,13 +4,17 @@ use super::{
     Civil, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, MONTHS, TimeZone,
     UNIX_EPOCH, WEEKDAYS, check_date, date_of, timestamp_at,
 };
-use crate::{Context, Result, SqlError, Type, Value, error, wire};
+use crate::{Context, Result, SqlError, Type, Value, error, state, wire};
 
 /// Longer text is no date, and is not looked at.
 const MAX_BYTES: usize = 200;
 
 pub(crate) fn parse(context: &Context, ty: &Type, text: &str) -> Result<Value> {
     read(context, ty, text).map_err(|fault| match fault {
+        Fault::Syntax if may_be_unusual(ty, text) => {
+            SqlError::unsupported(format_args!("the form of the {ty} \"{text}\""))
+                .with_hint("Write it as in ISO 8601, such as 1999-01-08 04:05:06+02.")
+        }
         Fault::Syntax => {
             error!(INVALID_DATETIME_FORMAT, "invalid input syntax for type {ty}: \"{text}\"")
         }
@@ -19,6 +23,35 @@ pub(crate) fn parse(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         }
         Fault::Other(error) => error,
     })
+}
+
+/// Whether PostgreSQL might read a text that we cannot. It would not read one that has a word
+/// which means nothing, or too few fields.
+fn may_be_unusual(ty: &Type, text: &str) -> bool {
+    const MARKS: &str = "j jd julian y m d h mm s t dow doy isodow isoyear dst epoch infinity now \
+        today tomorrow yesterday allballs weds";
+    let text = text.to_ascii_lowercase();
+    let (mut fields, mut is_marked, mut rest) = (0, false, text.as_str());
+    while let Some(start) = rest.find(|c: char| c.is_ascii_alphanumeric()) {
+        let (digits, after_digits) = span(&rest[start..], |c| c.is_ascii_digit());
+        let (word, after_word) = span(&rest[start..], |c| c.is_ascii_alphabetic());
+        rest = if word.is_empty() { after_digits } else { after_word };
+        if word.is_empty() {
+            fields += 1;
+            is_marked |= !matches!(digits.len(), 1 | 2 | 4) || *ty == Type::Time;
+        } else if month(word).is_some() {
+            fields += 1;
+        } else if MARKS.split_whitespace().any(|mark| mark == word) {
+            is_marked = true;
+        } else if Parts::default().take_word(word).is_err_and(|it| matches!(it, Fault::Syntax)) {
+            // It may yet be the start of a zone's name, or of its rules.
+            if !rest.starts_with(|c: char| c.is_ascii_digit() || "+-/._".contains(c)) {
+                return false;
+            }
+            rest = rest.trim_start_matches(|c| !wire::is_space(c));
+        }
+    }
+    text.is_ascii() && (is_marked || fields >= 3)
 }
 
 enum Fault {
@@ -170,9 +203,10 @@ impl<'a> Parts<'a> {
     }
 
     fn take_date(&mut self, mut text: &'a str) -> Result<&'a str, Fault> {
+        let separator = text.chars().find(|c| "-/.".contains(*c)).ok_or(Fault::Syntax)?;
         for index in 0..3 {
             if index > 0 {
-                text = text.strip_prefix(['-', '/', '.']).ok_or(Fault::Syntax)?;
+                text = text.strip_prefix(separator).ok_or(Fault::Syntax)?;
             }
             let part;
             if text.starts_with(|c: char| c.is_ascii_digit()) {
@@ -207,7 +241,9 @@ impl<'a> Parts<'a> {
             hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + second * MICROS_PER_SECOND;
         let micros = micros + (fraction * 1e6).round_ties_even() as i64;
         if minute > 59 || second > 60 || micros > MICROS_PER_DAY {
-            return Err(Fault::Range);
+            // PostgreSQL lets a time without colons run over.
+            let runs_over = !clock.contains(':') && !self.time_first;
+            return Err(if runs_over { Fault::Syntax } else { Fault::Range });
         }
         set(&mut self.time, micros).map(|()| rest)
     }
@@ -230,9 +266,11 @@ impl<'a> Parts<'a> {
                 }
                 let (name, rest) =
                     span(text, |c| c.is_ascii_alphanumeric() || b"/_+-:".contains(&c));
-                let zone = TimeZone::lookup(name).map_err(|error| match name.contains('/') {
-                    true => Fault::Other(error),
-                    false => Fault::Syntax,
+                let zone = TimeZone::lookup(name).map_err(|error| {
+                    match name.contains('/') || error.state == state::FEATURE_NOT_SUPPORTED {
+                        true => Fault::Other(error),
+                        false => Fault::Syntax,
+                    }
                 })?;
                 return set(&mut self.zone, zone).map(|()| rest);
             }
@@ -245,6 +283,7 @@ impl<'a> Parts<'a> {
         match (self.time, self.is_pm) {
             (Some(micros), Some(_)) if micros >= NOON + MICROS_PER_HOUR => Err(Fault::Range),
             (Some(micros), Some(is_pm)) => Ok(Some(micros % NOON + if is_pm { NOON } else { 0 })),
+            (None, Some(_)) => Err(Fault::Syntax),
             (time, _) => Ok(time),
         }
     }
@@ -252,7 +291,7 @@ impl<'a> Parts<'a> {
     fn date(&self) -> Result<i64, Fault> {
         let (written_year, month, day) = match (&self.numbers[..], self.named_month, self.named_day)
         {
-            ([], None, Some(days)) => return Ok(days),
+            ([], None, Some(days)) if !self.is_bc => return Ok(days),
             (&[year, month, day], None, None) if year.len() > 2 => (year, number(month)?, day),
             (&[month, day, year], None, None) => (year, number(month)?, day),
             (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),

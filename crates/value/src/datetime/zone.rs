@@ -6,7 +6,7 @@ use jiff::tz;
 
 use super::calendar::DAYS_PER_CYCLE;
 use super::{MICROS_PER_DAY, MICROS_PER_SECOND, Offset, UNIX_EPOCH, check_timestamp, is_finite};
-use crate::{Result, Text, error, wire};
+use crate::{Result, SqlError, Text, error, wire};
 
 /// Abbreviations that mean one offset all year, with minutes east of UTC.
 const ABBREVIATIONS: [(&str, i32); 26] = [
@@ -38,6 +38,18 @@ const ABBREVIATIONS: [(&str, i32); 26] = [
     ("hst", -600),
 ];
 
+/// The others that PostgreSQL knows. Some are also the names of zones, which mean something else.
+const REFUSED_ABBREVIATIONS: &str = "\
+    acdt acsst acst act acwst adt aesst aft akdt akst almst almt amst amt anast anat arst art \
+    ast awsst awst azost azot azst azt bdst bdt bnt bort bot bra brst brt btt cadt cast cct \
+    cetdst chadt chast chut ckt clst clt cot cxt davt ddut easst east eat eetdst egst egt fet \
+    fjst fjt fkst fkt fnst fnt galt gamt gest get gft gilt gyt ict idt iot irkst irkt irt ist \
+    jayt kdt kgst kgt kost krast krat lhdt lhst ligt lint lkt magst magt mart mawt mest mesz met \
+    metdst mez mht mmt mpt msd msk must mut mvt myt ndt nft novst novt npt nst nut nzt omsst \
+    omst pet petst pett pgt pht pkst pkt pmdt pmst pont pwt pyst pyt ret sadt sast sct sgt taht \
+    tft tjt tkt tmt tot trut tvt uct ulast ulat ut uyst uyt uzst uzt vet vlast vlat volt vut \
+    wadt wakt wast wat wdt wetdst wft wgst wgt xjt yakst yakt yapt yekst yekt";
+
 #[derive(Clone, Debug)]
 pub struct TimeZone {
     name: Text,
@@ -68,8 +80,15 @@ impl TimeZone {
 
     /// What `AT TIME ZONE` and literals accept: abbreviations come first.
     pub(crate) fn lookup(name: &str) -> Result<TimeZone> {
+        let is_refused =
+            || REFUSED_ABBREVIATIONS.split(' ').any(|it| it.eq_ignore_ascii_case(name));
         match ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
             Some((_, minutes)) => Some(TimeZone::fixed(minutes * 60)),
+            None if is_refused() => {
+                return Err(SqlError::unsupported(format_args!(
+                    "the zone abbreviation \"{name}\""
+                )));
+            }
             None => TimeZone::named(name),
         }
         .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
