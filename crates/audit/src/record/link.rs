@@ -100,6 +100,16 @@ impl Link {
         }
     }
 
+    /// The epoch of a transaction that has written. Other servers have none.
+    pub async fn epoch(&mut self) -> Result<Option<u64>, Failure> {
+        if !self.shared.has_positions {
+            return Ok(None);
+        }
+        let rows = self.ask("SHOW ledgerline.epoch").await?;
+        let epoch = rows.iter().flatten().next().and_then(|epoch| epoch.parse().ok());
+        epoch.map(Some).ok_or_else(|| Failure::garbled(rows))
+    }
+
     /// The connection's `ledgerline.lsn`. Other servers have none.
     pub async fn position(&mut self) -> Result<Option<String>, Failure> {
         if !self.shared.has_positions {

@@ -82,17 +82,13 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
     made.then_some(call.id)
 }
 
-/// Returns the writer's epoch, if it showed. A position names the last commit, which may be a
-/// predecessor's; but one that moves between two writes was moved by the node that took them.
+/// Returns the epoch of the writer that took them, if it was asked.
 async fn write_step_by_step(link: &mut Link, writes: &[String]) -> Result<Option<u64>, Failure> {
     link.ask("BEGIN").await?;
     link.ask(&writes[0]).await?;
-    // Asking may itself wait for durability, and so hide a COMMIT that does not.
-    let before = if random_ratio(1, 2) { link.position().await? } else { None };
     link.ask(&writes[1..].join("; ")).await?;
-    let after = if before.is_some() { link.position().await? } else { None };
-    let moved = after.filter(|after| Some(after) != before.as_ref());
-    Ok(moved.and_then(|position| position.split_once('/')?.0.parse().ok()))
+    // Asking may itself wait for durability, and so hide a COMMIT that does not.
+    if random_ratio(1, 2) { link.epoch().await } else { Ok(None) }
 }
 
 pub async fn commit(link: &mut Link, sql: &str) -> Outcome {

@@ -3,6 +3,7 @@
 //! when their [`Ticket`] is ready.
 
 mod applier;
+mod deletions;
 mod lane;
 mod overlay;
 mod progress;
@@ -11,6 +12,7 @@ mod ticket;
 mod writer;
 mod writes;
 
+pub(crate) use deletions::{Deletions, RowName};
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub use ticket::Ticket;

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
-use ledgerline_log::Lsn;
 use ledgerline_log::port::Log;
+use ledgerline_log::{Epoch, Lsn};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -36,9 +36,11 @@ const MAX_STEP_WAIT: Duration = Duration::from_secs(60);
 pub(crate) struct Writer {
     /// Counts this process's terms.
     pub term: u64,
+    pub epoch: Epoch,
     pub host: Host,
     pub progress: Progress,
     pub sequences: Sequences,
+    pub deletions: Box<super::Deletions>,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -139,6 +141,8 @@ impl Writer {
         let (suspects, suspected) = mpsc::unbounded_channel();
         let writer = Arc::new(Self {
             term,
+            epoch: first.epoch(),
+            deletions: Box::new(super::Deletions::new()),
             host: host.clone(),
             progress: Progress::new(cut.base.lsn()),
             sequences: Sequences::default(),

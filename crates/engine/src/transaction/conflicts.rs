@@ -160,8 +160,8 @@ impl Transaction {
             return Ok(newest.value);
         }
         let old = self.read_committed(&snapshot, row).await?;
-        // Once the commits are forgotten, only the values are left to compare.
-        if old == newest.value && (written.is_none() || old.is_none()) || only_the_key {
+        // Once the commits are forgotten, an equal value may have been changed and changed back.
+        if old.is_none() && newest.value.is_none() || only_the_key {
             return Ok(old.or(newest.value));
         }
         Err(Error::ConcurrentUpdate)

@@ -16,7 +16,7 @@ use ledgerline_log::PAGE_SIZE;
 use smallvec::SmallVec;
 use trees::Trees;
 
-use crate::commit::{Commit, Handle, Seen, Writes};
+use crate::commit::{Commit, Handle, RowName, Seen, Writes};
 use crate::lock::HeldRow;
 use crate::view::{Local, State};
 use crate::{Client, Error, LockMode, LockName, Result, Snapshot, Ticket, Wait};
@@ -59,6 +59,8 @@ pub struct Transaction {
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
     writes: Writes,
+    /// The rows that it has deleted, each with its write's stamp.
+    deleted: Vec<(u32, RowName)>,
     row_locks: SmallVec<[HeldRow; 8]>,
     last_read: rows::LastRead,
     /// The cache's turnover at the first write.
@@ -80,6 +82,7 @@ impl Transaction {
             seen: Seen::default(),
             fixed: None,
             writes: Writes::default(),
+            deleted: Vec::new(),
             row_locks: SmallVec::new(),
             last_read: Default::default(),
             turnover: 0,
@@ -121,6 +124,11 @@ impl Transaction {
     #[inline]
     pub fn check_writable(&self) -> Result<()> {
         self.writer().map(|_| ())
+    }
+
+    /// That of the writer to which it is bound, even if that has been deposed.
+    pub fn epoch(&self) -> Option<ledgerline_log::Epoch> {
+        self.writer.as_ref().map(|writer| writer.epoch)
     }
 
     pub fn has_writes(&self) -> bool {
@@ -183,6 +191,7 @@ impl Transaction {
     /// Undoes later writes and frees later locks. May be repeated.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.writes.truncate(savepoint.stamp);
+        self.deleted.truncate(self.deleted.partition_point(|row| row.0 < savepoint.stamp));
         self.unlock_rows(savepoint.row_locks);
         self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
     }
@@ -225,7 +234,7 @@ impl Transaction {
         if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
             trees.into_suspects().for_each(|tree| writer.suspect(tree));
         }
-        (self.writes, self.last_read, self.fixed) = Default::default();
+        (self.writes, self.deleted, self.last_read, self.fixed) = Default::default();
         self.view = self.blank.clone();
     }
 
@@ -248,7 +257,11 @@ impl Transaction {
         // Most of the checking is done before the order is locked.
         let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
         validate()?;
-        self.seen.add_commit(handle.writer.order(commit, validate)?);
+        let number = handle.writer.order(commit, validate)?;
+        self.seen.add_commit(number);
+        if !self.deleted.is_empty() {
+            handle.writer.deletions.note(number, self.deleted.iter().map(|row| row.1));
+        }
 
         while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
             self.unlock_rows(keep);

@@ -1,7 +1,7 @@
 //! Reading and writing single rows.
 
 use super::{Isolation, Transaction};
-use crate::commit::RowKey;
+use crate::commit::{RowKey, RowName};
 use crate::lock::HeldRow;
 use crate::tree::{Hint, lookup, lookup_locked};
 use crate::{Blob, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait};
@@ -67,8 +67,20 @@ impl Transaction {
     /// Locks a row and returns its newest value, own writes included; `None`, and no lock, if there
     /// is no such row. Above READ COMMITTED, fails if it was written since the snapshot, even if
     /// that created it. An UPDATE by primary key needs no `get` first.
-    pub async fn lock_row(
+    pub fn lock_row(
         &mut self,
+        tree: TreeId,
+        key: &[u8],
+        mode: RowLock,
+        wait: Wait,
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.lock_row_of(None, tree, key, mode, wait)
+    }
+
+    /// The same, but a row that was deleted after `snapshot` is gone, even if another has its key.
+    pub async fn lock_row_of(
+        &mut self,
+        snapshot: Option<&Snapshot>,
         tree: TreeId,
         key: &[u8],
         mode: RowLock,
@@ -82,6 +94,7 @@ impl Transaction {
         let newest = self.read_newest(row, true).await?;
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest)).await?,
+            false if self.was_replaced(snapshot, row, &newest)? => None,
             false => newest.value,
         };
         if value.is_none() {
@@ -125,7 +138,12 @@ impl Transaction {
     pub async fn delete(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::Update, Wait::Block).await?;
-        self.write(row, None).await
+        let stamp = self.writes.stamp();
+        self.write(row, None).await?;
+        if !self.owns(tree) {
+            self.deleted.push((stamp, RowName::of(row)));
+        }
+        Ok(())
     }
 
     /// Puts or deletes a key that some other lock guards, such as an entry of a non-unique index.
@@ -140,6 +158,29 @@ impl Transaction {
             self.pause().await?;
         }
         self.write(RowKey::new(tree, key), value).await
+    }
+
+    #[inline]
+    fn was_replaced(
+        &self,
+        snapshot: Option<&Snapshot>,
+        row: RowKey<'_>,
+        newest: &Newest,
+    ) -> Result<bool> {
+        let (Some(snapshot), Some(writer)) = (snapshot, &self.writer) else { return Ok(false) };
+        let last_commit = snapshot.overlay().last_commit();
+        let may_be_newer = || match newest.source {
+            Source::Own => false,
+            Source::Commit(commit) => commit > last_commit,
+            Source::Pages(lsn) => lsn > snapshot.view.base.lsn(),
+        };
+        if writer.deletions.may_have_any_after(last_commit, row.tree)
+            && newest.value.is_some()
+            && may_be_newer()
+        {
+            return writer.deletions.has_after(last_commit, row).ok_or(Error::ConcurrentUpdate);
+        }
+        Ok(false)
     }
 
     /// The committed value in a snapshot.

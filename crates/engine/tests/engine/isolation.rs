@@ -118,3 +118,21 @@ async fn an_old_snapshot_does_not_read_a_tree_that_was_half_built() {
     assert_eq!(all_rows(&mut reader, index).await, Err(Error::ConcurrentUpdate));
     assert_eq!(all_rows(&mut reader, tree).await.unwrap().len(), 2);
 }
+
+#[tokio::test]
+async fn a_value_that_was_changed_back_conflicts_even_once_the_commits_are_forgotten() {
+    let (engine, tree, [mut late, _]) = pair(RepeatableRead).await;
+    let (quiet, busy) = (tree_with(&engine, &["a"]).await, tree_with(&engine, &[]).await);
+    get(&mut late, tree, "a").await.unwrap();
+    let large = "x".repeat(48 << 20);
+    for round in 0..6 {
+        if round == 1 {
+            put(&engine, tree, "a", "1").await;
+            put(&engine, tree, "a", "0").await;
+        }
+        put(&engine, busy, "a", &large).await;
+    }
+    assert!(late.lock_row(quiet, b"a", RowLock::Update, Wait::No).await.unwrap().is_some());
+    let locked = late.lock_row(tree, b"a", RowLock::Update, Wait::No).await;
+    assert_eq!(locked, Err(Error::ConcurrentUpdate));
+}

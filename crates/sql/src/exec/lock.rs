@@ -43,7 +43,8 @@ impl<'p> Locking<'p> {
                 return Ok(false);
             }
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
-            let value = match lock_newest(run.cx, tree, key, target.mode, wait).await {
+            let snapshot = run.state.snapshot();
+            let value = match lock_newest(run.cx, snapshot, tree, key, target.mode, wait).await {
                 Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => None,
                 Err(Error::LockNotAvailable) => bail!(
                     LOCK_NOT_AVAILABLE,

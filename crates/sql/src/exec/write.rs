@@ -244,7 +244,8 @@ impl Writer<'_> {
                 return Ok(());
             }
         }
-        let locked = run.cx.txn.lock_row(layout.tree, &writing.key, target.lock, Wait::Block);
+        let (snapshot, tree) = (Some(run.state.snapshot()), layout.tree);
+        let locked = run.cx.txn.lock_row_of(snapshot, tree, &writing.key, target.lock, Wait::Block);
         let Some(value) = locked.await.sql()? else { return Ok(()) };
         if seen.as_ref() != Some(&value) {
             layout.decode(&writing.key, &value, old)?;
@@ -281,8 +282,9 @@ impl Writer<'_> {
             }
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
+            let (snapshot, tree) = (run.state.snapshot(), layout.tree);
             let locked =
-                lock_newest(run.cx, layout.tree, &mut writing.key, target.lock, Wait::Block);
+                lock_newest(run.cx, snapshot, tree, &mut writing.key, target.lock, Wait::Block);
             let Some(value) = locked.await.sql()? else { continue };
             if writing.key != **key
                 && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)

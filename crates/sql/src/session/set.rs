@@ -204,6 +204,9 @@ impl Context {
             "role" => settings.role.map_or("none", role_name),
             "session_authorization" => role_name(settings.session_role),
             "max_connections" => return Ok(session.node.max_connections.to_string()),
+            "ledgerline.epoch" => {
+                return Ok(self.txn.epoch().map(|epoch| epoch.0.to_string()).unwrap_or_default());
+            }
             "ledgerline.lsn" => return Ok(session.node.engine.position().to_string()),
             _ => settings.get(name).ok_or_else(|| table::unrecognized(name))?,
         };

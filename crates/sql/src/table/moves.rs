@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use ledgerline_engine::{Blob, Error, RowLock, TreeId, Wait};
+use ledgerline_engine::{Blob, Error, RowLock, Snapshot, TreeId, Wait};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -78,16 +78,19 @@ impl Moves {
     }
 }
 
-/// Locks the newest version of a row that a snapshot had at `key`, and leaves its key there.
+/// Locks the newest version of a row that `snapshot` had at `key`, and leaves its key there.
 pub async fn lock_newest(
     cx: &mut Context,
+    snapshot: &Snapshot,
     tree: TreeId,
     key: &mut Vec<u8>,
     mode: RowLock,
     wait: Wait,
 ) -> Result<Option<Blob>, Error> {
-    for _ in 0..MAX_HOPS {
-        if let Some(value) = cx.txn.lock_row(tree, key, mode, wait).await? {
+    for hop in 0..MAX_HOPS {
+        // A row may well move to a key that another has left since the snapshot.
+        let seen = (hop == 0).then_some(snapshot);
+        if let Some(value) = cx.txn.lock_row_of(seen, tree, key, mode, wait).await? {
             return Ok(Some(value));
         }
         match cx.session.node.moves.destination(tree, key)? {

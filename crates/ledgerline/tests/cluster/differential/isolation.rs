@@ -51,6 +51,16 @@ const SCHEDULES: &[(&str, &str)] = &[
         a INSERT INTO t VALUES (3, 30); a COMMIT"),
     ("update of a deleted row", "a DELETE FROM t WHERE id = 1; b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),
     ("update of a row whose key moved", "a UPDATE t SET id = 5 WHERE id = 1; b UPDATE t SET v = 0 WHERE v = 10; a COMMIT; b COMMIT"),
+    ("update of a replaced row", "a DELETE FROM t WHERE id = 1; a INSERT INTO t VALUES (1, 10);
+        b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),
+    ("a scan that meets a replaced row", "a DELETE FROM t WHERE id = 1; a INSERT INTO t VALUES (1, 10);
+        b DELETE FROM t WHERE v > 0; a COMMIT; b COMMIT"),
+    ("locked read of a replaced row", "a DELETE FROM t WHERE id = 1; a INSERT INTO t VALUES (1, 10);
+        b SELECT * FROM t FOR UPDATE; a COMMIT; b COMMIT"),
+    ("a replacement given up with its savepoint", "a UPDATE t SET v = 11 WHERE id = 1; a SAVEPOINT p;
+        a DELETE FROM t WHERE id = 1; a ROLLBACK TO p; b UPDATE t SET v = v + 1 WHERE id = 1; a COMMIT; b COMMIT"),
+    ("update of a moved row whose key was taken", "a UPDATE t SET id = 5 WHERE id = 1; a INSERT INTO t VALUES (1, 10);
+        b UPDATE t SET v = 0 WHERE v = 10; a COMMIT; b COMMIT"),
     ("duplicate key", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a COMMIT; b COMMIT"),
     ("duplicate key withdrawn", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a ROLLBACK; b COMMIT"),
     ("duplicate in a unique index", "a INSERT INTO t VALUES (3, 1, 7); b UPDATE t SET u = 7 WHERE id = 1; a COMMIT; b COMMIT"),
