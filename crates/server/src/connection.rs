@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use ledgerline_sql::session::{Formats, Session};
+use ledgerline_sql::session::{Formats, Interrupt, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -86,6 +86,9 @@ async fn converse(
         let mut requests = pin!(connection.run());
         poll_fn(|task| {
             backend.watch(task.waker());
+            if backend.take_doubt() && socket.lock().has_ended(task) {
+                backend.interrupt(Interrupt::Terminate);
+            }
             let polled = requests.as_mut().poll(task);
             socket.lock().send(task);
             polled

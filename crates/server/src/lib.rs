@@ -77,6 +77,7 @@ impl Server {
             tokio::net::TcpListener::from_std(listener)?
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
+        chores.spawn(shared.clone().look_for_lost_clients());
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
     }
@@ -111,6 +112,17 @@ impl Shared {
         let mut stats = Stats { connections, loops_in_use: loops as u64, ..Stats::default() };
         self.loops.seating.loops.iter().for_each(|each| each.counters.add_to(&mut stats));
         stats
+    }
+
+    /// A busy connection does not read its socket, so it would run, and keep its locks, for a
+    /// client that has gone.
+    async fn look_for_lost_clients(self: Arc<Self>) {
+        const INTERVAL: Duration = Duration::from_secs(1);
+        loop {
+            let earlier = ledgerline_value::datetime::now();
+            tokio::time::sleep(INTERVAL).await;
+            self.node.backends().iter().for_each(|it| it.doubt_client_if_active_since(earlier));
+        }
     }
 
     /// Gives a new volume its first role, if this node is the writer.

@@ -9,12 +9,17 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::outbox::Outbox;
 
+/// The end of the stream is not looked for behind more requests than this.
+const MAX_READ_AHEAD: usize = 64 << 10;
+
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// After login, [`Socket::send`] is the only way to write, and it takes only what the outbox allows.
 pub struct Socket {
     stream: Box<dyn Stream>,
+    /// Read while looking for the end of the stream, and not yet asked for.
+    ahead: BytesMut,
     pub outbox: Outbox,
     /// TLS may hold bytes that it has accepted.
     needs_flush: bool,
@@ -24,7 +29,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(stream: Box<dyn Stream>, outbox: Outbox) -> Self {
-        Self { stream, outbox, needs_flush: false, wants_room: false }
+        Self { stream, ahead: BytesMut::new(), outbox, needs_flush: false, wants_room: false }
     }
 
     /// Appends up to `most` bytes, and gives their number; 0 at the end.
@@ -35,8 +40,25 @@ impl Socket {
         input: &mut BytesMut,
         most: usize,
     ) -> Poll<io::Result<usize>> {
+        if !self.ahead.is_empty() {
+            let count = most.min(self.ahead.len());
+            input.extend_from_slice(&self.ahead.split_to(count));
+            return Poll::Ready(Ok(count));
+        }
         input.reserve(most);
         pin!(self.stream.read_buf(&mut input.limit(most))).poll(task)
+    }
+
+    /// Whether the client has closed the connection.
+    #[cold]
+    pub fn has_ended(&mut self, task: &mut Context) -> bool {
+        while self.ahead.len() < MAX_READ_AHEAD {
+            match pin!(self.stream.read_buf(&mut self.ahead)).poll(task) {
+                Poll::Ready(Ok(1..)) => {}
+                ended => return ended.is_ready(),
+            }
+        }
+        false
     }
 
     /// Writes all that may be written now, usually in one system call.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use crate::datetime::TimeZone;
+use crate::holdings::Holdings;
 use crate::{Oid, Result, Type};
 
 /// The catalog's side of `regclass` and its kin.
@@ -25,6 +26,8 @@ pub struct Context {
     /// Unpredictable bits, for `gen_random_uuid()`.
     pub entropy: fn() -> u128,
     pub names: Option<Arc<dyn ObjectNames>>,
+    /// The large values that have been computed; clones share it.
+    pub holdings: Arc<Holdings>,
     /// The state behind `random()` and `setseed()`; clones share it.
     random: Arc<AtomicU64>,
 }
@@ -40,6 +43,7 @@ impl Context {
             clock: crate::datetime::now,
             entropy: rand::random,
             names: None,
+            holdings: Arc::default(),
             random: Arc::new(AtomicU64::new(rand::random())),
         }
     }

@@ -10,6 +10,7 @@ mod context;
 pub mod datetime;
 mod error;
 mod extent;
+mod holdings;
 pub mod json;
 pub mod key;
 mod numeric;

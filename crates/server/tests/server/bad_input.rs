@@ -194,3 +194,28 @@ async fn a_temporary_table_is_refused_and_not_made_as_an_ordinary_one() {
     assert_eq!(raw.query("CREATE TEMPORARY TABLE scratch (n int)").await, "ERROR 0A000, ready I");
     assert_eq!(raw.query("TABLE scratch").await, "ERROR 42P01, ready I");
 }
+
+#[tokio::test]
+async fn a_statement_that_holds_many_large_values_fails_alone() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    let large = "repeat('x', 100000000 + g)";
+    let many = [large; 1000].join(", ");
+    raw.query(&format!(
+        "CREATE FUNCTION deep(g int) RETURNS int LANGUAGE plpgsql AS
+         $$ DECLARE kept text := {large}; BEGIN RETURN deep(g + 1) + length(kept); END $$"
+    ))
+    .await;
+    let gathered = ["(SELECT string_agg(t, t) FROM large)"; 400].join(", ");
+    for text in [
+        format!("SELECT {many} FROM generate_series(1, 2) g"),
+        format!("SELECT ARRAY[{many}] FROM generate_series(1, 2) g"),
+        format!("WITH large AS (SELECT {large} t FROM generate_series(1, 1) g) SELECT {gathered}"),
+        "SELECT deep(1)".into(),
+    ] {
+        let replies = raw.query(&text).await;
+        assert!(replies.ends_with("ERROR 53200, ready I"), "{replies}");
+    }
+    let one_by_one = format!("SELECT count({large}) FROM generate_series(1, 20) g");
+    assert_eq!(raw.query(&one_by_one).await, "T, (20), SELECT 1, ready I");
+}

@@ -101,3 +101,31 @@ async fn a_waiter_shows_in_the_views_and_only_its_peers_can_see_or_stop_it() {
     assert!(admin.query(&terminate).await.contains("(t)"));
     assert_eq!(waiter.replies().await, "FATAL 57P01, closed");
 }
+
+#[tokio::test]
+async fn a_client_that_goes_away_in_the_middle_of_a_statement_loses_its_locks() {
+    let node = Node::writer();
+    let mut watcher = node.raw().await;
+    watcher.query("SELECT pg_advisory_lock(1)").await;
+    for text in ENDLESS {
+        let mut raw = node.raw().await;
+        raw.query("BEGIN; SELECT pg_advisory_xact_lock(2)").await;
+        raw.send(&query(text)).await;
+        until_seen(&mut watcher, raw.pid(), "state = 'active'").await;
+        raw.send(&query("COMMIT")).await;
+        drop(raw);
+        until(async || watcher.query("SELECT pg_try_advisory_xact_lock(2)").await.contains("(t)"))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn requests_behind_a_long_statement_survive_the_search_for_a_lost_client() {
+    let node = Node::writer();
+    let (mut raw, mut watcher) = (node.raw().await, node.raw().await);
+    raw.send(&query("SELECT pg_sleep(2.5)")).await;
+    until_seen(&mut watcher, raw.pid(), "query LIKE '%pg_sleep%'").await;
+    raw.send(&query("SELECT 7")).await;
+    assert!(raw.replies().await.ends_with("SELECT 1, ready I"));
+    assert_eq!(raw.replies().await, "T, (7), SELECT 1, ready I");
+}

@@ -4,7 +4,7 @@
 //! then on the rows of new groups go to a sorter, and are streamed from there at the end. No group
 //! is in both places, so accumulators never have to be merged or written out.
 
-use ledgerline_value::{Accumulator, Body, Result, Value};
+use ledgerline_value::{Accumulator, Body, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
@@ -93,20 +93,28 @@ impl<'p> Streaming<'p> {
 
     /// Takes the batch's rows for as long as they are of this group. False if the group has ended.
     fn accumulate(&mut self, run: &Run<'_>) -> Result<bool> {
+        // Many aggregates of one large value could fill the memory within a batch.
+        let is_large = !self.input.batch.has_room(usize::MAX);
         while self.input.at < self.input.batch.len() {
             let (keys, mut inputs) = self.input.row().split_at(self.plan.keys);
             if *keys != self.keys {
                 return Ok(false);
             }
+            let mut held = 0;
             for (call, state) in self.plan.calls.iter().zip(&mut self.states) {
                 match state {
                     _ if !call.takes(inputs) => {}
                     State::Running(state) => {
-                        state.update(&run.cx.env, &inputs[..call.arguments])?
+                        state.update(&run.cx.env, &inputs[..call.arguments])?;
+                        held += if is_large { state.heap_bytes() } else { 0 };
                     }
                     State::Sorting(sorting) => {
                         sorting.0.push_row(&inputs[..call.width()], &sorting.1);
+                        held += if is_large { row_bytes(&inputs[..call.width()]) } else { 0 };
                     }
+                }
+                if is_large {
+                    Budget::new(run.cx).require(held)?;
                 }
                 inputs = &inputs[call.width()..];
             }
@@ -259,6 +267,9 @@ impl Groups<'_> {
                 let before = state.heap_bytes();
                 state.update(&run.cx.env, &inputs[..call.arguments])?;
                 grown += state.heap_bytes().saturating_sub(before);
+                if grown > MAX_VALUE_BYTES {
+                    self.budget.require(std::mem::take(&mut grown))?;
+                }
             }
             inputs = &inputs[call.width()..];
         }

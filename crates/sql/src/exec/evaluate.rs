@@ -145,7 +145,7 @@ impl Run<'_> {
                 false => arg.eval(&Scope { operand, ..self.scope(row) })?,
             });
         }
-        match &expr.kind {
+        let value = match &expr.kind {
             Kind::Routine(function) => {
                 let caller = self.pin_for(function)?;
                 let result = routine::call(self.cx, function, &mut args).await;
@@ -157,8 +157,9 @@ impl Run<'_> {
             }
             Kind::System(function) => (function.body)(self.cx, &args).await,
             Kind::Subplan(subplan) => Box::pin(self.eval_subplan(subplan, &args)).await,
-            _ => expr.apply(&args, &self.cx.env),
-        }
+            _ => return expr.apply(&args, &self.cx.env),
+        };
+        self.cx.env.holdings.admit(value?)
     }
 
     /// Sets the snapshot that a function's statements will read, and gives the one to put back.

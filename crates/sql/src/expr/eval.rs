@@ -144,7 +144,7 @@ impl Expr {
 
     /// For the kinds that need all their arguments' values, and nothing else.
     pub fn apply(&self, args: &[Value], env: &value::Context) -> Result<Value> {
-        Ok(match &self.kind {
+        env.holdings.admit(match &self.kind {
             Kind::Among(_) if args[0].is_null() => Value::Null,
             Kind::Among(items) => items.binary_search(&args[0]).is_ok().into(),
             Kind::Not => args[0].as_bool().map(|truth| !truth).into(),

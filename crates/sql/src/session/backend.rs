@@ -36,6 +36,8 @@ pub struct Backend {
     interrupt: AtomicU8,
     /// From the start of a commit that writes until a clearance has taken it over.
     pub(super) committing: AtomicBool,
+    /// Its request has run long, and it should look whether its client is still there.
+    doubts_client: AtomicBool,
     /// Woken on an interrupt, for waits that the engine does not know of.
     pub(super) waker: AtomicWaker,
 }
@@ -111,6 +113,7 @@ impl Node {
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
             interrupt: AtomicU8::new(0),
             committing: AtomicBool::new(false),
+            doubts_client: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         });
         backends.insert(pid, backend.clone());
@@ -158,6 +161,21 @@ impl Backend {
 
     pub fn is_terminated(&self) -> bool {
         self.interrupt.load(Ordering::SeqCst) == Interrupt::Terminate as u8
+    }
+
+    /// Wakes the session to look for its client, if its statement started before `time`.
+    pub fn doubt_client_if_active_since(&self, time: i64) {
+        let activity = self.activity.lock();
+        if activity.state == "active" && activity.query_started < Some(time) {
+            self.doubts_client.store(true, Ordering::Relaxed);
+            self.waker.wake();
+        }
+    }
+
+    #[inline]
+    pub fn take_doubt(&self) -> bool {
+        self.doubts_client.load(Ordering::Relaxed)
+            && self.doubts_client.swap(false, Ordering::Relaxed)
     }
 
     /// The task is woken by the next interrupt.

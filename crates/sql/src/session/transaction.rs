@@ -98,6 +98,7 @@ impl Context {
 
     fn end(&mut self) {
         self.exec.reset();
+        self.env.holdings.forget();
         self.session.in_transaction = false;
     }
 

@@ -1,0 +1,128 @@
+//! The bound on the large values that one session has at a time.
+//!
+//! Each is bounded by itself, but a row, a call's arguments or a routine's variables can hold any
+//! number. So large values are noted as they are made, by weak references that show which remain.
+
+use std::any::Any;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use crate::{MAX_VALUE_BYTES, Result, Value, error};
+
+/// A statement has too few expressions for smaller values to matter.
+const LARGE_BYTES: usize = 1 << 10;
+/// What remains is counted each time that this much more has been made.
+const RECOUNT_BYTES: usize = 1 << 20;
+const SESSION_BYTES: usize = 3 * MAX_VALUE_BYTES + (32 << 20);
+/// For all the sessions that have more than [`FREE_BYTES`]. The others never fail.
+const PROCESS_BYTES: usize = 2 * SESSION_BYTES;
+const FREE_BYTES: usize = 4 << 20;
+
+static CHARGED: AtomicUsize = AtomicUsize::new(0);
+
+#[derive(Default)]
+pub struct Holdings {
+    any: AtomicBool,
+    account: Mutex<Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    values: Vec<(Reference, usize)>,
+    uncounted: usize,
+    /// Its part of [`CHARGED`].
+    charged: usize,
+}
+
+enum Reference {
+    Text(Weak<str>),
+    Bytes(Weak<[u8]>),
+    Other(Weak<dyn Any + Send + Sync>),
+}
+
+impl Holdings {
+    /// Gives the value back, or fails with 53200 if it is one too many.
+    #[inline]
+    pub fn admit(&self, value: Value) -> Result<Value> {
+        match &value {
+            Value::Int(_) | Value::Bool(_) | Value::Null => Ok(value),
+            _ => self.admit_other(value),
+        }
+    }
+
+    fn admit_other(&self, value: Value) -> Result<Value> {
+        let bytes = value.heap_bytes();
+        if bytes >= LARGE_BYTES
+            && let Some(reference) = Reference::to(&value)
+        {
+            self.any.store(true, Relaxed);
+            self.account.lock().unwrap_or_else(PoisonError::into_inner).add(reference, bytes)?;
+        }
+        Ok(value)
+    }
+
+    /// Call between transactions, since a weak reference keeps a text's memory.
+    #[inline]
+    pub fn forget(&self) {
+        if self.any.load(Relaxed) {
+            self.any.store(false, Relaxed);
+            *self.account.lock().unwrap_or_else(PoisonError::into_inner) = Account::default();
+        }
+    }
+}
+
+impl Account {
+    fn add(&mut self, reference: Reference, bytes: usize) -> Result<()> {
+        self.values.push((reference, bytes));
+        self.uncounted += bytes;
+        // The second term keeps the counting in proportion to the making.
+        if self.uncounted < RECOUNT_BYTES + self.values.len() * (LARGE_BYTES / 8) {
+            return Ok(());
+        }
+        self.uncounted = 0;
+        self.values.retain(|(reference, _)| reference.address().is_some());
+        self.values.sort_by_cached_key(|(reference, _)| reference.address());
+        self.values.dedup_by_key(|(reference, _)| reference.address());
+        let held: usize = self.values.iter().map(|(_, bytes)| bytes).sum();
+        let (old, new) = (self.charged, held.saturating_sub(FREE_BYTES));
+        let recharge =
+            |all| Some(all - old + new).filter(|&all| new <= old || all <= PROCESS_BYTES);
+        if held <= SESSION_BYTES && CHARGED.fetch_update(Relaxed, Relaxed, recharge).is_ok() {
+            self.charged = new;
+            return Ok(());
+        }
+        Err(error!(OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("This statement holds {} MB of values at once.", held >> 20)))
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        CHARGED.fetch_sub(self.charged, Relaxed);
+    }
+}
+
+impl Reference {
+    fn to(value: &Value) -> Option<Reference> {
+        Some(match value {
+            Value::Text(text) => Reference::Text(Arc::downgrade(&text.clone().into())),
+            Value::BpChar(text) | Value::Json(text) => Reference::Text(Arc::downgrade(text)),
+            Value::Bytea(bytes) => Reference::Bytes(Arc::downgrade(bytes)),
+            Value::Jsonb(json) => Reference::Other(Arc::downgrade(json) as _),
+            Value::Array(array) => Reference::Other(Arc::downgrade(array) as _),
+            Value::Record(record) => Reference::Other(Arc::downgrade(record) as _),
+            _ => return None,
+        })
+    }
+
+    /// `None` once the value is gone.
+    fn address(&self) -> Option<usize> {
+        let (holders, address) = match self {
+            Reference::Text(it) => (it.strong_count(), it.as_ptr().addr()),
+            Reference::Bytes(it) => (it.strong_count(), it.as_ptr().addr()),
+            Reference::Other(it) => (it.strong_count(), it.as_ptr().addr()),
+        };
+        (holders > 0).then_some(address)
+    }
+}
