@@ -23,7 +23,23 @@ Each test failed before its mend.
 
 One failure was the audit's own. It took the epoch in `ledgerline.lsn` for the writer's, but until a new
 writer's first commit that names its predecessor's last, so two nodes seemed to write in one epoch. The
-check is unchanged; the recorder now notes an epoch only from a position that moves within the transaction.
+first mend noted an epoch only from a position that moved within the transaction. A review found that
+laxer: a deposed writer's position stands still, so its writes were just the ones that named no epoch. The
+recorder now asks for `ledgerline.epoch`, which is the transaction's own writer's. The check is unchanged.
+
+## By going through the known differences
+
+| Bug | Mend | Test |
+|---|---|---|
+| **A time in a check, view or trigger's condition was read in each session's zone**, so one check allowed different rows to different clients. `DEFAULT 'now'::timestamptz` moved. | Such a literal is stored with its offset. | `stored.slt` |
+| A waiting write went on with a row that had been deleted and inserted again. | The writer notes deletions. | The schedules with a replaced row |
+| `REPEATABLE READ` missed a value that was changed back, once the commits were forgotten. | It fails unless the leaf is unchanged. | `a_value_that_was_changed_back_conflicts_even_once_the_commits_are_forgotten` |
+| A write in `WITH` that nothing read ran first, and so won over the main statement's. | It runs last. | `writes.slt` |
+| `CHECK (v > '5')` came to compare numbers when `v` became an integer. `MET` had summer time. `1999-01-08 PM` was midnight. | Refused. | `what_is_not_done_as_in_postgresql_is_refused` |
+| Regular expressions chose matches as Perl does. | They choose by length. Of 20,000 random patterns one still differed, in an empty group. | `regular_expressions_choose_the_matches_that_postgresql_chooses` |
+| `DROP COLUMN … CASCADE` dropped a view that only had a column spelled alike. | The binder says what a view reads. | `dependencies.sql` |
+| One statement could hold any number of 256 MB values. | They are counted. | `a_statement_that_holds_many_large_values_fails_alone` |
+| A client that went away kept its statement running, and its locks. | Long statements look for the end of the stream. | `a_client_that_goes_away_in_the_middle_of_a_statement_loses_its_locks` |
 
 ## By the simulator
 Seeds are those that failed on the code of the time, and are in `crates/sim/seeds-that-failed.txt`.

@@ -3,7 +3,7 @@
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
-use crate::bind::Binder;
+use crate::bind::{Binder, Found, LocalLiteral};
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::{Run, RunState};
 use crate::expr::{Expr, Scope};
@@ -19,6 +19,7 @@ pub struct Scalar {
     /// The table's columns that it reads.
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
+    pub(crate) literals: Vec<LocalLiteral>,
     expr: Expr,
 }
 
@@ -30,10 +31,17 @@ impl Scalar {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<Option<Scalar>> {
-        let mut binder = Binder::new(cx, params, variables);
+        Scalar::compile_with(cx, Binder::new(cx, params, variables), node)
+    }
+
+    pub(crate) fn compile_with(
+        cx: &Context,
+        mut binder: Binder<'_>,
+        node: &Node,
+    ) -> Result<Option<Scalar>> {
         match binder.lone_expr(node, None, "an expression") {
             Err(_) if binder.found.needs_plan => Ok(None),
-            bound => Ok(Some(Scalar::new(cx, &bound?, binder.found.uses))),
+            bound => Ok(Some(Scalar::bound(cx, &bound?, binder.found))),
         }
     }
 
@@ -45,9 +53,13 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        let mut binder = Binder::new(cx, &[], None);
+        let mut binder = Binder::new(cx, &[], None).storing();
         let expr = binder.lone_expr(node, table, place)?;
-        Ok(Scalar::new(cx, &expr, binder.found.uses))
+        Ok(Scalar::bound(cx, &expr, binder.found))
+    }
+
+    fn bound(cx: &Context, expr: &Expr, found: Found) -> Scalar {
+        Scalar { literals: found.literals.unwrap_or_default(), ..Scalar::new(cx, expr, found.uses) }
     }
 
     fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
@@ -56,6 +68,7 @@ impl Scalar {
             uses,
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
+            literals: Vec::new(),
             expr: lower_over_table(cx, expr),
         }
     }
@@ -72,7 +85,11 @@ impl Scalar {
         let converted = Binder::new(cx, &[], None).try_coerce(self.expr, ty, how)?;
         Ok(converted.map(|expr| {
             let expr = Binder::fit(expr, typmod, how == Coercion::Explicit);
-            Scalar { columns: self.columns, ..Scalar::new(cx, &expr, self.uses) }
+            Scalar {
+                columns: self.columns,
+                literals: self.literals,
+                ..Scalar::new(cx, &expr, self.uses)
+            }
         }))
     }
 

@@ -2,9 +2,10 @@
 
 use ledgerline_value::{
     Cast, Category, Coercion, NO_TYPMOD, Result, TimeZone, Type, Value, bail, common_type, error,
+    wire,
 };
 
-use super::Binder;
+use super::{Binder, LocalLiteral};
 use crate::catalog::Column;
 use crate::expr::{Expr, Kind};
 
@@ -61,6 +62,13 @@ impl Binder<'_> {
                     self.note_use(oid);
                 }
                 if !involves_time(ty) || self.reads_alike_everywhere(&cast, text, &value) {
+                    return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
+                }
+                if let Some(literals) = self.found.literals.as_mut().filter(|_| !self.in_stored_sql)
+                {
+                    let written = text.as_str().unwrap_or_default().to_owned();
+                    let fixed = wire::to_text(&self.cx.env, &value).to_string();
+                    literals.push(LocalLiteral { location, written, fixed });
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
                 }
             }

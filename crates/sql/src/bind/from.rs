@@ -164,6 +164,9 @@ impl Binder<'_> {
                 (Logical::System { relation: relation.clone(), columns: columns.clone() }, columns)
             }
         };
+        if let Some(references) = self.references() {
+            references.relations.push((relation.oid, ids.clone()));
+        }
         Ok((query, self.relation_item(&relation, &ids)))
     }
 
@@ -342,6 +345,7 @@ impl Binder<'_> {
                 take_column(&mut rest[0], &name, "left")?,
                 take_column(&mut rest[1], &name, "right")?,
             ];
+            self.note_references(&pair);
             on.push(self.operator("=", pair.clone())?);
             let (mut pair, ty, typmod) = self.unify("JOIN/USING", pair)?;
             let value = match [left_nullable, right_nullable] {

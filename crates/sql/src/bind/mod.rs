@@ -29,8 +29,8 @@ use scope::{Item, Level};
 pub use select::Query;
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 
-use crate::catalog::{Oid, Privileges, Relation, SearchPath};
-use crate::expr::{ColId, Expr};
+use crate::catalog::{ColumnId, Oid, Privileges, Relation, SearchPath};
+use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{Context, Variables};
 
@@ -77,6 +77,12 @@ pub struct Found {
     pub tables: Vec<Arc<Table>>,
     pub locks: Vec<(Oid, LockMode)>,
     pub uses: Vec<Oid>,
+    /// Only for a view's query.
+    pub references: Option<Box<References>>,
+    /// Only for SQL that will be stored.
+    pub literals: Option<Vec<LocalLiteral>>,
+    /// The ids of the CTEs that are read.
+    pub mentioned: Vec<usize>,
     /// The writes in `WITH`, in order, each with its CTE's id.
     pub writes: Vec<(usize, Write)>,
     /// How the statement is named when a read-only transaction refuses it.
@@ -85,6 +91,29 @@ pub struct Found {
     pub calls_stable_routines: bool,
     /// Set if binding stopped at something that a lone expression cannot hold.
     pub needs_plan: bool,
+}
+
+/// A literal whose meaning depends on the time zone or the clock.
+pub struct LocalLiteral {
+    pub location: i32,
+    pub written: String,
+    /// What it means here and now, spelled so that it means that anywhere.
+    pub fixed: String,
+}
+
+/// Which columns of which relations a query's own text refers to.
+#[derive(Default)]
+pub struct References {
+    /// Each mention of a relation, with the ids of its columns.
+    relations: Vec<(Oid, Vec<ColId>)>,
+    columns: ColumnSet,
+}
+
+impl References {
+    pub fn contains(&self, relation: Oid, column: ColumnId) -> bool {
+        let mut mentions = self.relations.iter().filter(|(oid, _)| *oid == relation);
+        mentions.any(|(_, ids)| ids.get(column).is_some_and(|id| self.columns.contains(*id)))
+    }
 }
 
 impl<'a> Binder<'a> {
@@ -112,9 +141,15 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Checks no privileges on tables, for a plan that will not be run.
+    /// For a view's plan, which will not be run: checks no privileges on tables, and notes references.
     pub fn describing(mut self) -> Binder<'a> {
-        self.reader = None;
+        (self.reader, self.found.references) = (None, Some(Box::default()));
+        self.storing()
+    }
+
+    /// Reads every literal now, and notes those that would later be read otherwise.
+    pub fn storing(mut self) -> Binder<'a> {
+        self.found.literals = Some(Vec::new());
         self
     }
 
@@ -136,6 +171,16 @@ impl<'a> Binder<'a> {
     fn note_use(&mut self, oid: Oid) {
         if !self.in_stored_sql && !self.found.uses.contains(&oid) {
             self.found.uses.push(oid);
+        }
+    }
+
+    fn references(&mut self) -> Option<&mut References> {
+        self.found.references.as_deref_mut().filter(|_| !self.in_stored_sql)
+    }
+
+    fn note_references<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) {
+        if let Some(references) = self.references() {
+            references.columns = references.columns.and_read_by(exprs);
         }
     }
 

@@ -228,6 +228,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
+        self.resolve_column(reference).inspect(|found| self.note_references([found]))
+    }
+
+    fn resolve_column(&self, reference: &ColumnRef) -> Result<Expr> {
         let parts = strings(&reference.fields);
         if is_star(reference) {
             let row =
@@ -267,6 +271,12 @@ impl Binder<'_> {
 
     /// The columns that `*` or `name.*` stands for.
     pub(super) fn expand_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
+        let columns = self.resolve_star(reference)?;
+        self.note_references(columns.iter().map(|(_, column)| column));
+        Ok(columns)
+    }
+
+    fn resolve_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
         let parts = strings(&reference.fields);
         let Some(name) = parts.last() else {
             let items = &self.level().items;

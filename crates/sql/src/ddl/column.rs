@@ -152,6 +152,7 @@ pub(super) async fn set_type(
         );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
+    check_meanings_kept(table, id, &ty)?;
     let old = table.clone();
     table.columns[id] = Column { ty: ty.clone(), typmod, ..old.columns[id].clone() };
     rebind_expressions(cx, table, id)?;
@@ -167,6 +168,26 @@ pub(super) async fn set_type(
     }
     cx.save(table.clone()).await?;
     recheck_foreign_keys(cx, table, id, rewrites).await
+}
+
+/// PostgreSQL keeps the casts that an expression was given for the column's old type. Ours are stored
+/// as written, and could come to mean something else.
+fn check_meanings_kept(table: &Relation, id: ColumnId, ty: &Type) -> Result<()> {
+    let is_alike = |sql: &str| match (&table.columns[id].ty, ty) {
+        (Type::Text | Type::Varchar, Type::Text | Type::Varchar) => true,
+        // Only a remainder or a call casts one integer to another, which would round a fraction.
+        (old, Type::Numeric) if old.is_integer() => !sql.contains(['%', '(']),
+        (old, new) => old == new || old.is_integer() && new.is_integer(),
+    };
+    let checks = table_of(table)?.checks.iter().map(|check| &check.expression);
+    let mut expressions = checks.chain(table.indexes().flat_map(|index| index.expressions()));
+    if expressions.any(|it| it.columns.contains(&id) && !is_alike(&it.sql)) {
+        return Err(SqlError::unsupported(
+            "this change of type for a column that a check or an index's expression reads",
+        )
+        .with_hint("Drop that first, and add it again afterwards, in one transaction."));
+    }
+    Ok(())
 }
 
 /// Whether every value of `old` is stored just as it would be in `new`, and fits there.

@@ -1,5 +1,6 @@
 //! Turning expressions into the text that the catalog stores, and keeping that text valid.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
@@ -8,6 +9,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation, a_const};
 
 use super::view;
+use crate::bind::LocalLiteral;
 use crate::catalog::mentions::{self, Kind, WALK_STACK};
 use crate::catalog::{
     Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, RelationKind, StoredSql,
@@ -62,6 +64,31 @@ pub(super) fn freeze(
     Ok(StoredSql { sql, uses, columns: Vec::new() })
 }
 
+/// Respells the literals that depend on the time zone or the clock, which PostgreSQL reads once.
+/// `sql` is not the text that was bound, so they are found by their spelling.
+pub(super) fn fix_literals(sql: String, literals: &[LocalLiteral]) -> Result<String> {
+    if literals.is_empty() {
+        return Ok(sql);
+    }
+    let tokens = pg_query::scan_tokens(&sql).map_err(|it| SqlError::internal(it.to_string()))?;
+    let spans = tokens.iter().map(|token| token.start as usize..token.end as usize);
+    let (mut out, mut copied, mut replaced) = (String::new(), 0, 0);
+    for span in spans.filter(|span| sql[span.clone()].starts_with('\'')) {
+        let alike = literals.iter().filter(|it| quote_literal(&it.written) == sql[span.clone()]);
+        if let [fixed] = Vec::from_iter(alike.map(|it| &it.fixed).collect::<BTreeSet<_>>())[..] {
+            out.extend([&sql[copied..span.start], &quote_literal(fixed)]);
+            (copied, replaced) = (span.end, replaced + 1);
+        }
+    }
+    if replaced != literals.iter().map(|it| it.location).collect::<BTreeSet<_>>().len() {
+        return Err(SqlError::unsupported(
+            "storing one string as a local time and as another type",
+        )
+        .with_hint("Give the time its offset, as in '2020-01-01 00:00+00'."));
+    }
+    Ok(out + &sql[copied..])
+}
+
 fn dotted(parts: &[String]) -> String {
     let quote = |part: &String| if part == "*" { part.clone() } else { quote_ident(part) };
     parts.iter().map(quote).collect::<Vec<_>>().join(".")
@@ -69,13 +96,25 @@ fn dotted(parts: &[String]) -> String {
 
 /// Stores an expression that `scalar` was compiled from.
 pub(super) fn expression(cx: &Context, node: &Node, scalar: &Scalar) -> Result<StoredSql> {
-    let stored = freeze(cx, &deparse_expression(node)?, Mode::Expression, &scalar.uses, 1)?;
+    let stored = freeze(
+        cx,
+        &fix_literals(deparse_expression(node)?, &scalar.literals)?,
+        Mode::Expression,
+        &scalar.uses,
+        1,
+    )?;
     Ok(StoredSql { columns: scalar.columns.clone(), ..stored })
 }
 
 /// A trigger's `WHEN`, whose columns are qualified by `old` and `new`.
 pub(super) fn trigger_condition(cx: &Context, node: &Node, scalar: &Scalar) -> Result<StoredSql> {
-    freeze(cx, &deparse_expression(node)?, Mode::Expression, &scalar.uses, 2)
+    freeze(
+        cx,
+        &fix_literals(deparse_expression(node)?, &scalar.literals)?,
+        Mode::Expression,
+        &scalar.uses,
+        2,
+    )
 }
 
 /// A CHECK or an index's predicate.

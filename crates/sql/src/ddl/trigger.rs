@@ -84,7 +84,9 @@ impl Variables for Versions {
 }
 
 fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> Result<StoredSql> {
-    let Some(scalar) = Scalar::compile(cx, node, &[], Some(&Versions(table.row_type())))? else {
+    let versions = Versions(table.row_type());
+    let binder = crate::bind::Binder::new(cx, &[], Some(&versions)).storing();
+    let Some(scalar) = Scalar::compile_with(cx, binder, node)? else {
         bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in trigger WHEN condition");
     };
     let mut when = stored::trigger_condition(cx, node, &scalar)?;

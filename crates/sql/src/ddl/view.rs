@@ -10,6 +10,7 @@ use super::stored::{self, deparse};
 use super::syntax::{Name, each, refuse, required, strings};
 use super::table::{columns_of_query, new_relation};
 use crate::Context;
+use crate::bind::References;
 use crate::catalog::mentions::{self, Kind, Mention};
 use crate::catalog::{Catalog, Column, Namer, Oid, Relation, RelationKind, View, ViewSource};
 use crate::parse::{Mode, parse};
@@ -36,8 +37,9 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     let aliases = strings(&statement.aliases);
     let columns = columns_of_query(&plan, &aliases)?;
     let sql = if aliases.is_empty() { deparse(query)? } else { with_names(query, &columns)? };
+    let sql = stored::fix_literals(sql, &plan.literals)?;
     let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
-    let sources = sources(&cx.catalog, &query.sql)?;
+    let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
     let kind = RelationKind::View(View { original: query.sql.clone(), query, sources });
 
     match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
@@ -148,7 +150,7 @@ pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
 }
 
 /// What each relation that a qualified query names looks like now.
-fn sources(catalog: &Catalog, sql: &str) -> Result<Vec<ViewSource>> {
+fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<ViewSource>> {
     let mentions = mentions::find(sql, Mode::Statements)?;
     let mut sources: Vec<ViewSource> = Vec::new();
     for mention in mentions.iter().filter(|m| matches!(m.kind, Kind::Relation { .. })) {
@@ -158,9 +160,10 @@ fn sources(catalog: &Catalog, sql: &str) -> Result<Vec<ViewSource>> {
             Some(oid) => required(&catalog.relation(oid)).copied()?,
             None => catalog.resolve_relation(&path, "", mention.name())?,
         };
-        let columns = relation.live_columns();
-        let read = columns.filter(|(_, column)| may_read(&mentions, mention, &column.name));
-        let read = read.map(|(id, _)| id);
+        // Aliases go by position, so no column under them can go.
+        let is_renamed = matches!(mention.kind, Kind::Relation { renames_columns: true, .. });
+        let columns = relation.live_columns().map(|(id, _)| id);
+        let read = columns.filter(|id| is_renamed || references.contains(relation.oid, *id));
         match sources.iter_mut().find(|source| source.relation == relation.oid) {
             Some(source) => source.read.extend(read),
             None => sources.push(ViewSource {

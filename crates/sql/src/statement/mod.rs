@@ -64,14 +64,19 @@ pub struct Plan {
     pub columns: Option<Vec<ResultColumn>>,
     /// The relations, functions and types that it names.
     pub uses: Vec<Oid>,
+    /// Only from [`compile_view`].
+    pub(crate) references: Option<Box<crate::bind::References>>,
+    pub(crate) literals: Vec<crate::bind::LocalLiteral>,
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
     needs_snapshot: bool,
     /// How the statement is named when a read-only transaction refuses it.
     modifies: Option<&'static str>,
-    /// The writes in `WITH`, which run first, each with its CTE's id.
+    /// The writes in `WITH`, each with its CTE's id, in the order in which they run.
     writes: Vec<(usize, WritePlan)>,
+    /// How many of them run before the body.
+    early_writes: usize,
     body: Body,
     explain: Option<explain::Request>,
 }
@@ -170,6 +175,11 @@ fn compile_with(
     for (id, write) in side_writes {
         writes.push((id, plan_write(&mut planner, write)?));
     }
+    // As in PostgreSQL, those that nothing reads are left to the end, and run last first.
+    let (mut writes, unread): (Vec<_>, Vec<_>) =
+        writes.into_iter().partition(|(id, _)| found.mentioned.contains(id));
+    let early_writes = writes.len();
+    writes.extend(unread.into_iter().rev());
     let (command, body) = match bound {
         Bound::Query(query) => {
             (Command::Select, Body::Query(Box::new(planner.plan_branch(&query)?)))
@@ -183,12 +193,15 @@ fn compile_with(
         param_types,
         columns,
         uses: found.uses,
+        literals: found.literals.unwrap_or_default(),
+        references: found.references,
         generation: cx.catalog.generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: found.locks,
         modifies: found.modifies,
         writes,
+        early_writes,
         body,
         explain: None,
     };

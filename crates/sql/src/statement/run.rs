@@ -119,7 +119,8 @@ impl Plan {
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
         let mut unfinished = Vec::new();
-        for (id, write) in &self.writes {
+        let (early, late) = self.writes.split_at(self.early_writes);
+        for (id, write) in early {
             let (mut scratch, mut returned) = (Scratch::take(), Spool::new(run.cx));
             write.run(run, &mut scratch, Some(&mut returned)).await?;
             run.state.store(*id, Vec::new(), returned.finish()?);
@@ -142,6 +143,11 @@ impl Plan {
                     run.cx.spend(batch.len()).await?;
                 }
             }
+        }
+        for (_, write) in late {
+            let (mut scratch, mut unread) = (Scratch::take(), Spool::new(run.cx));
+            write.run(run, &mut scratch, Some(&mut unread)).await?;
+            unfinished.push((write, scratch));
         }
         for (write, mut scratch) in unfinished {
             write.finish(run, &mut scratch).await?;

@@ -5,16 +5,17 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio_postgres::Client;
 
-use super::Servers;
 use super::client::{Format, connect_in, run};
 use super::expression::Expressions;
 use super::query::Queries;
 use super::statement::SCHEMA;
+use super::{Servers, pattern};
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
+const PATTERNS: usize = 5000;
 /// Refusing with 0A000 is allowed, but must not become a way to pass.
 const MAX_REFUSED_PER_THOUSAND: usize = 2;
 const MAX_REPORTED: usize = 40;
@@ -66,6 +67,52 @@ async fn queries_and_writes_give_what_postgresql_gives() {
         pair
     });
     conclude(join_all(streams).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn regular_expressions_choose_the_matches_that_postgresql_chooses() {
+    let servers = Servers::start().await;
+    let (mut pair, mut rng) = Pair::open(&servers, 0).await;
+    while pair.sent < PATTERNS {
+        let (text, pattern) = (pattern::text(&mut rng), pattern::any(&mut rng, 2));
+        let arguments = format!("'{text}', '{pattern}'");
+        let sql =
+            format!(r"SELECT regexp_match({arguments}), regexp_replace({arguments}, '<\1>', 'g')");
+        pair.compare(&sql, true).await;
+    }
+    conclude(vec![pair]);
+}
+
+/// Each is valid in PostgreSQL, so any error but 0A000 is a difference.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_not_done_as_in_postgresql_is_refused() {
+    let servers = Servers::start().await;
+    let (mut pair, _) = Pair::open(&servers, 0).await;
+    pair.set_up("CREATE TABLE t (v varchar(9) CHECK (v > '5'))").await;
+    for sql in [
+        "SELECT date '1999.008'",
+        "SELECT date '1999.008-08'",
+        "SELECT date 'J2451187'",
+        "SELECT date 'today BC'",
+        "SELECT time '4:'",
+        "SELECT timestamp '1999-01-08 PM'",
+        "SELECT timestamptz '1999-07-08 04:05 MET'",
+        "SELECT timestamptz '1999-07-08 04:05 FOO3BAR'",
+        "SELECT now() AT TIME ZONE 'IST'",
+        "SELECT interval 'P0001-02-03T04:05:06'",
+        "SELECT interval '04:05 2.5 days'",
+        "SELECT regexp_match('aa', '(a){0,2}')",
+        "SELECT has_type_privilege('int4', 'usage')",
+        "CREATE VIEW v AS SELECT timestamptz '2020-01-01' AS a, '2020-01-01' AS b",
+        "ALTER TABLE t ALTER v TYPE int USING v::int",
+    ] {
+        pair.theirs.batch_execute(sql).await.expect(sql);
+        let refusal = run(&pair.ours, sql, Format::Text).await.expect_err(sql);
+        assert_eq!(refusal.state, "0A000", "{sql}");
+    }
+    for sql in ["date 'soon'", "date '2024-01'", "date '2024-13-01'", "interval '1 fortnight'"] {
+        assert!(pair.compare(&format!("SELECT {sql}"), true).await == Verdict::SameError, "{sql}");
+    }
 }
 
 #[derive(PartialEq)]

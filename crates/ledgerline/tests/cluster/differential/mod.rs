@@ -5,6 +5,7 @@ mod expression;
 mod generated;
 mod isolation;
 mod literal;
+mod pattern;
 mod query;
 mod scripts;
 mod statement;

@@ -111,3 +111,18 @@ SELECT obj_description('w'::regclass);
 CREATE FUNCTION wipe() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE w; RETURN NEW; END';
 CREATE TRIGGER wipe BEFORE INSERT ON w FOR EACH ROW EXECUTE FUNCTION wipe();
 INSERT INTO w VALUES (1, 1);
+
+-- A view depends on the columns that it reads, and not on others that are spelled alike.
+CREATE TABLE near (id int, x int, y int, z int);
+CREATE TABLE far (id int, x int, y int, z int);
+INSERT INTO near VALUES (1, 2, 3, 4);
+INSERT INTO far VALUES (1, 5, 6, 7);
+CREATE VIEW nested AS SELECT x, (SELECT max(y) FROM far) AS z FROM near JOIN (SELECT id FROM far) f USING (id) ORDER BY z;
+ALTER TABLE far DROP COLUMN x;
+ALTER TABLE near DROP COLUMN y CASCADE;
+ALTER TABLE near ALTER COLUMN z TYPE text;
+ALTER TABLE far RENAME COLUMN z TO x;
+ALTER TABLE near DROP COLUMN x;
+ALTER TABLE near DROP COLUMN id;
+ALTER TABLE far DROP COLUMN y;
+TABLE nested;
