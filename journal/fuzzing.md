@@ -36,8 +36,8 @@ self-referring found five bugs, and suggested a sixth.
 - **A node stops on purpose** if it finds that it applied a batch that recovery cut, which a lie in
   a frame can bring about; `frames` lets that one assertion pass. A writer halts if it cannot apply
   commits to a damaged tree. Peers are trusted not to lie; these are the checks for when they do.
-- **Each value is bounded, but not their sum.** A statement that builds many values of 256 MB at once
-  can still exhaust the memory. It takes a login.
+- **Values that are read from tables are bounded one by one.** Only computed ones are counted together,
+  so a join of very many rows of 200 MB could still exhaust the memory. It takes a login.
 - **Parsing, binding and one call of a function cannot be cancelled.** In the instrumented build,
   these outlasted a cancel by over ten seconds: 100,000 `OR`s, 10,000 distinct windows, `LIKE` up to
   its bound, and `regexp_replace` or `jsonb_build_array` up to 256 MB. `factorial(32000)` took over
