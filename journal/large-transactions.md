@@ -24,3 +24,10 @@ Its steps were then cut from 512 to 192 KB, which has not been measured.
 
 **Not solved.** A large transaction that updates rows, or inserts between old keys, still holds up later
 commits while it is merged.
+
+**Loading faster.** One connection spent its time waiting for memory, in the index over its own writes
+and in the lock table. Writes whose keys only rise now have no index (a9d29d3), and a long request stays
+on one thread, where each yield had let another steal it (e17cc3b). `load.sql` with 5 million riders, on a
+busy machine: 10.6 s before, 8.5 and 9.4 s with the first, 6.9 and 7.7 s with both. The lock table is
+still 27% of the profile; locking a run of new keys as one range would remove that. `ledgerline bench`
+loads on four connections and commits in order.
