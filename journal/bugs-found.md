@@ -33,6 +33,7 @@ recorder now asks for `ledgerline.epoch`, which is the transaction's own writer'
 |---|---|---|
 | **A time in a check, view or trigger's condition was read in each session's zone**, so one check allowed different rows to different clients. `DEFAULT 'now'::timestamptz` moved. | Such a literal is stored with its offset. | `stored.slt` |
 | A waiting write went on with a row that had been deleted and inserted again. | The writer notes deletions. | The schedules with a replaced row |
+| A write by primary key waited for a row that was being inserted, and changed it. | It reads its snapshot before it sleeps. | The schedules with a row that is being inserted |
 | `REPEATABLE READ` missed a value that was changed back, once the commits were forgotten. | It fails unless the leaf is unchanged. | `a_value_that_was_changed_back_conflicts_even_once_the_commits_are_forgotten` |
 | A write in `WITH` that nothing read ran first, and so won over the main statement's. | It runs last. | `writes.slt` |
 | `CHECK (v > '5')` came to compare numbers when `v` became an integer. `MET` had summer time. `1999-01-08 PM` was midnight. | Refused. | `what_is_not_done_as_in_postgresql_is_refused` |

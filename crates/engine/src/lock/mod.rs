@@ -135,10 +135,15 @@ impl Locks {
         self.owners.lock().remove(&owner.id);
     }
 
-    /// Says whether the lock is new to its owner.
+    /// Says whether the lock is new to its owner. `None` if it must be waited for.
     #[inline]
-    pub async fn lock_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
-        self.acquire(owner, row.request(), None, wait).await
+    pub fn try_lock_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Option<bool> {
+        self.try_acquire(owner, row.request(), wait)
+    }
+
+    /// After `try_lock_row` has failed.
+    pub async fn wait_for_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
+        self.queue(owner, row.request(), None, wait).await
     }
 
     #[inline]
@@ -187,7 +192,11 @@ impl Locks {
             count.fetch_add(1, SeqCst);
             self.adopt_notes(request.key);
         }
-        if self.acquire(owner, request, Some(name), wait).await? {
+        let is_new = match self.try_acquire(owner, request, wait) {
+            Some(is_new) => is_new,
+            None => Box::pin(self.queue(owner, request, Some(name), wait)).await?,
+        };
+        if is_new {
             announcement.0 = None;
             let mut state = owner.state.lock();
             match session {
@@ -252,24 +261,25 @@ impl Locks {
     }
 
     #[inline]
-    async fn acquire(
+    fn try_acquire(&self, owner: &Arc<Owner>, request: Request, wait: Wait) -> Option<bool> {
+        let outcome = match wait {
+            Wait::Block => self.spin(owner, request, false),
+            Wait::No => self.table.attempt(owner, request, Stance::Leave, false),
+        };
+        (!matches!(outcome, Outcome::Busy | Outcome::Behind)).then_some(outcome == Outcome::Granted)
+    }
+
+    async fn queue(
         &self,
         owner: &Arc<Owner>,
         request: Request,
         name: Option<LockName>,
         wait: Wait,
     ) -> Result<bool> {
-        let mut outcome = match wait {
-            Wait::Block => self.spin(owner, request, false),
-            Wait::No => self.table.attempt(owner, request, Stance::Leave, false),
-        };
-        if matches!(outcome, Outcome::Busy | Outcome::Behind) {
-            if wait == Wait::No {
-                return Err(Error::LockNotAvailable);
-            }
-            outcome = Box::pin(self.wait(owner, request, name)).await?;
+        match wait {
+            Wait::Block => Ok(self.wait(owner, request, name).await? == Outcome::Granted),
+            Wait::No => Err(Error::LockNotAvailable),
         }
-        Ok(outcome == Outcome::Granted)
     }
 
     #[inline]

@@ -77,7 +77,8 @@ impl Transaction {
         self.lock_row_of(None, tree, key, mode, wait)
     }
 
-    /// The same, but a row that was deleted after `snapshot` is gone, even if another has its key.
+    /// The same, but a row that was deleted after `snapshot` is gone, even if another has its key;
+    /// and one that `snapshot` lacks is not waited for.
     pub async fn lock_row_of(
         &mut self,
         snapshot: Option<&Snapshot>,
@@ -90,7 +91,9 @@ impl Transaction {
             self.statement()?;
         }
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
-        self.take_lock(row, mode, wait).await?;
+        if !self.take_lock(row, mode, wait, snapshot).await? {
+            return Ok(None);
+        }
         let newest = self.read_newest(row, true).await?;
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest)).await?,
@@ -116,7 +119,7 @@ impl Transaction {
     /// other writers of the key.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
-        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block).await?;
+        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         let newest = self.read_newest(row, true).await?;
         if newest.value.is_some() {
             self.unlock_rows(held);
@@ -130,14 +133,14 @@ impl Transaction {
     /// Takes `NoKeyUpdate`, which is free just after `lock_row`.
     pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
         let row = RowKey::new(tree, key);
-        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block).await?;
+        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         self.write(row, Some(value)).await
     }
 
     /// Takes `Update`.
     pub async fn delete(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
         let row = RowKey::new(tree, key);
-        self.take_lock(row, RowLock::Update, Wait::Block).await?;
+        self.take_lock(row, RowLock::Update, Wait::Block, None).await?;
         let stamp = self.writes.stamp();
         self.write(row, None).await?;
         if !self.owns(tree) {
@@ -199,23 +202,54 @@ impl Transaction {
         Ok(found.value)
     }
 
+    /// False, with no lock, if it would have to wait for a row that is not in `snapshot`.
     #[inline]
-    async fn take_lock(&mut self, row: RowKey<'_>, lock: RowLock, wait: Wait) -> Result<()> {
+    async fn take_lock(
+        &mut self,
+        row: RowKey<'_>,
+        lock: RowLock,
+        wait: Wait,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<bool> {
         // Locks belong to one term, so that a deposed writer's idle transactions block nobody.
         let wanted = HeldRow { key: row.hash ^ self.writer()?.term, lock };
         if self.row_locks.last().is_some_and(|last| last.key == wanted.key && last.lock >= lock) {
-            return Ok(());
+            return Ok(true);
         }
         if self.has_run_long(1) {
             self.pause().await?;
         }
         self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
-        if !self.owns(row.tree)
-            && self.client.engine().locks.lock_row(self.client.owner(), wanted, wait).await?
+        if !self.owns(row.tree) {
+            match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
+                Some(true) => self.row_locks.push(wanted),
+                Some(false) => {}
+                None => return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await,
+            }
+        }
+        Ok(true)
+    }
+
+    async fn wait_for_lock(
+        &mut self,
+        row: RowKey<'_>,
+        wanted: HeldRow,
+        wait: Wait,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<bool> {
+        // A row that many wait for is in the overlay, so this seldom reads a page.
+        if let Some(snapshot) = snapshot
+            && self.writes.find(row, u32::MAX).is_none()
+            && self.view.newest_write(row).is_none_or(|newest| newest.value.is_none())
+            && self.read_committed(snapshot, row).await?.is_none()
         {
+            self.note_read(row);
+            return Ok(false);
+        }
+        if self.client.engine().locks.wait_for_row(self.client.owner(), wanted, wait).await? {
             self.row_locks.push(wanted);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Also brings the key's leaf into the cache, and leaves its place in `last_read`.

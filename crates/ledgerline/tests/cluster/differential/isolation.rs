@@ -61,6 +61,10 @@ const SCHEDULES: &[(&str, &str)] = &[
         a DELETE FROM t WHERE id = 1; a ROLLBACK TO p; b UPDATE t SET v = v + 1 WHERE id = 1; a COMMIT; b COMMIT"),
     ("update of a moved row whose key was taken", "a UPDATE t SET id = 5 WHERE id = 1; a INSERT INTO t VALUES (1, 10);
         b UPDATE t SET v = 0 WHERE v = 10; a COMMIT; b COMMIT"),
+    ("update of a row that is being inserted", "a INSERT INTO t VALUES (3, 30); b UPDATE t SET v = 0 WHERE id = 3;
+        b DELETE FROM t WHERE id = 3; a COMMIT; b COMMIT"),
+    ("write skew through a row that is being inserted", "a SELECT * FROM t WHERE id = 4; a INSERT INTO t VALUES (3, 30);
+        b DELETE FROM t WHERE id = 3; b INSERT INTO t VALUES (4, 40); a COMMIT; b COMMIT"),
     ("duplicate key", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a COMMIT; b COMMIT"),
     ("duplicate key withdrawn", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2); a ROLLBACK; b COMMIT"),
     ("duplicate in a unique index", "a INSERT INTO t VALUES (3, 1, 7); b UPDATE t SET u = 7 WHERE id = 1; a COMMIT; b COMMIT"),
