@@ -37,6 +37,8 @@ pub struct IndexKey {
     pub nulls_first: bool,
     /// `text_pattern_ops` and its kin. Text sorts by bytes anyway, so this is only kept for dumps.
     pub operator_class: Option<String>,
+    /// If one was named that is not its column's.
+    pub collation: Option<super::Collation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

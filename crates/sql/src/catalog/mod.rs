@@ -1,5 +1,6 @@
 //! The catalog: every schema, table, function and role, as an immutable snapshot.
 
+mod collation;
 mod constraint;
 mod default_grants;
 mod function;
@@ -14,6 +15,7 @@ mod snapshot;
 mod store;
 mod types;
 
+pub use collation::Collation;
 pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger};
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use function::{Function, Language, Parameter, ParameterMode};

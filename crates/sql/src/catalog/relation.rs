@@ -51,6 +51,8 @@ pub struct Column {
     pub ty: Type,
     /// PostgreSQL's `atttypmod`; -1 for none.
     pub typmod: i32,
+    /// If one was named.
+    pub collation: Option<super::Collation>,
     pub not_null: bool,
     /// Serial and identity columns have a call of `nextval` here.
     pub default: Option<StoredSql>,
@@ -138,6 +140,7 @@ impl Column {
             name: name.into(),
             ty,
             typmod,
+            collation: None,
             not_null: false,
             default: None,
             missing: None,

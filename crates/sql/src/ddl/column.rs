@@ -11,9 +11,9 @@ use super::constraint::{self, Contents};
 use super::dependency::{Item, dependents};
 use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, required};
-use super::table::{check_collation, column_type, complete_column, declare_column, identity_kind};
+use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
-use crate::catalog::{Column, ColumnId, ForeignKey, Identity, KeySource, Relation};
+use crate::catalog::{Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation};
 use crate::parse::parse_expression;
 use crate::{Context, Scalar, validate_foreign_key};
 
@@ -121,7 +121,6 @@ pub(super) async fn set_type(
 ) -> Result<()> {
     let (name, definition) = (&command.name, definition_of(command)?);
     let id = column_of(table, name)?;
-    definition.coll_clause.iter().try_for_each(|clause| check_collation(&clause.collname))?;
     let (ty, typmod, serial) = column_type(cx, name, required(&definition.type_name)?)?;
     if serial {
         bail!(UNDEFINED_OBJECT, "type \"serial\" does not exist");
@@ -154,7 +153,8 @@ pub(super) async fn set_type(
     };
     check_meanings_kept(table, id, &ty)?;
     let old = table.clone();
-    table.columns[id] = Column { ty: ty.clone(), typmod, ..old.columns[id].clone() };
+    let collation = collation_of(definition, &ty)?;
+    table.columns[id] = Column { ty: ty.clone(), typmod, collation, ..old.columns[id].clone() };
     rebind_expressions(cx, table, id)?;
     if table.columns[id].identity.is_some() {
         let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
@@ -229,6 +229,9 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Resul
                     index::expression_key(cx, &retyped, &parse_expression(&expression.sql)?)?.ty
                 }
             };
+        }
+        for key in &mut index.keys {
+            key.collation.take_if(|named| Collation::named(&[named.name()], &key.ty).is_err());
         }
         index::check_ordered(index)?;
     }

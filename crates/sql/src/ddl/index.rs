@@ -8,10 +8,9 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings};
-use super::table::check_collation;
 use super::{concurrently, rewrite, stored};
 use crate::bind::output_name;
-use crate::catalog::{ColumnId, Index, IndexKey, KeySource, Relation};
+use crate::catalog::{Collation, ColumnId, Index, IndexKey, KeySource, Relation};
 use crate::parse::parse_expression;
 use crate::{Context, EngineResult, Scalar, build_index};
 
@@ -41,7 +40,14 @@ pub(super) fn column_key(table: &Relation, id: ColumnId) -> IndexKey {
 }
 
 fn plain_key(source: KeySource, ty: Type) -> IndexKey {
-    IndexKey { source, ty, descending: false, nulls_first: false, operator_class: None }
+    IndexKey {
+        source,
+        ty,
+        descending: false,
+        nulls_first: false,
+        operator_class: None,
+        collation: None,
+    }
 }
 
 /// `fillfactor` and `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
@@ -110,7 +116,6 @@ fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
 }
 
 fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> {
-    check_collation(&element.collation)?;
     refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
     let key = match element.expr.as_deref() {
         None => column_key(table, column(table, &element.name)?),
@@ -137,7 +142,10 @@ fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> 
         SortByNulls::SortbyNullsLast => false,
         _ => descending,
     };
-    Ok(IndexKey { descending, nulls_first, operator_class, ..key })
+    let inherited = key.column().and_then(|id| table.columns[id].collation);
+    let collation = Collation::named(&strings(&element.collation), &key.ty)?
+        .filter(|named| *named != inherited.unwrap_or(Collation::Default));
+    Ok(IndexKey { descending, nulls_first, operator_class, collation, ..key })
 }
 
 pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Result<IndexKey> {

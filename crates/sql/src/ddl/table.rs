@@ -14,7 +14,8 @@ use super::constraint::{self, Contents};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::{index, sequence, stored};
 use crate::catalog::{
-    Check, Column, ColumnId, Identity, Index, Oid, Privileges, Relation, RelationKind, Table,
+    Check, Collation, Column, ColumnId, Identity, Index, Oid, Privileges, Relation, RelationKind,
+    Table,
 };
 use crate::{Context, EngineResult, Outcome, Plan, Rows, TableWriter, compile, execute};
 
@@ -148,12 +149,9 @@ fn check_storable(column: &str, ty: &Type) -> Result<()> {
     Ok(())
 }
 
-/// Text sorts by its bytes, so only the collations that do the same can be asked for.
-pub(super) fn check_collation(name: &[Node]) -> Result<()> {
-    match strings(name).last() {
-        None | Some(&("C" | "POSIX" | "default" | "ucs_basic")) => Ok(()),
-        Some(other) => Err(SqlError::unsupported(format_args!("collation \"{other}\""))),
-    }
+pub(super) fn collation_of(definition: &ColumnDef, ty: &Type) -> Result<Option<Collation>> {
+    let name = definition.coll_clause.as_ref().map(|clause| strings(&clause.collname));
+    Collation::named(&name.unwrap_or_default(), ty)
 }
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
@@ -182,13 +180,16 @@ pub(super) fn declare_column(
 ) -> Result<ColumnId> {
     refuse(!definition.compression.is_empty(), "COMPRESSION")?;
     refuse(!definition.storage_name.is_empty(), "STORAGE")?;
-    definition.coll_clause.iter().try_for_each(|clause| check_collation(&clause.collname))?;
     let name = &definition.colname;
     check_column_name(name)?;
     let (ty, typmod, _) = column_type(cx, name, required(&definition.type_name)?)?;
     let generated = each!(definition.constraints, Constraint)
         .any(|constraint| constraint.contype() == ConstrType::ConstrGenerated);
-    push_column(&mut table.columns, Column { generated, ..Column::new(name, ty, typmod) })
+    let collation = collation_of(definition, &ty)?;
+    push_column(
+        &mut table.columns,
+        Column { generated, collation, ..Column::new(name, ty, typmod) },
+    )
 }
 
 /// Gives a declared column its default and its nullability. Returns its other constraints, as they

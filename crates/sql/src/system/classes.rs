@@ -8,8 +8,8 @@ use super::types::{self, Physical};
 use super::{SystemRelation, row};
 use crate::Context;
 use crate::catalog::{
-    Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid, Relation, RelationKind,
-    StoredSql,
+    Collation, Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid, Relation,
+    RelationKind, StoredSql,
 };
 use crate::ddl::index::column_names;
 
@@ -204,7 +204,7 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
         },
         if column.generated { "s" } else { "" },
         column.dropped,
-        collation,
+        column.collation.map_or(collation, Collation::oid),
     ]
 }
 
@@ -241,7 +241,10 @@ fn indexes(cx: &Context) -> Vec<Row> {
             is_primary(table, index),
             index.valid,
             vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),
-            vector(keys().map(|key| Physical::of(&key.ty).collation)),
+            vector(keys().map(|key| {
+                let named = key.collation.or_else(|| table.columns[key.column()?].collation);
+                named.map_or(Physical::of(&key.ty).collation, Collation::oid)
+            })),
             vector(keys().map(types::operator_class)),
             vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
             (!expressions.is_empty()).then(|| expressions.join(", ")),

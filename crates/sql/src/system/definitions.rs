@@ -121,7 +121,9 @@ pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool
             (true, true) => " DESC",
             (true, false) => " DESC NULLS LAST",
         };
-        format!("{}{class}{order}", key_source(namer, table, key, pretty))
+        let collation =
+            key.collation.map(|it| format!(" COLLATE \"{}\"", it.name())).unwrap_or_default();
+        format!("{}{collation}{class}{order}", key_source(namer, table, key, pretty))
     });
     let predicate = index.predicate.as_ref().map(|stored| expression(&stored.shown(namer), pretty));
     format!(

@@ -63,7 +63,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              numeric_scale int4, datetime_precision int4, interval_type varchar=null, \
              interval_precision int4=null, character_set_catalog name=null, \
              character_set_schema name=null, character_set_name name=null, \
-             collation_catalog name=null, collation_schema name=null, collation_name name=null, \
+             collation_catalog name, collation_schema name, collation_name name, \
              domain_catalog name=null, domain_schema name=null, domain_name name=null, \
              udt_catalog name, udt_schema name, udt_name name, scope_catalog name=null, \
              scope_schema name=null, scope_name name=null, maximum_cardinality int4=null, \
@@ -256,6 +256,10 @@ fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
         table_name(cx, table),
         row![&*column.name, attnum(id), default, yes(!column.not_null), data_type(&column.ty)],
         measures(&column.ty, column.typmod),
+        match column.collation.filter(|it| *it != crate::catalog::Collation::Default) {
+            Some(collation) => name(cx, PG_CATALOG, collation.name()),
+            None => vec![Value::Null; 3],
+        },
         name(cx, type_schema.unwrap_or(PG_CATALOG), &column.ty.name()),
         row![
             attnum(id).to_string(),

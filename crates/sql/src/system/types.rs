@@ -8,11 +8,9 @@ use super::classes::BTREE;
 use super::relation::{Row, no_function};
 use super::{SystemRelation, row};
 use crate::Context;
-use crate::catalog::{BOOTSTRAP_SUPERUSER, IndexKey, Oid, PG_CATALOG};
+use crate::catalog::{BOOTSTRAP_SUPERUSER, Collation, IndexKey, Oid, PG_CATALOG};
 
 pub(super) const PG_TYPE: Oid = 1247;
-const DEFAULT_COLLATION: Oid = 100;
-const C_COLLATION: Oid = 950;
 
 /// Drivers tell arrays, enums and records by their input or receive function.
 const SUPPORT_FUNCTIONS: &[(Oid, &str)] = &[
@@ -74,9 +72,9 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              colliculocale text=null, collversion text=null",
             |_| {
                 vec![
-                    row![DEFAULT_COLLATION, "default", "d", Value::Null, Value::Null],
-                    row![C_COLLATION, "C", "c", "C", "C"],
-                    row![951, "POSIX", "c", "POSIX", "POSIX"],
+                    row![Collation::Default.oid(), "default", "d", Value::Null, Value::Null],
+                    row![Collation::C.oid(), "C", "c", "C", "C"],
+                    row![Collation::Posix.oid(), "POSIX", "c", "POSIX", "POSIX"],
                 ]
             },
         ),
@@ -117,8 +115,8 @@ impl Physical {
                 _ => "p",
             },
             collation: match element {
-                Type::Text | Type::Varchar | Type::BpChar => DEFAULT_COLLATION,
-                Type::Name => C_COLLATION,
+                Type::Text | Type::Varchar | Type::BpChar => Collation::Default.oid(),
+                Type::Name => Collation::C.oid(),
                 _ => 0,
             },
         }

@@ -156,3 +156,11 @@ ALTER TABLE gen ALTER b TYPE bigint USING 1;
 ALTER TABLE gen ALTER a SET DEFAULT nosuch(1);
 CREATE INDEX ON gen (coalesce(a, 0), (a + 1), (b::text));
 SELECT indexname FROM pg_indexes WHERE tablename = 'gen';
+
+CREATE TABLE collated (a text COLLATE "C", b varchar(5), c text[] COLLATE "POSIX", d text COLLATE "C");
+CREATE INDEX ON collated (a COLLATE "C", b COLLATE "C" DESC);
+ALTER TABLE collated ALTER d TYPE varchar;
+ALTER TABLE collated ADD e int COLLATE "C";
+\d collated
+SELECT indcollation FROM pg_index WHERE indrelid = 'collated'::regclass;
+SELECT column_name, collation_schema, collation_name FROM information_schema.columns WHERE table_name = 'collated' ORDER BY 1;
