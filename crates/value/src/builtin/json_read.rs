@@ -41,12 +41,24 @@ impl<'a> Node<'a> {
         })
     }
 
+    /// A `json` object may have a key twice. The last that leads anywhere counts.
     fn descend(self, path: &[Value]) -> Result<Option<Node<'a>>> {
-        path.iter().try_fold(Some(self), |node, step| match (node, step.as_str()) {
-            (Some(Node::Json(raw)), Some(step)) => Ok(raw.step(step)?.map(Node::Json)),
-            (Some(Node::Jsonb(json)), Some(step)) => Ok(json.step(step).map(Node::Jsonb)),
-            _ => Ok(None),
-        })
+        let mut untried = vec![(self, path)];
+        while let Some((node, path)) = untried.pop() {
+            let Some((step, rest)) = path.split_first() else { return Ok(Some(node)) };
+            let Some(step) = step.as_str() else { break };
+            match node {
+                Node::Json(raw) if raw.kind() == "object" => {
+                    let named = raw.members()?.into_iter().filter(|(key, _)| key == step);
+                    untried.extend(named.map(|(_, raw)| (Node::Json(raw), rest)));
+                }
+                Node::Json(raw) => untried.extend(raw.step(step)?.map(|it| (Node::Json(it), rest))),
+                Node::Jsonb(json) => {
+                    untried.extend(json.step(step).map(|it| (Node::Jsonb(it), rest)))
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless this is of the `wanted` kind. An array's keys are empty.
