@@ -24,6 +24,8 @@ const PRELUDE_BYTES: usize = 2 << 20;
 const PRELUDES_IN_FLIGHT: usize = 8;
 /// Bounds the applied commits that are kept for old snapshots to check for conflicts.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
+/// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
+const BACKLOG_FREED_PER_ROUND: usize = 8;
 /// Buckets looked at for each page that the cache is over its bound.
 const EVICTION_EFFORT: usize = 32;
 /// Lanes beside the applier's own, on a machine with [`MIN_CORES_FOR_HELPERS`].
@@ -261,8 +263,10 @@ impl Applier {
             self.history_bytes += bytes;
             self.history.insert(start, (chunk, bytes));
         }
+        let keep = start.saturating_sub(BACKLOG_FREED_PER_ROUND);
         while let Some((oldest, bytes)) = self.history.front()
-            && (Arc::strong_count(oldest) == 1 || self.history_bytes > MAX_HISTORY_BYTES)
+            && (Arc::strong_count(oldest) == 1 && self.history.len() > keep
+                || self.history_bytes > MAX_HISTORY_BYTES)
         {
             self.history_bytes -= bytes;
             self.history.pop_front();
