@@ -28,7 +28,7 @@ pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};
 
 /// Leaves room in a cell for the reference to an external value.
-pub const MAX_KEY_BYTES: usize = 1300;
+pub const MAX_KEY_BYTES: usize = 2700;
 /// An external value is one extent, which must fit in one region of the volume.
 pub const MAX_VALUE_BYTES: usize = 200 << 20;
 /// Three cells always fit a page, so a split always makes progress.

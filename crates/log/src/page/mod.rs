@@ -19,7 +19,7 @@ pub use change::{Change, sample_change, starts_afresh};
 
 use crate::{Lsn, Malformed, prefetch};
 
-pub const PAGE_SIZE: usize = 4096;
+pub const PAGE_SIZE: usize = 16384;
 /// Room for cells and their slots.
 pub const CAPACITY: usize = PAGE_SIZE - SLOTS;
 
