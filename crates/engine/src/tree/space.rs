@@ -11,7 +11,7 @@ use super::{NO_TREE, RESERVED_PAGES, Records, Reservation, SPACE_HEADER, TreeId}
 use crate::cache::Cache;
 use crate::{Error, Result};
 
-const BITMAP_BYTES: usize = ledgerline_log::PAGE_SIZE / 2;
+const BITMAP_BYTES: usize = 4096;
 const REGION_PAGES: usize = BITMAP_BYTES * 8;
 /// Trees store page ids in 32 bits.
 const MAX_REGIONS: usize = (1 << 32) / REGION_PAGES;

@@ -19,7 +19,7 @@ pub use change::{Change, sample_change, starts_afresh};
 
 use crate::{Lsn, Malformed, prefetch};
 
-pub const PAGE_SIZE: usize = 16384;
+pub const PAGE_SIZE: usize = 8192;
 /// Room for cells and their slots.
 pub const CAPACITY: usize = PAGE_SIZE - SLOTS;
 
@@ -32,7 +32,7 @@ const FORMAT: usize = 23;
 const SLOTS: usize = 24;
 const SLOT_BYTES: usize = 2;
 /// How far the slots of a page of short rows reach.
-const USUAL_SLOT_BYTES: usize = PAGE_SIZE * 5 / 64;
+const USUAL_SLOT_BYTES: usize = 640;
 const CURRENT_FORMAT: u8 = 1;
 
 const BAD_PAGE: Malformed = Malformed("page");
