@@ -4,9 +4,10 @@
 of the 60,000 offered, look-up p99 465 ms, and the replicas together used 11 cores.
 
 **Wrong guess:** that the cost was fifteen copies of every new page in freshly faulted memory. CPU by
-thread showed the SQL threads at 2.06 cores and the threads that follow the log at 0.24. A look-up took
-145 µs, where a busy loop takes 13 (`connection-threads.md`), and the profile was flat. Each replica
-spread 30 connections over 16 loops, so 240 threads each woke for one request, on a cold core.
+thread, at 14,000 look-ups and 2,400 payments a second on a busy machine, showed the SQL threads at 2.06
+cores and those that follow the log at 0.24. A look-up took 145 µs, where a busy loop takes 13
+(`connection-threads.md`), and the profile was flat. Each replica spread 30 connections over 16 loops,
+so 240 threads each woke for one request, on a cold core.
 
 | Option | |
 |---|---|
@@ -37,3 +38,7 @@ filled the machine. Pages that no reader asked for now take at most 2 GB or a qu
 2,000 times a second. The largest storage node grew from 455 to 589 MB. The six copies took 10 GB with
 their journals. Merges came in bursts, 219 MB/s in one sample and under 5 in the others, because all
 segments grow in step; 63de90a spreads them, and its effect was not measured by itself.
+
+**The look-ups' tail is the scheduler's.** With other work on the machine, replicas' loops spent longer
+waiting for a core than running, even while a quarter of the cores were idle. Asking the kernel for time
+slices of 0.5 ms, for seven replicas of fourteen, did not help: p99 82 ms against 67 for the others.

@@ -31,3 +31,15 @@ on one thread, where each yield had let another steal it (e17cc3b). `load.sql` w
 busy machine: 10.6 s before, 8.5 and 9.4 s with the first, 6.9 and 7.7 s with both. The lock table is
 still 27% of the profile; locking a run of new keys as one range would remove that. `ledgerline bench`
 loads on four connections and commits in order.
+
+**Beside the payments.** 30,000 a second, 10 million riders, a busy machine, one run of 6 to 14 s each. The
+p99 in ms, before and after 27b59f2:
+
+| | Alone | Inserting 4 million rows | Indexing them | `check.sql` |
+|---|---|---|---|---|
+| Before | 9.0, 12.3, 10.1 | 24.6 | 12.5 | 143 |
+| After | 15.9, 11.8, 18.9 | 15.6 | 13.1 | 12.9 |
+
+Much of that is noise. But in a calm stretch the p99 was about 5 ms during the report and 37 ms in the
+second that it seemed to end. The applier freed at once all the commits that its snapshot had kept, and
+now frees a few each round.

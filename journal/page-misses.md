@@ -5,12 +5,13 @@ The figures below are single runs on a busy machine (load 45 to 90), with 4 mill
 32 MB and 600 clients.
 
 **The bottleneck was a queue, not CPU.** One run had a median of 11 ms and a p99 of 450 ms, and sank to
-13,500 a second while the writer used 3.5 cores. A transaction that has lasted while a quarter of the cache
-was replaced reads its evicted leaves back before it commits, to spare the applier. It did so holding
-the fee account's lock. The queue for that row then moved at one read a commit, which kept everyone in
-it for long enough to lose their leaves too. Now a small commit that has waiters only asks for the
-leaves, and the applier waits for all of a round's together (db62082). The next run made 48,000 a
-second with a p99 of 47 ms; the one after, under heavier outside load, 11,500 with 132 ms.
+13,500 a second while the writer used 3.5 cores. The cause was found by reading, and is confirmed only
+by the cure. A transaction that has lasted while a quarter of the cache was replaced reads its evicted
+leaves back before it commits, to spare the applier. It did so holding the fee account's lock. The queue
+for that row then moved at one read a commit, which kept everyone in it for long enough to lose their
+leaves too. Now a small commit that has waiters only asks for the leaves, and the applier waits for all
+of a round's together (db62082). The next run made 48,000 a second with a p99 of 47 ms; the one after,
+under heavier outside load, 11,500 with 132 ms.
 
 **Cheaper misses.** Neither was measured by itself.
 
