@@ -54,6 +54,8 @@ A seed drifts as the code changes, so each bug also has a test of its own.
 | A node registered its disk before formatting it. After a crash in between, a new volume was laid out on disks that never existed, and never opened. | 5889 | Format, then register. | `a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume` |
 | A thousand clients' repeats kept a slow embedded metadata store from ever catching up, so the cluster never started. | 14999; 69999 after the first mend | A client's back-off lasts from call to call; and one whose answers come too late falls silent for a while. | `a_silent_server_is_not_buried_in_repeats`, `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
 | On 1,000 nodes, a database node that could read only some 1,300 messages a second buried itself. As a replica it asked the whole fleet about the writer every 100 ms, unread answers or not. As the writer it took every node for unreached by its relays, sent to all directly, and so never caught up. This was first blamed on the simulated reader, which was made quicker; that has been undone. | 69999 | A replica keeps to a sample while that is unanswered. A writer bypasses relays for about fifty nodes at a time. | The seed, with the reader as it was. |
+| A thousand nodes still took over 90 s to start on a slow embedded store: its answers came just after their calls had timed out, and falling silent only thinned them. | 109999 | A client whose answers come late waits longer for the next, in place of falling silent. | The seed, and `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
+| One large segment was copied at one step for each round trip, and recovery waited minutes for it. This is the weakness behind seed 538 below. | 123297 | Up to eight steps are asked for ahead. | The seed |
 
 ### Found once short stalls were left unhealed again
 On seed 14999 a slow replica that had lost its writer asked 1,000 nodes about it ten times a second.
@@ -66,6 +68,7 @@ now asks only a sample until some answer comes in time:
 |---|---|---|
 | Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls of over 20 ms end with the last healing. Progress with nodes absent is still demanded under them. |
 | Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
+| Seeds 125158, 128522, 134946: a node acknowledged a segment that its disk lacked | In the two that were traced, the acknowledgment was a relay's own, which is seen only as it is passed on. By then the node had stored a later assignment without that segment. | A segment is excused only if the disk's assignment is later than the acknowledgment's, and leaves it out. |
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
 | A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |
 | An etcd test timed out | A member's port was an ephemeral one, which a connection had taken. | Each test cluster has its own loopback address and fixed ports. |

@@ -17,9 +17,9 @@ use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
 /// thousand clients' repeats keep a server that has fallen behind from ever catching up.
 const FIRST_REPEAT: Duration = Duration::from_millis(50);
 
-/// A client whose answers come too late to use sends nothing for a random time, whose bound doubles
-/// up to this. So a server that cannot serve every client within the timeout serves some.
-const LONGEST_SILENCE: Duration = Duration::from_secs(16);
+/// A client whose answers come too late to use waits longer for the next, and repeats itself less, up
+/// to this. So a server that cannot serve every client within the usual timeout wastes no answer.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 pub struct Client {
     host: Host,
@@ -32,8 +32,9 @@ pub struct Client {
 struct State {
     waiting: FxHashMap<CallId, oneshot::Sender<Answer>>,
     patience: Duration,
-    silence: Duration,
-    silent_until: Instant,
+    /// How long a server that is alive but behind is given for one answer. Zero while it keeps up.
+    allowance: Duration,
+    raised: Instant,
 }
 
 /// Forgets a call when it ends, however it ends.
@@ -46,16 +47,20 @@ impl Drop for Call<'_> {
 }
 
 impl State {
-    fn handle_reply(&mut self, host: &Host, Reply { id, answer }: Reply) {
-        let now = host.now();
+    fn handle_reply(&mut self, now: Instant, Reply { id, answer }: Reply) {
         if let Some(caller) = self.waiting.remove(&id) {
-            (self.patience, self.silence, self.silent_until) = (FIRST_REPEAT, Duration::ZERO, now);
+            self.patience = FIRST_REPEAT;
             _ = caller.send(answer);
-        } else if self.patience > CALL_TIMEOUT && now >= self.silent_until {
-            let share = host.random() as f64 / u64::MAX as f64;
-            self.silence = (self.silence * 2).clamp(CALL_TIMEOUT, LONGEST_SILENCE);
-            self.silent_until = now + self.silence.mul_f64(0.5 + share / 2.0);
+        } else if self.patience > CALL_TIMEOUT && now.since(self.raised) >= self.allowance {
+            self.allowance = (self.allowance * 2).clamp(2 * CALL_TIMEOUT, LONGEST_WAIT);
+            self.raised = now;
         }
+    }
+
+    /// A call was answered after `waited`.
+    fn note_wait(&mut self, waited: Duration) {
+        let behind = !self.allowance.is_zero() && waited > FIRST_REPEAT * 4;
+        self.allowance = if behind { LONGEST_WAIT.min(waited * 3) } else { Duration::ZERO };
     }
 }
 
@@ -66,7 +71,7 @@ impl Client {
         let (shared, clock) = (state.clone(), host.clone());
         let inbox = move |_: &Link, message: Bytes| {
             if let Ok(reply) = codec::decode(&message) {
-                shared.lock().handle_reply(&clock, reply);
+                shared.lock().handle_reply(clock.now(), reply);
             }
         };
         let link = host.network.dial(address, Arc::new(inbox));
@@ -76,23 +81,23 @@ impl Client {
     async fn ask(&self, ask: Ask) -> Answer {
         let id = CallId(self.host.random());
         let (sender, mut receiver) = oneshot::channel();
-        let (mut patience, silent_until) = {
+        let mut patience = {
             let mut state = self.state.lock();
             state.waiting.insert(id, sender);
-            (state.patience, state.silent_until)
+            state.patience.max(state.allowance)
         };
         let _call = Call(&self.state, id);
-        if silent_until > self.host.now() {
-            self.host.runtime.sleep_until(silent_until).await;
-        }
+        let asked = self.host.now();
         let request = codec::encode(&Request { id, ask });
         loop {
             self.link.send(request.clone());
             if let Some(answer) = self.host.timeout(patience, &mut receiver).await {
+                self.state.lock().note_wait(self.host.now().since(asked));
                 return answer.unwrap_or(Answer::Forgotten);
             }
-            patience = 2 * CALL_TIMEOUT.min(patience);
-            self.state.lock().patience = patience;
+            let mut state = self.state.lock();
+            state.patience = 2 * CALL_TIMEOUT.min(patience);
+            patience = state.patience.max(state.allowance);
         }
     }
 
@@ -127,7 +132,8 @@ impl Client {
     ) -> BoxFuture<'a, Result<T, Unavailable>> {
         Box::pin(async move {
             let silent = || Err(Unavailable(format!("{} does not answer", self.address)));
-            self.host.timeout(CALL_TIMEOUT, call).await.unwrap_or_else(silent)
+            let limit = CALL_TIMEOUT + 2 * self.state.lock().allowance;
+            self.host.timeout(limit, call).await.unwrap_or_else(silent)
         })
     }
 

@@ -3,7 +3,7 @@
 
 use ledgerline_log::Lsn;
 use ledgerline_protocol::SegmentId;
-use ledgerline_protocol::message::Reply;
+use ledgerline_protocol::message::{Answer, Reply};
 use ledgerline_simhost::{DiskImage, Sim};
 
 pub fn check_synced(image: &DiskImage, reply: &Reply, position: u64, points: &[(SegmentId, Lsn)]) {
@@ -30,7 +30,14 @@ pub fn check_synced(image: &DiskImage, reply: &Reply, position: u64, points: &[(
         AcknowledgedIsSynced,
         "{name} acknowledges position {position}, and has synced {synced}"
     );
-    for &(id, claimed) in points {
+    // A relay's own acknowledgment is seen only as it is passed on. By then the node may have been
+    // given a later assignment, and rightly deleted a segment that is not in it.
+    let later = disk.assignment.as_ref().filter(|stored| match &reply.body {
+        Answer::Ack(ack) => ack.assignment.is_some_and(|then| then < stored.id),
+        _ => false,
+    });
+    let released = |id| later.is_some_and(|it| it.segments.iter().all(|kept| kept.segment != id));
+    for &(id, claimed) in points.iter().filter(|(id, _)| !released(*id)) {
         let held =
             disk.segments.iter().find(|it| it.segment == id).map_or(Lsn::ZERO, |it| it.complete);
         ensure!(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
@@ -29,6 +29,10 @@ const PATIENCE: [Duration; 4] = [
 ];
 /// How often a copy that is over the budget looks again. The budget saves up no more than twice this.
 const BUDGET_TICK: Duration = Duration::from_millis(20);
+/// Steps asked for ahead, so that one large segment is not copied at one step a round trip. The
+/// bytes are bounded too, since many copies can share a source's link.
+const WINDOW_STEPS: usize = 8;
+const WINDOW_BYTES: usize = 1 << 20;
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -163,21 +167,30 @@ async fn fetch_pinned(
     }
 
     let step_bytes = store.limits.step_bytes;
-    for (layer, info) in (0..).zip(&offered) {
-        for offset in (0..info.bytes).step_by(step_bytes) {
+    let (mut layer, mut offset, mut asked) = (0, 0, FuturesOrdered::new());
+    loop {
+        while asked.len() * step_bytes < WINDOW_BYTES.min(WINDOW_STEPS * step_bytes)
+            && let Some(info) = offered.get(layer as usize)
+        {
             let length = (info.bytes - offset).min(step_bytes as u64) as u32;
             budget.spend(store, &job.segment, length as usize).await;
-            let still_ours =
-                store.segment(job.segment.group).is_some_and(|it| it.id == job.segment.id);
-            match call(store, &job.source, CopyStep::Read { pin, layer, offset, length }).await? {
-                PeerAnswer::Chunk { bytes, .. } if bytes.len() == length as usize && still_ours => {
-                    output.buffer().extend_from_slice(&bytes);
-                }
-                _ => return Err(CopyError::Failed),
+            let chunk = call(store, &job.source, CopyStep::Read { pin, layer, offset, length });
+            asked.push_back(chunk.map(move |answer| (answer, length)));
+            offset += u64::from(length);
+            if offset == info.bytes {
+                (layer, offset) = (layer + 1, 0);
             }
-            store.copied_bytes.fetch_add(length.into(), Relaxed);
-            output.spill().await.map_err(|error| refused(store, &error))?;
         }
+        let Some((answer, length)) = asked.next().await else { break };
+        let still_ours = store.segment(job.segment.group).is_some_and(|it| it.id == job.segment.id);
+        match answer? {
+            PeerAnswer::Chunk { bytes, .. } if bytes.len() == length as usize && still_ours => {
+                output.buffer().extend_from_slice(&bytes);
+            }
+            _ => return Err(CopyError::Failed),
+        }
+        store.copied_bytes.fetch_add(length.into(), Relaxed);
+        output.spill().await.map_err(|error| refused(store, &error))?;
     }
 
     let file = output.finish().await.map_err(|error| refused(store, &error))?;
@@ -200,7 +213,7 @@ fn covered_from(start: Lsn, layers: &[LayerInfo]) -> Option<Lsn> {
 
 async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAnswer, CopyError> {
     let call = store.host.random();
-    let mut answer = store.calls.open(call);
+    let (_open, mut answer) = store.calls.open(call);
     for patience in PATIENCE {
         if store.is_stopped() || source.link.is_broken() {
             break;
@@ -210,6 +223,5 @@ async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAnswer
             return Ok(answer);
         }
     }
-    store.calls.close(call);
     Err(CopyError::Silent)
 }

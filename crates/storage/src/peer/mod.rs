@@ -113,11 +113,20 @@ pub fn answer(store: &Store, link: &Link, answer: &PeerAnswer) {
 #[derive(Default)]
 pub struct Calls(Mutex<BTreeMap<u64, oneshot::Sender<PeerAnswer>>>);
 
+/// Forgets a call when it ends, however it ends.
+struct OpenCall<'a>(&'a Calls, u64);
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        self.0.close(self.1);
+    }
+}
+
 impl Calls {
-    fn open(&self, call: u64) -> oneshot::Receiver<PeerAnswer> {
+    fn open(&self, call: u64) -> (OpenCall<'_>, oneshot::Receiver<PeerAnswer>) {
         let (sender, receiver) = oneshot::channel();
         self.0.lock().insert(call, sender);
-        receiver
+        (OpenCall(self, call), receiver)
     }
 
     fn close(&self, call: u64) -> Option<oneshot::Sender<PeerAnswer>> {
