@@ -38,6 +38,8 @@ SCENARIOS = {
     "statements-hot-none": "--statements --hot none",
     "one-client": "--clients 1",
     "pgbench": None,
+    "tpcb": None,
+    "sysbench": None,
 }
 
 
@@ -146,6 +148,28 @@ def run_pgbench(args, target, dsn):
     return f"{rate}/s mean {re.search(r'latency average = ([0-9.]+)', text)[1]}", rate, costs
 
 
+def run_tpcb(args, target, dsn):
+    """pgbench's built-in script at scale 50, prepared."""
+    subprocess.run(["pgbench", "-i", "-q", "-s", "50", dsn], check=True, stderr=subprocess.DEVNULL)
+    command = ["pgbench", "-n", "-M", "prepared", "-c", min(args.clients, 256), "-j", max(1, os.cpu_count() // 4), "-T", args.seconds + WARMUP, dsn]
+    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    rate = round(float(re.search(r"tps = ([\d.]+)", text)[1]))
+    return f"{rate}/s", rate, costs
+
+
+def run_sysbench(args, target, dsn):
+    """oltp_read_write on four tables of 250,000 rows."""
+    user, password, database = re.match(r"postgresql://([^:]+):([^@]+)@[^/]+/(\w+)", dsn).groups()
+    port = output("psql", dsn, "-XAtc", r"\echo :PORT").strip()
+    command = ["sysbench", "oltp_read_write", "--db-driver=pgsql", "--pgsql-host=127.0.0.1", f"--pgsql-port={port}", f"--pgsql-user={user}",
+               f"--pgsql-password={password}", f"--pgsql-db={database}", "--tables=4", "--table-size=250000"]
+    output(*command, "--threads=4", "prepare")
+    command += [f"--threads={min(args.clients, 128)}", f"--time={args.seconds + WARMUP}", "--rand-type=uniform", "run"]
+    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    rate = round(float(re.search(r"transactions:.*\(([\d.]+) per", text)[1]))
+    return f"{rate}/s", rate, costs
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="+", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS))
@@ -171,7 +195,8 @@ def main():
         output(args.binary, "bench", "--dsn", dsn, "--quiet", "--riders", args.riders, "--seconds", 0, "--check", "payments")
         print(f"load: {args.riders} riders in {time.time() - began:.0f} s", flush=True)
         for name in args.scenarios:
-            line, rate, costs = run_pgbench(args, target, dsn) if name == "pgbench" else run_bench(args, target, dsn, name)
+            tool = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}.get(name)
+            line, rate, costs = tool(args, target, dsn) if tool else run_bench(args, target, dsn, name)
             for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
                 line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"
                 line += f" {disk / max(rate, 1):.0f} B" if role == "storage" else ""
