@@ -141,7 +141,8 @@ fn a_run_of_like_cells_gives_the_same_bytes_as_adding_them_one_by_one() {
     let rows: Vec<_> = (0..600_u32)
         .map(|at| ((at * 37).to_be_bytes(), vec![at as u8 / 3; 2 + usize::from(at % 50 == 0)]))
         .collect();
-    let cell = |at: usize| Cell { external: at % 70 == 0, ..Cell::new(&rows[at].0, &rows[at].1) };
+    let cell =
+        |at: usize| Cell { external: at.is_multiple_of(70), ..Cell::new(&rows[at].0, &rows[at].1) };
     // The dead space makes the run compact the page on its way.
     let mut start = sample_change(true, &[7; PAGE_SIZE / 2]);
     Change(&mut start).remove(0..1);
