@@ -20,8 +20,10 @@ use crate::Padded;
 const SHARDS: usize = 4096;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
 const MAX_IDLE_CAPACITY: usize = 32;
-/// [`Queue::boldness`] after a waiter was woken in vain, and at most.
-const BOLDNESS: [i32; 2] = [-8, 32];
+/// The [`Queue::streak`] from which a release wakes two waiters.
+const LUCKY_STREAK: u32 = 4;
+/// Bounds the waiters for one lock that have been woken and have not run yet.
+const MAX_AWAKE: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -62,10 +64,10 @@ struct Queue {
     waiters: VecDeque<Waiter>,
     /// How many of the waiters insist.
     insisting: usize,
-    /// How many waiters for an exclusive lock are awake at once, if above one. It grows while those
-    /// woken get the lock, so the queue behind a holder that was descheduled clears in a few
-    /// wake-ups' time; and a lock that is held for long has few waiters woken in vain.
-    boldness: i32,
+    /// How many woken waiters in a row have got the lock. While they do, more and more are awake at
+    /// once, so the queue behind a holder that was descheduled clears in a few wake-ups' time; and
+    /// a lock that is held for long has few waiters woken in vain.
+    streak: u32,
 }
 
 struct Waiter {
@@ -278,7 +280,7 @@ impl Queue {
         } else {
             if let Some(place) = place {
                 self.remove_waiter(place);
-                self.boldness = (self.boldness + 1).min(BOLDNESS[1]);
+                self.streak = self.streak.saturating_add(1);
             }
             return self.grant(owner.id, mode.bit(request.session));
         };
@@ -288,7 +290,7 @@ impl Queue {
             let waiter = Waiter { owner: owner.clone(), mode, insists, woken: false };
             if let Some(place) = place {
                 if self.waiters[place].woken {
-                    self.boldness = BOLDNESS[0];
+                    self.streak = 0;
                 }
                 self.remove_waiter(place);
             }
@@ -308,22 +310,24 @@ impl Queue {
         }
     }
 
-    /// The waiters that could have the lock now, and have not been told.
+    /// The waiters that could have the lock now, and have not been told. Those that were told
+    /// earlier are passed over: their threads may be busy for longer than a thousand holders take.
     fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
         let (mut woken, mut claimed) = (SmallVec::new(), 0);
-        let mut rivals = self.boldness;
+        let (mut rivals, mut awake) = (1 + usize::from(self.streak >= LUCKY_STREAK), 0);
         for place in 0..self.waiters.len() {
             let Waiter { owner, mode, .. } = &self.waiters[place];
             let blocked = mode.conflicts_with(claimed)
                 || self.holders_in_the_way(owner.id, *mode).next().is_some();
             let waiter = &mut self.waiters[place];
-            if !blocked && !std::mem::replace(&mut waiter.woken, true) {
+            let is_news = !blocked && !std::mem::replace(&mut waiter.woken, true);
+            if is_news {
                 woken.push(waiter.owner.clone());
             }
             if !blocked && waiter.mode >= LockMode::Exclusive {
-                rivals -= 1;
+                (rivals, awake) = (rivals - usize::from(is_news), awake + 1);
                 // Whoever is behind is woken by that waiter's release.
-                if rivals <= 0 || waiter.insists {
+                if rivals == 0 || awake == MAX_AWAKE || waiter.insists {
                     break;
                 }
             } else if !blocked || waiter.insists {
