@@ -49,7 +49,7 @@ pub(crate) struct Owner {
     cancelled: AtomicBool,
     /// It held a session lock when this node stopped being the writer.
     pub revoked: AtomicBool,
-    /// In a row.
+    /// Of late.
     spins_in_vain: AtomicU8,
     state: Mutex<OwnerState>,
 }

@@ -9,14 +9,16 @@ use super::table::{Outcome, Request, Stance};
 use super::{LockName, Locks, Owner};
 use crate::{Error, Result};
 
-/// A holder that is running is done in a few microseconds, which is less than a sleep costs.
-const SPINS: usize = 256;
+/// For one holder. One that is running is soon done, and a sleep costs it a wake-up too.
+const SPINS_PER_HOLDER: usize = 2048;
+/// For all of them: every other thread may get the row first.
+const MAX_SPINS: usize = 4096;
 const PAUSES_PER_SPIN: usize = 4;
+/// The shortest spin must still outlast a running holder, or a queue once formed never clears.
 const MAX_HALVINGS: u8 = 3;
-/// How often a row's waiter is woken in vain before it lets nobody overtake it.
-const MAX_SETBACKS: usize = 2;
-/// And how long it has waited by then. While it wakes the row stands idle, and a queue forms.
-const MIN_WAIT_TO_INSIST: Duration = Duration::from_millis(5);
+/// How often a row's waiter is woken in vain before it lets nobody overtake it. That is a last
+/// resort: while it wakes the row stands idle, and everyone else joins the queue.
+const MAX_SETBACKS: usize = 8;
 /// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
 /// it, as the others have backed off.
 const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
@@ -55,24 +57,29 @@ impl Locks {
         }
     }
 
-    /// Spinning is no use against holders that are waiting for their clients, so an owner that has
-    /// spun in vain spins less the next time.
+    /// Goes on while the lock changes hands. Spinning is no use against holders that are waiting for
+    /// their clients, so an owner that has outwaited one gives the next less time.
     fn keep_spinning(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
         let in_vain = owner.spins_in_vain.load(Relaxed);
-        let (mut outcome, mut tried_at) = (Outcome::Busy, None);
-        for _ in 0..SPINS >> in_vain {
+        let (mut tried_at, mut patience) = (None, 0);
+        for _ in 0..MAX_SPINS {
             (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
             let releases = Some(self.table.releases(request.key));
             if std::mem::replace(&mut tried_at, releases) != releases {
-                outcome = self.table.attempt(owner, request, Stance::Leave, queued);
+                let outcome = self.table.attempt(owner, request, Stance::Leave, queued);
                 if outcome != Outcome::Busy {
-                    break;
+                    owner.spins_in_vain.store(0, Relaxed);
+                    return outcome;
                 }
+                patience = SPINS_PER_HOLDER >> in_vain;
+            }
+            patience -= 1;
+            if patience == 0 {
+                owner.spins_in_vain.store(MAX_HALVINGS.min(in_vain + 1), Relaxed);
+                break;
             }
         }
-        let in_vain = if outcome == Outcome::Busy { MAX_HALVINGS.min(in_vain + 1) } else { 0 };
-        owner.spins_in_vain.store(in_vain, Relaxed);
-        outcome
+        Outcome::Busy
     }
 
     /// Named locks are granted in order of arrival; those of rows roughly so.
@@ -105,10 +112,7 @@ impl Locks {
                     break;
                 }
                 setbacks += 1;
-                if stance == Stance::Queue
-                    && setbacks >= MAX_SETBACKS
-                    && self.host.now().since(started) >= MIN_WAIT_TO_INSIST
-                {
+                if stance == Stance::Queue && setbacks >= MAX_SETBACKS {
                     stance = Stance::InsistIfFirst;
                 }
             }
