@@ -10,6 +10,7 @@ use ledgerline_log::{Lsn, ReadPoint, Record};
 use smallvec::SmallVec;
 use tokio::sync::Mutex;
 
+use super::closing::Closing;
 use super::lane::{Helper, Plan, Round};
 use super::progress::Shipped;
 use super::writer::Closed;
@@ -46,6 +47,7 @@ pub(super) struct Applier {
     next_lsn: Lsn,
     /// The last batch shipped.
     point: ReadPoint,
+    closing: Closing,
     last_close: Instant,
     last_commits: usize,
     /// The last round's, which is the best guess for the next.
@@ -68,6 +70,7 @@ impl Applier {
             space: Arc::new(Mutex::new(Space::new(cache.clone()))),
             next_lsn: first,
             point: cut.point.clone(),
+            closing: Closing::from_environment(),
             last_close: Instant::default(),
             last_commits: 0,
             rows_by_tree: Vec::new(),
@@ -96,11 +99,15 @@ impl Applier {
         }
     }
 
-    /// A batch closes at once if none is in flight, and otherwise at the fleet's pace.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
         let caught_up = || progress.durable_lsn() >= self.point.lsn();
-        let wait = (self.last_close + self.log.pace()).since(host.now());
+        let waiting = self.writer.last_commit() - progress.durable_commit();
+        let (least, pace) = self.closing.intervals(self.log.pace(), waiting);
+        if self.last_close + least > host.now() {
+            host.runtime.sleep_until(self.last_close + least).await;
+        }
+        let wait = (self.last_close + pace).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
         }

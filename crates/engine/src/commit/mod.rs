@@ -3,6 +3,7 @@
 //! when their [`Ticket`] is ready.
 
 mod applier;
+mod closing;
 mod deletions;
 mod lane;
 mod overlay;
