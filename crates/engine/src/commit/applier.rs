@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Log;
@@ -10,7 +11,6 @@ use ledgerline_log::{Lsn, ReadPoint, Record};
 use smallvec::SmallVec;
 use tokio::sync::Mutex;
 
-use super::closing::Closing;
 use super::lane::{Helper, Plan, Round};
 use super::progress::Shipped;
 use super::writer::Closed;
@@ -19,6 +19,10 @@ use crate::cache::{Base, Cache};
 use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, Space};
 use crate::{Error, Result, TreeId};
 
+/// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
+/// for storage the longer one stays open, while a few clients are not held up at all.
+const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
+const MAX_LINGERING_COMMITS: u64 = 200;
 /// When a round makes more new pages than this, they go ahead in batches of this size.
 const PRELUDE_BYTES: usize = 2 << 20;
 /// How many of those may be in flight (R3).
@@ -47,7 +51,6 @@ pub(super) struct Applier {
     next_lsn: Lsn,
     /// The last batch shipped.
     point: ReadPoint,
-    closing: Closing,
     last_close: Instant,
     last_commits: usize,
     /// The last round's, which is the best guess for the next.
@@ -70,7 +73,6 @@ impl Applier {
             space: Arc::new(Mutex::new(Space::new(cache.clone()))),
             next_lsn: first,
             point: cut.point.clone(),
-            closing: Closing::from_environment(),
             last_close: Instant::default(),
             last_commits: 0,
             rows_by_tree: Vec::new(),
@@ -99,15 +101,17 @@ impl Applier {
         }
     }
 
+    /// Once it has lingered, a batch closes if none is in flight, and otherwise at the fleet's pace.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let caught_up = || progress.durable_lsn() >= self.point.lsn();
         let waiting = self.writer.last_commit() - progress.durable_commit();
-        let (least, pace) = self.closing.intervals(self.log.pace(), waiting);
-        if self.last_close + least > host.now() {
-            host.runtime.sleep_until(self.last_close + least).await;
+        let earliest =
+            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
+        if earliest > host.now() {
+            host.runtime.sleep_until(earliest).await;
         }
-        let wait = (self.last_close + pace).since(host.now());
+        let caught_up = || progress.durable_lsn() >= self.point.lsn();
+        let wait = (self.last_close + self.log.pace()).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
         }

@@ -3,7 +3,6 @@
 //! when their [`Ticket`] is ready.
 
 mod applier;
-mod closing;
 mod deletions;
 mod lane;
 mod overlay;
