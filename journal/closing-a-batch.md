@@ -1,0 +1,38 @@
+# When a batch closes
+
+**Problem.** A batch touches nearly every storage node, and costs each two or three wake-ups and an
+fsync. With one client that came to 1.5 ms of processor time in storage and 0.76 ms in the writer for
+each batch. Fewer batches save that, and every commit waits longer.
+
+**Options.** All four are in commit 71591e2, behind `LEDGERLINE_CLOSING`.
+
+1. *Eager*, as first built: at once if no batch is in flight, otherwise at the fleet's pace (1.08 ms
+   for nine nodes).
+2. *Clocked*: every 2.5 ms.
+3. *One in flight*: when the batch before is durable.
+4. *By load*: like 1, but a batch stays open 10 µs for each commit that waits for storage, up to 3 ms.
+
+**Measured** on a quiet 32-core virtual machine: release build without LTO, 10 million riders, nine
+storage nodes, TLS, `ledgerline bench`. The same four rules were switched within a running cluster.
+Each cell is one run of 3 s, and like runs on other clusters differed by up to a fifth, so only large
+differences mean anything. CPU is the writer's, in µs a payment.
+
+| Load | Eager | Clocked | One in flight | By load |
+|---|---|---|---|---|
+| 1 client: p50 | 1.1 ms | 2.6 ms | | |
+| 16 clients: a second | 7,700 | 6,000 | 7,100 | 7,500 |
+| 600 clients: a second; CPU | 104,000; 92 | 98,000; 80 | 75,000; 86 | 85,000; 75 |
+| 2,000 clients: a second; CPU | 149,000; 84 | 170,000; 79 | 157,000; 74 | 163,000; 80 |
+| 60,000/s offered: p99; CPU; storage's CPU | 6 ms; 121; 48 | | | 7 ms; 101; 32 |
+| The same with 15 replicas and 100,000 look-ups/s: p99; CPU | 34 ms; 111 | 26 ms; 112 | | 33 ms; 106 |
+
+**Choice: 4, up to 2 ms.** It is option 1 for a few clients and nearly option 2 for many. The clock
+more than doubles a lone client's wait, and one in flight gives up a quarter at 600 clients. The bound
+was lowered from 3 ms because of the row for 600 clients, and not measured again in this way.
+
+**Its price.** Some hundreds of clients that each wait for their reply get fewer payments a second than
+with option 1. And a range scan on the writer looks through more commits that are not yet applied.
+
+**Wrong guess.** That there were thousands of tiny batches a second. There were at most a thousand.
+And the rule does not decide the tail with 15 replicas: there the writer's SQL threads spent as long
+waiting for a core as running.
