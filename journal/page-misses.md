@@ -26,3 +26,11 @@ under heavier outside load, 11,500 with 132 ms.
 it is spread over gathering a page's records from the tail, opening a block of every layer, and
 applying them; with a dozen layers and cold processor caches it was 130 to 200 µs. A cache of rebuilt
 pages would not help: the reads are the ones that a far larger cache has just missed.
+
+**The target is missed.** At 9172a4f (`quick` build, 20 million riders, 2 replicas, 2,000 clients, 8 s,
+about a quarter of the machine busy with other work) the cached rate was 219,600 a second. With a cache
+of 180 MB it was 62,600, or 28%, and it fell to 37,000 over the next minute as the data outgrew the
+cache further (1.6 misses a payment, then 2.1) and layers piled up (79 µs a read in storage, then 119).
+Storage's readers took 8 to 10 cores. Eight reader threads in place of four gave 44,900 and 38,200, on
+either side of that 37,000, and were not kept. The next thing to try is folding a page that is being
+read sooner than one that is not, so that a read opens one block and not a dozen.
