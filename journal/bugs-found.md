@@ -55,7 +55,7 @@ A seed drifts as the code changes, so each bug also has a test of its own.
 | A thousand clients' repeats kept a slow embedded metadata store from ever catching up, so the cluster never started. | 14999; 69999 after the first mend | A client's back-off lasts from call to call; and one whose answers come too late falls silent for a while. | `a_silent_server_is_not_buried_in_repeats`, `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
 | On 1,000 nodes, a database node that could read only some 1,300 messages a second buried itself. As a replica it asked the whole fleet about the writer every 100 ms, unread answers or not. As the writer it took every node for unreached by its relays, sent to all directly, and so never caught up. This was first blamed on the simulated reader, which was made quicker; that has been undone. | 69999 | A replica keeps to a sample while that is unanswered. A writer bypasses relays for about fifty nodes at a time. | The seed, with the reader as it was. |
 | A thousand nodes still took over 90 s to start on a slow embedded store: its answers came just after their calls had timed out, and falling silent only thinned them. | 109999 | A client whose answers come late waits longer for the next, in place of falling silent. | The seed, and `a_thousand_nodes_get_through_to_a_server_too_slow_to_answer_them_all_in_time` |
-| One large segment was copied at one step for each round trip, and recovery waited minutes for it. This is the weakness behind seed 538 below. | 123297 | Up to eight steps are asked for ahead. | The seed |
+| One large segment was copied at one step for each round trip, and recovery waited minutes for it. This is the weakness behind seed 538 below. | 123297 | Up to eight steps are asked for ahead. That passed, by luck, and the seed failed again a few commits later: the steps' disk operations were the limit, not the round trips. A large copy now takes larger steps. | The seed |
 
 ### Found once short stalls were left unhealed again
 On seed 14999 a slow replica that had lost its writer asked 1,000 nodes about it ten times a second.

@@ -33,6 +33,8 @@ const BUDGET_TICK: Duration = Duration::from_millis(20);
 /// bytes are bounded too, since many copies can share a source's link.
 const WINDOW_STEPS: usize = 8;
 const WINDOW_BYTES: usize = 1 << 20;
+/// Each step also costs a read here and a write there, in turn, so a large copy takes larger ones.
+const MOST_STEPS: u64 = 512;
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -166,7 +168,9 @@ async fn fetch_pinned(
         return Err(CopyError::Failed);
     }
 
-    let step_bytes = store.limits.step_bytes;
+    let total: u64 = offered.iter().fold(0, |total, info| total.saturating_add(info.bytes));
+    let step_bytes =
+        store.limits.step_bytes.max((total / MOST_STEPS).min(WINDOW_BYTES as u64 / 2) as usize);
     let (mut layer, mut offset, mut asked) = (0, 0, FuturesOrdered::new());
     loop {
         while asked.len() * step_bytes < WINDOW_BYTES.min(WINDOW_STEPS * step_bytes)
