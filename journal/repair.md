@@ -62,4 +62,5 @@ source to one target, and 10 GB takes 25 s at that rate, after the 2 s of grace.
 network: the rate above came from 24 copies at once, while one copy fetches 256 KiB for each round
 trip, which at 1 ms is at most 260 MB/s, or 40 s. With 999 nodes, `--group-mb 1024` would make it 24
 segments of 1 GB, and some 6 s. The real cure is a newcomer that acknowledges new slices before it
-has the old ones. That changes R1 and R8, and has not been designed.
+has the old ones. That changes R1 and R8, and has not been designed. (Since this was written, a copy
+keeps up to 1 MiB asked for ahead. That has not been timed.)
