@@ -113,7 +113,13 @@ fn note_reply(world: &World, machine: MachineId, reply: &Reply) {
     if referee.copies.take_sample(reply.from, boot.number, news)
         && !referee.damaged.contains(&machine)
     {
-        disks::check_synced(&world.node(machine).drive().image(), reply, position, &points);
+        disks::check_synced(
+            &referee.log,
+            &world.node(machine).drive().image(),
+            reply,
+            position,
+            &points,
+        );
         world.events.count("checked: acknowledgments against synced disks");
     }
 }

@@ -6,7 +6,15 @@ use ledgerline_protocol::SegmentId;
 use ledgerline_protocol::message::{Answer, Reply};
 use ledgerline_simhost::{DiskImage, Sim};
 
-pub fn check_synced(image: &DiskImage, reply: &Reply, position: u64, points: &[(SegmentId, Lsn)]) {
+use super::log::LogModel;
+
+pub fn check_synced(
+    log: &LogModel,
+    image: &DiskImage,
+    reply: &Reply,
+    position: u64,
+    points: &[(SegmentId, Lsn)],
+) {
     let elsewhere = Sim::new(0);
     let machine = elsewhere.machine("inspector");
     machine.drive().restore(image);
@@ -37,9 +45,14 @@ pub fn check_synced(image: &DiskImage, reply: &Reply, position: u64, points: &[(
         _ => false,
     });
     let released = |id| later.is_some_and(|it| it.segments.iter().all(|kept| kept.segment != id));
+    // Or it may have learnt of a later cut. It then owes the group's last slice that the cut kept.
+    let new_cuts = disk.history.cuts().get(reply.view.history_len as usize..).unwrap_or_default();
     for &(id, claimed) in points.iter().filter(|(id, _)| !released(*id)) {
-        let held =
-            disk.segments.iter().find(|it| it.segment == id).map_or(Lsn::ZERO, |it| it.complete);
+        let segment = disk.segments.iter().find(|it| it.segment == id);
+        let cut =
+            new_cuts.iter().find(|cut| cut.epoch > claimed.epoch()).filter(|cut| claimed > cut.at);
+        let claimed = segment.zip(cut).map_or(claimed, |(it, cut)| log.tail_of(it.group, cut.at));
+        let held = segment.map_or(Lsn::ZERO, |it| it.complete);
         ensure!(
             held >= claimed,
             AcknowledgedIsSynced,
