@@ -18,3 +18,15 @@ everywhere, 10 million riders, 400 groups, no look-ups. Runs of 8 to 10 s.
 The log was 162 to 175 bytes a payment for one copy. With plain clients the one thread that carries
 the writer's traffic on that network was 83% busy while the writer's cores were 42% idle, as
 `fan-out.md` had warned.
+
+**Beside the peer, on one machine** (2027-01-01, commit `22fb9b8`, so after the speed work). Stock
+`pgbench`, 40 million riders, one run of 13 s each, one after the other on the same idle 32-core
+machine: `scripts/benchmark.py --seconds 10 pgbench`, then the same with `--peer --clients 64`.
+
+| | Clients | Load | Payments/s | Mean wait |
+|---|---|---|---|---|
+| Ledgerline, two replicas | 600 | 21 s | 142,666 | 4.1 ms |
+| PostgreSQL 15, five standbys, `ANY 3 (*)` | 64 | 96 s | 2,184 | 28.8 ms |
+
+On other machines of the same kind we made 95,000 to 107,000 (`docs/performance.md`), so do not
+take this one run for a gain.
