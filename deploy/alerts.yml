@@ -21,8 +21,11 @@ groups:
         annotations: { summary: "{{ $value }} groups have four copies or fewer: one more loss stops commits" }
 
       - alert: DiskFull
-        expr: ledgerline_storage_disk_full == 1 or predict_linear(ledgerline_disk_free_bytes[1h], 4 * 3600) < 0
-        for: 5m
+        # A trend counts only after an hour, since a new node's first files look like a steep one.
+        expr: >
+          ledgerline_storage_disk_full == 1
+          or (predict_linear(ledgerline_disk_free_bytes[1h], 4 * 3600) < 0 and ledgerline_disk_free_bytes offset 1h)
+        for: 30s
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} is full, or will be within four hours" }
 
@@ -31,3 +34,15 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is more than 1 s behind, and refuses reads" }
+
+      - alert: MetadataUnreachable
+        expr: max(ledgerline_metadata_reachable) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No database node reaches the metadata store, so there can be no failover or repair" }
+
+      - alert: NodeDown
+        expr: count by (zone) (up{job="ledgerline"} == 0)
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} nodes of zone {{ $labels.zone }} do not answer" }

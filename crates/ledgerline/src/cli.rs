@@ -2,12 +2,14 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{Parser, Subcommand};
 
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
-use crate::status::Observer;
+use crate::status::{Health, Observer};
 use crate::{admin, audit, clients, demo, local, node, offline, secrets};
 
 /// A relational database that ships only its log. Clients speak PostgreSQL.
@@ -60,6 +62,9 @@ pub enum Command {
         /// List every storage node, however many there are
         #[arg(long)]
         all: bool,
+        /// Wait up to this long for the cluster to be healthy, and fail if it is not
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u32>,
         #[command(flatten)]
         cluster: Locate,
     },
@@ -136,7 +141,8 @@ pub enum Command {
     Certs {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
-        /// Names and addresses by which clients reach database nodes, and nodes reach etcd
+        /// Names and addresses by which clients reach database nodes, and nodes reach etcd. Those
+        /// of an earlier certificate are kept
         #[arg(long, value_delimiter = ',')]
         hosts: Vec<String>,
     },
@@ -190,6 +196,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 
 /// Enough for `status` to shake hands with a thousand nodes in its two seconds.
 const TOOL_THREADS: usize = 4;
+const WAIT_POLL: Duration = Duration::from_millis(250);
 
 async fn run_tool(command: Command) -> anyhow::Result<()> {
     match command {
@@ -202,13 +209,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             println!("{}", local::add(&dir, role, zone.as_deref()).await?);
             Ok(())
         }
-        Command::Status { json, all, cluster } => {
-            let status = observe(cluster)?.observe(true).await.without_series();
-            let text =
-                if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
-            // A reader that has seen enough, such as `head`, is no error.
-            writeln!(std::io::stdout(), "{text}").ok();
-            Ok(())
+        Command::Status { json, all, wait, cluster } => {
+            status(&observe(cluster)?, json, all, wait).await
         }
         Command::Psql { cluster, arguments } => clients::psql(&observe(cluster)?, &arguments).await,
         Command::Bench { args, cluster } => {
@@ -246,6 +248,26 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
 pub fn observe(locate: Locate) -> anyhow::Result<Observer> {
     let dir = locate.dir.clone();
     Observer::connect(locate.cluster()?, dir.as_deref())
+}
+
+async fn status(
+    observer: &Observer,
+    json: bool,
+    all: bool,
+    wait: Option<u32>,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(0).into());
+    let mut status = observer.observe(true).await;
+    while status.health != Health::Healthy && Instant::now() < deadline {
+        tokio::time::sleep(WAIT_POLL).await;
+        status = observer.observe(true).await;
+    }
+    let status = status.without_series();
+    let text = if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
+    // A reader that has seen enough, such as `head`, is no error.
+    writeln!(std::io::stdout(), "{text}").ok();
+    ensure!(wait.is_none() || status.health == Health::Healthy, "the cluster is not healthy");
+    Ok(())
 }
 
 async fn up(dir: &Path, shape: &local::Shape, detach: bool) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! They are never flags, since any user can list a process's arguments.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -28,6 +29,8 @@ const AUTHORITY_KEY: &str = "ca.key";
 /// Membership of the cluster, and with it the right to make admin calls.
 const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
+/// The names in the certificate, one a line. A renewal that forgot etcd's would cut every node off.
+const HOSTS: &str = "hosts";
 const PASSWORD: &str = "password";
 const CONSOLE_TOKEN: &str = "console-token";
 /// For an etcd that has an authority of its own.
@@ -35,7 +38,8 @@ const ETCD_FILES: [&str; 3] = ["etcd-ca.pem", "etcd.pem", "etcd.key"];
 /// About 140 bits.
 const SECRET_CHARS: usize = 24;
 
-/// Makes whatever is missing from `folder`, and issues a node certificate that is good for `hosts`.
+/// Makes whatever is missing from `folder`, and issues a node certificate that is good for `hosts`
+/// and for those of the last one.
 pub fn create(folder: &Path, hosts: &[String]) -> anyhow::Result<()> {
     fs::DirBuilder::new()
         .recursive(true)
@@ -63,8 +67,12 @@ pub fn create(folder: &Path, hosts: &[String]) -> anyhow::Result<()> {
         write(folder, AUTHORITY, &authority.pem())?;
     }
 
-    let always = [NODE_NAME, "localhost", "127.0.0.1"].map(str::to_owned);
-    let mut params = CertificateParams::new([&always, hosts].concat())?;
+    let earlier = read(folder, HOSTS).unwrap_or_default();
+    let always = [NODE_NAME, "localhost", "127.0.0.1"];
+    let names = always.into_iter().chain(earlier.lines()).chain(hosts.iter().map(String::as_str));
+    let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
+    let mut params = CertificateParams::new(names.clone())?;
+    write(folder, HOSTS, &(names.join("\n") + "\n"))?;
     params.distinguished_name.push(DnType::CommonName, NODE_NAME);
     params.use_authority_key_identifier_extension = true;
     params.extended_key_usages =

@@ -42,11 +42,9 @@ impl Db {
         url: String,
     ) -> anyhow::Result<Arc<Self>> {
         let server_config = server_config(cluster, node)?;
-        let volume = Volume::new(
-            host.clone(),
-            metadata::connect(cluster, host)?,
-            volume_config(cluster, node, url),
-        );
+        let store = metadata::connect(cluster, host)?;
+        metadata::watch(store.clone(), &host.metrics);
+        let volume = Volume::new(host.clone(), store, volume_config(cluster, node, url));
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
         let engine_config = ledgerline_engine::Config { cache_bytes };
         let engine = Engine::new(host.clone(), engine_config, volume.pages());

@@ -1,0 +1,205 @@
+#!/bin/bash
+# Follows docs/operations.md on sixteen Debian containers, each with its own systemd, disk and
+# address, on a network that reaches nothing else. The commands are taken from the guide itself.
+# Then it plays out the runbook, and expects each alert to fire and to clear. Takes about ten minutes.
+#
+#   sudo scripts/rehearse.sh [BINARY]
+#
+# Needs debootstrap and systemd-container. WORK names a folder in which to keep the Debian image,
+# and LINGER the seconds for which to keep the machines after a failure.
+set -euo pipefail
+repo=$(cd "$(dirname "$0")/.." && pwd)
+binary=$(realpath "${1:-$repo/target/release/ledgerline}")
+work=${WORK:-/var/tmp/ledgerline-rehearsal}
+
+if (($$ != 1)); then
+    if [[ ! -e $work/image/ready ]]; then
+        debootstrap --variant=minbase --include=systemd-sysv,dbus,curl bookworm "$work/image"
+        # The containers have no way out, so the guide's apt-get must find its packages at hand.
+        chroot "$work/image" apt-get update -qq
+        echo 'APT::Install-Recommends "false"; APT::Get::Assume-Yes "true";' >"$work/image/etc/apt/apt.conf.d/90rehearsal"
+        chroot "$work/image" apt-get install -qq --download-only etcd-server postgresql-client prometheus
+        touch "$work/image/ready"
+    fi
+    run=$(mktemp -d "$work/run.XXXX")
+    cgroup=$(findmnt -nfo TARGET -t cgroup2)$(sed -n 's/^0:://p' /proc/self/cgroup)/${run##*/}
+    trap 'rm -rf "$run"; find /sys/fs/cgroup -depth -type d -path "*/${run##*/}*" -delete' EXIT
+    # Every process, mount and address ends with these namespaces.
+    export run cgroup
+    unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$binary"
+    exit
+fi
+
+declare -A address leader
+for zone in 1:a 2:b 3:c; do
+    net=10.0.${zone%:*}
+    address+=([etcd-${zone#*:}]=$net.5 [db-${zone%:*}]=$net.10)
+    for n in 1 2 3; do address[store-${zone#*:}$n]=$net.1$n; done
+done
+address[desk]=10.0.0.2
+databases=(db-{1,2,3}) storage=(store-{a,b,c}{1,2,3}) etcds=(etcd-{a,b,c})
+
+say() { echo "[$((SECONDS))s] $*"; }
+
+# on MACHINE COMMAND
+on() {
+    nsenter --all --target "${leader[$1]}" env -i PATH=/usr/local/bin:/usr/sbin:/usr/bin HOME=/root \
+        DEBIAN_FRONTEND=noninteractive bash -euc "cd /root; $2"
+}
+
+# within SECONDS WHAT COMMAND...
+within() {
+    local deadline=$((SECONDS + $1))
+    until "${@:3}" >/dev/null 2>&1; do
+        ((SECONDS < deadline)) || { say "FAILED: $2"; status; firing; sleep "${LINGER:-0}"; return 1; }
+        sleep 0.5
+    done
+}
+
+# The guide's first block of commands after the words given.
+guide() { sed -n "/$1/,\$p" "$repo/docs/operations.md" | sed -n '/```sh/,/```$/{/```sh/d;/```$/q;p}'; }
+
+boot() {
+    local name=$1 root=$run/$1/root
+    mkdir -p "$run/$name"/{root,changes,scratch} "$cgroup/$name"
+    mountpoint -q "$root" ||
+        mount -t overlay overlay -o "lowerdir=$work/image,upperdir=$run/$name/changes,workdir=$run/$name/scratch" "$root"
+    # Each systemd manages a tree of control groups, and must not see another's.
+    local own=$(mktemp -d "$cgroup/$name/XXXX")
+    (
+        echo $BASHPID >"$own/cgroup.procs"
+        SYSTEMD_NSPAWN_UNIFIED_HIERARCHY=1 exec systemd-nspawn --quiet --boot --directory "$root" --machine "$name" \
+            --register=no --keep-unit --console=passive --network-namespace-path "/run/netns/$name"
+    ) 2>>"$run/nspawn.log" &
+    within 60 "$name starts" pgrep -P $! -x systemd
+    leader[$name]=$(pgrep -P $! -x systemd)
+    within 60 "$name boots" on "$name" 'systemctl is-active multi-user.target'
+}
+
+power_off() { for name; do kill -9 "${leader[$name]}"; done; }
+status() { on desk 'ledgerline status --config /etc/ledgerline/cluster.toml'; }
+shows() { [[ $(status) == *"$1"* ]]; }
+writer() { status | sed -n '1s/.*writer \([^,]*\),.*/\1/p'; }
+
+firing() {
+    on desk 'curl -sG localhost:9090/api/v1/query --data-urlencode "query=count by (alertname) (ALERTS{alertstate=\"firing\"})"' |
+        { grep -o '"alertname":"[A-Za-z]*' || true; } | cut -d'"' -f4 | sort | xargs
+}
+fire() { [[ $(firing) == "$*" ]]; }
+
+# expect WORDS ALERT...: `status` says the words, and exactly these alerts fire.
+expect() {
+    within 150 "status says '$1'" shows "$1"
+    within 150 "the alerts are '${*:2}'" fire "${@:2}"
+    say "status says '$1'; firing: $(firing)"
+    [[ $1 == HEALTHY ]] || status | sed -n '/^!/,/^$/s/^/    /p'
+}
+
+say "Starting the machines"
+mount -t tmpfs tmpfs /run
+ip link add switch up type bridge
+for name in "${!address[@]}"; do
+    ip netns add "$name"
+    ip link add "$name" up master switch type veth peer name eth0 netns "$name"
+    ip -n "$name" address add "${address[$name]}/16" dev eth0
+    ip -n "$name" link set eth0 up
+    boot "$name"
+    home=$run/$name/root
+    install "$binary" "$home/usr/local/bin/ledgerline"
+    cp "$repo"/deploy/* "$home/root"
+    sed -i 's/^cache_mb.*/cache_mb = 256/' "$home/root/cluster.toml"
+done
+
+say "Following the guide"
+on desk "$(guide 'Make the secrets')"
+for name in "${etcds[@]}" "${databases[@]}" "${storage[@]}"; do
+    cp -a "$run/desk/root/root/secrets" "$run/$name/root/root/"
+    rm "$run/$name/root/root/secrets/ca.key"
+done
+for name in "${etcds[@]}"; do
+    on "$name" "sed -i '/INITIAL_CLUSTER/!s/10.0.1.5/${address[$name]}/; s/NAME=a/NAME=${name#*-}/' etcd.env
+        $(guide 'Start etcd')" >/dev/null
+done
+for name in "${databases[@]}" "${storage[@]}"; do
+    on "$name" "$(guide 'Describe the cluster' | sed "s/store-a1/$name/")"
+done
+on desk "$(guide 'Describe the cluster' | sed /systemctl/d)"
+within 120 "the volume is created" shows HEALTHY
+on desk "$(guide 'Look')" <<<"SELECT 'connected';" | grep -A99 '^HEALTHY'
+on desk "$(guide '## Watching')" >/dev/null
+expect HEALTHY
+
+pay() {
+    on desk "systemd-run -q --unit pay --remain-after-exit -p StandardOutput=truncate:/root/paid \
+        ledgerline bench --config /etc/ledgerline/cluster.toml --riders 10000 --rate 200 --clients 8 --threads 1 -T 3600 $*"
+    within 60 "payments flow" shows 'durable after'
+}
+check_ledger() {
+    on desk 'systemctl kill -s INT pay'
+    within 120 "the ledger checks" on desk 'systemctl show pay -p SubState | grep exited'
+    on desk 'systemctl stop pay; tail -n 6 paid'
+}
+
+say "A rolling restart under load"
+pay
+for name in "${databases[@]}" "${storage[@]}"; do
+    on "$name" "systemctl restart ledgerline@$name"
+    on desk "$(guide '## Day to day')" >/dev/null
+done
+on db-1 'journalctl -u ledgerline@db-1' | grep hand
+
+say "systemd restarts a writer that crashes"
+name=$(writer)
+on "$name" "systemctl kill -s KILL ledgerline@$name"
+expect HEALTHY
+
+say "A zone loses power"
+power_off etcd-c db-3 store-c{1,2,3}
+expect 'all of zone c' NodeDown ZoneLost
+
+say "So do two nodes of another"
+power_off store-a{1,2}
+expect 'commits wait for 4 of 6' CommitsStalled NodeDown ZoneLost
+
+say "And then the rest of that zone's storage, and the writer"
+name=$(writer)
+power_off store-a3
+on "$name" "systemctl kill -s KILL ledgerline@$name"
+expect 'recovery waits for 3 of 6' NodeDown RecoveryWaiting ZoneLost
+
+say "The power returns, and the units start by themselves"
+for name in etcd-c db-3 store-{a,c}{1,2,3}; do boot "$name"; done
+expect HEALTHY
+
+say "A replica is cut off from the writer"
+name=$(writer)
+for replica in "${databases[@]}"; do [[ $replica == "$name" ]] || break; done
+ip -n "$replica" route add blackhole "${address[$name]}"
+expect 'Refusing reads' ReplicaRefusing
+ip -n "$replica" route del blackhole "${address[$name]}"
+expect HEALTHY
+
+say "A disk fills up"
+on store-b1 'systemctl stop ledgerline@store-b1; mv /var/lib/ledgerline old; mkdir /var/lib/ledgerline
+    mount -t tmpfs -o size=1G tmpfs /var/lib/ledgerline; cp -a --sparse=always old/. /var/lib/ledgerline
+    systemctl start ledgerline@store-b1'
+expect HEALTHY
+on store-b1 'cat /dev/zero >/var/lib/ledgerline/junk || true'
+expect 'Disk full' DiskFull
+on store-b1 'rm /var/lib/ledgerline/junk'
+expect HEALTHY
+
+say "etcd is lost for good"
+for name in "${etcds[@]}"; do on "$name" 'systemctl stop etcd; rm -r /var/lib/etcd/default'; done
+expect 'Commits and reads go on' MetadataUnreachable
+for name in "${databases[@]}" "${storage[@]}"; do on "$name" "systemctl stop ledgerline@$name"; done
+for name in "${etcds[@]}"; do on "$name" 'systemctl start --no-block etcd'; done
+for name in "${storage[@]}"; do
+    on "$name" "ledgerline inspect --json /var/lib/ledgerline/$name" >"$run/desk/root/root/$name.json"
+done
+within 30 "the metadata is rebuilt" on desk 'ledgerline rebuild-metadata --config /etc/ledgerline/cluster.toml *.json'
+for name in "${databases[@]}" "${storage[@]}"; do on "$name" "systemctl start ledgerline@$name"; done
+expect HEALTHY
+
+check_ledger
+say "The guide and the runbook hold"
