@@ -95,6 +95,7 @@ impl Cluster {
             http_address: None,
             creation: Creation { groups: 2, group_bytes: 1 << 30, storage_nodes: STORAGE.len() },
             fan_out: self.fan_out,
+            last_resort: false,
             repair: RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() },
         };
         let volume = Volume::new(host.clone(), meta, config);

@@ -21,7 +21,9 @@ use crate::history::{Event, FinalState, Level, Micros, Snapshot, Tape};
 use link::Link;
 use tables::{ASK_ROLE, Tables};
 
-const PAYERS: usize = 24;
+const PAYERS: usize = 25;
+/// The payer that tries only nodes that are not the writer.
+const SCOUT: usize = PAYERS - 1;
 const RIVALS: usize = 2;
 const LIST_CLIENTS_PER_LEVEL: usize = 4;
 const STRAGGLERS_PER_NODE: usize = 8;
@@ -114,9 +116,10 @@ impl Recorder {
             appends: Default::default(),
         });
         let mut clients = JoinSet::new();
-        for payer in 0..PAYERS {
+        for payer in 0..SCOUT {
             clients.spawn(payers::pay(shared.clone(), payer));
         }
+        clients.spawn(payers::scout(shared.clone(), SCOUT));
         for _ in 0..RIVALS {
             clients.spawn(payers::rival(shared.clone()));
         }
@@ -135,6 +138,16 @@ impl Recorder {
     /// Transfers that have been acknowledged so far.
     pub fn acknowledged(&self) -> u64 {
         self.shared.acknowledged.load(Relaxed)
+    }
+
+    /// Leaves the writer with reads only, for as long as the result is kept. Its successor is free.
+    pub async fn stop_writes(&self) -> Option<impl Sized + use<>> {
+        let Shared { writer, tables, .. } = &*self.shared;
+        let mut link =
+            Link::to_each_node(&self.shared, LONG_PATIENCE).swap_remove(writer.load(Relaxed));
+        link.begin().await?;
+        link.ask(&tables.lock_out_writes()).await.ok()?;
+        Some(link)
     }
 
     /// Stops the clients, and reads what the database holds in the end. If no writer will say, the

@@ -48,6 +48,21 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
     }
 }
 
+/// Tries the replicas in turn, and so commits on a new writer within moments of its opening. The
+/// old one's readers must miss nothing even then (R11).
+pub async fn scout(shared: Arc<Shared>, payer: usize) {
+    let mut links = Link::to_each_node(&shared, Duration::from_secs(1));
+    let (mut transfer, mut turns) = (Transfer { payer, number: 1 }, (0..shared.nodes()).cycle());
+    while shared.rest(Pace::Busy).await {
+        let writer = shared.writer.load(Relaxed);
+        let Some(node) = turns.by_ref().take(2).find(|&node| node != writer) else { continue };
+        shared.under_way[payer].store(transfer.number, Relaxed);
+        if attempt(&shared, &mut links[node], transfer).await.is_some() {
+            transfer.number += 1;
+        }
+    }
+}
+
 /// Returns the call if it showed the transfer to be made, by it or by an earlier one.
 async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option<CallId> {
     let call = link.begin().await?;

@@ -53,6 +53,12 @@ impl Tables {
         )
     }
 
+    /// Every transaction that writes, Farepath's too, starts with one of these.
+    pub fn lock_out_writes(&self) -> String {
+        let schema = &self.schema;
+        format!("BEGIN; LOCK TABLE payments, {schema}.transfers, {schema}.lists IN EXCLUSIVE MODE")
+    }
+
     pub fn call_transfer(&self, transfer: Transfer, attempt: CallId) -> String {
         let (Transfer { payer, number }, [(one, amount), (other, _)]) = (transfer, transfer.legs());
         let schema = &self.schema;

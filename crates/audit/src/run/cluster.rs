@@ -17,10 +17,13 @@ use tokio::task::JoinSet;
 
 use super::Args;
 use super::network::{Network, Nodes};
+use super::write_cache::{self, Mounted};
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 /// A node's own, the one for HTTP (or for etcd's peers), the one for SQL, and its proxy's.
 const PORTS_PER_NODE: u16 = 4;
+/// Where the data folders are mounted, for power cuts.
+const CACHED: &str = "cached";
 const DAMAGED_PLACES_PER_FILE: usize = 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +40,8 @@ pub struct Node {
     pub zone: Option<usize>,
     port: u16,
     process: Option<Child>,
+    /// Lasts as long as the process.
+    write_cache: Option<Mounted>,
 }
 
 /// The part of `status --json` that faults are aimed by.
@@ -57,6 +62,7 @@ struct NodeStatus {
 pub struct Cluster {
     binary: PathBuf,
     dir: PathBuf,
+    power_cuts: bool,
     pub nodes: Vec<Node>,
     pub network: Arc<Network>,
     _proxies: JoinSet<()>,
@@ -73,7 +79,14 @@ impl Cluster {
         });
         let meta = ("meta".to_owned(), if args.etcd { Role::Etcd } else { Role::Meta }, None);
         let ports = (args.port..).step_by(PORTS_PER_NODE.into());
-        let node = |((name, role, zone), port)| Node { name, role, zone, port, process: None };
+        let node = |((name, role, zone), port)| Node {
+            name,
+            role,
+            zone,
+            port,
+            process: None,
+            write_cache: None,
+        };
         let nodes: Vec<_> = databases.chain(stores).chain([meta]).zip(ports).map(node).collect();
 
         let (network, mut proxies) = (Arc::<Network>::default(), JoinSet::new());
@@ -86,7 +99,7 @@ impl Cluster {
         std::fs::create_dir_all(dir.join("data"))?;
         std::fs::write(dir.join("cluster.toml"), configuration(args, &nodes))?;
         succeed(Command::new(&binary).args(["certs", "--out"]).arg(dir.join("secrets"))).await?;
-        Ok(Self { binary, dir, nodes, network, _proxies: proxies })
+        Ok(Self { binary, dir, power_cuts: args.power_cuts, nodes, network, _proxies: proxies })
     }
 
     pub fn select(&self, wanted: impl Fn(&Node) -> bool) -> Nodes {
@@ -126,12 +139,16 @@ impl Cluster {
             ]);
             command.args(["--advertise-client-urls", &url(port + 3)]);
         }
+        let cached = self.power_cuts && matches!(role, Role::Storage | Role::Meta);
+        let mount = || write_cache::mount(&self.data(at), &self.dir.join(CACHED).join(name));
+        let write_cache = cached.then(mount).transpose()?;
         let log = self.dir.join(format!("logs/{name}.log"));
         let log = File::options().create(true).append(true).open(log)?;
         // In a group of its own, so that Ctrl-C reaches only the audit.
         let process = command.stdout(Stdio::null()).stderr(log).process_group(0).spawn()?;
         process.id().inspect(|&id| self.network.started(at, id));
         self.nodes[at].process = Some(process);
+        self.nodes[at].write_cache = write_cache;
         Ok(())
     }
 
@@ -148,6 +165,7 @@ impl Cluster {
             if let Some(mut process) = self.nodes[at].process.take() {
                 process.wait().await?;
             }
+            self.nodes[at].write_cache.take().map_or(Ok(()), Mounted::cut_power)?;
         }
         Ok(())
     }
@@ -157,6 +175,7 @@ impl Cluster {
         let ended = |node: &mut Node| {
             let status = node.process.as_mut()?.try_wait().ok()??;
             node.process = None;
+            node.write_cache.take().map(Mounted::cut_power);
             Some(format!("{} ({status})", node.name))
         };
         self.nodes.iter_mut().filter_map(ended).collect()
@@ -217,13 +236,13 @@ fn configuration(args: &Args, nodes: &[Node]) -> String {
         "secrets = 'secrets'\ngroups = {groups}\ncache_mb = {cache_mb}\njournal_mb = {journal_mb}\n\
          threads = {threads}\nfan_out = '{fan_out}'\nrepair_grace_s = {repair_grace_s}\n"
     );
-    let mut entries = String::new();
+    let (mut entries, data) = (String::new(), if args.power_cuts { CACHED } else { "data" });
     for Node { name, role, zone, port, .. } in nodes {
         let (sql, proxy) = (port + 2, port + 3);
         let details = match role {
             Role::Db => format!("role = 'db'\nsql = '127.0.0.1:{sql}'"),
-            Role::Storage => format!("role = 'storage'\ndata = 'data/{name}'"),
-            Role::Meta => format!("role = 'meta'\ndata = 'data/{name}'"),
+            Role::Storage => format!("role = 'storage'\ndata = '{data}/{name}'"),
+            Role::Meta => format!("role = 'meta'\ndata = '{data}/{name}'"),
             Role::Etcd => {
                 _ = writeln!(settings, "etcd = ['http://127.0.0.1:{proxy}']");
                 continue;

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rustix::process::Signal;
 
 use super::cluster::{Role, ZONES};
-use super::network::Nodes;
+use super::network::{Cuts, Nodes, between, one_way};
 use super::trial::Trial;
 use crate::history::Event;
 
@@ -46,6 +46,18 @@ pub enum Fault {
     DamagedDisk,
     /// Start to drain a storage node, and hurt the writer and another node while segments move
     InterruptDrain,
+    /// R11: stop all writes, cut the writer off so that it seems dead, and go on reading from it
+    StrandIdleWriter,
+    /// R7: give storage back to the old writer while its successor's reports are on their way
+    RaceTheFence,
+    /// Let the last batches reach one storage node only, and kill the writer
+    TearLastBatches,
+    /// R7: let recovery keep batches that one zone has, stop their copying, and wipe that zone
+    LoseKeptBatches,
+    /// R8: let empty disks copy from nobody, then offer recovery those and a zone that is behind
+    StarveNewcomers,
+    /// R9: offer recovery a disk that is rolled back within its mark, and a zone that is behind
+    RollBackUnseen,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +71,9 @@ enum Cut {
 impl Trial {
     pub(super) async fn inject(&mut self, fault: Fault) -> io::Result<()> {
         use Fault::*;
-        if matches!(fault, LoseZoneAndNode | HideLastCommits | OldDisks | DamagedDisk) {
+        if matches!(fault, LoseZoneAndNode | HideLastCommits | OldDisks | DamagedDisk)
+            || matches!(fault, LoseKeptBatches | StarveNewcomers | RollBackUnseen)
+        {
             self.until_healthy().await?;
         }
         let writer = Nodes::from([self.until_writer().await?]);
@@ -91,18 +105,28 @@ impl Trial {
             OldDisks => return self.old_disks(zone, &writer).await,
             DamagedDisk => return self.damaged_disk(zone, &writer).await,
             InterruptDrain => return self.interrupt_drain(zone, &writer).await,
+            StrandIdleWriter => return self.strand_idle_writer().await,
+            RaceTheFence => return self.race_the_fence(&writer).await,
+            TearLastBatches => return self.tear_last_batches(zone).await,
+            LoseKeptBatches => return self.lose_kept_batches(zone, &writer).await,
+            StarveNewcomers => return self.starve_newcomers(zone, &writer).await,
+            RollBackUnseen => return self.roll_back_unseen(zone, &writer).await,
         }
         self.until_commits().await?;
         self.wait(500..3000).await;
         Ok(())
     }
 
-    fn stores(&self, zone: usize) -> Nodes {
+    pub(super) fn stores(&self, zone: usize) -> Nodes {
         self.cluster
             .select(|node| node.role == Role::Storage && node.zone == Some(zone % ZONES.len()))
     }
 
-    fn draw(&mut self, from: &Nodes, count: usize) -> Nodes {
+    pub(super) fn others(&self, side: &Nodes) -> Nodes {
+        &self.cluster.select(|_| true) - side
+    }
+
+    pub(super) fn draw(&mut self, from: &Nodes, count: usize) -> Nodes {
         from.iter().copied().choose_multiple(&mut self.random, count).into_iter().collect()
     }
 
@@ -110,13 +134,13 @@ impl Trial {
         if self.random.random() { nodes.clone() } else { Nodes::new() }
     }
 
-    async fn kill(&mut self, nodes: &Nodes) -> io::Result<()> {
+    pub(super) async fn kill(&mut self, nodes: &Nodes) -> io::Result<()> {
         self.note_crashes();
         self.note("kill", nodes);
         self.cluster.stop(nodes, Signal::KILL).await
     }
 
-    fn pause(&mut self, nodes: &Nodes) {
+    pub(super) fn pause(&mut self, nodes: &Nodes) {
         self.note("pause", nodes);
         self.cluster.signal(nodes, Signal::STOP);
     }
@@ -124,16 +148,23 @@ impl Trial {
     fn isolate(&mut self, side: Nodes) {
         let cuts = [Cut::BothWays, Cut::BothWays, Cut::Mute, Cut::Deaf];
         let cut = *cuts.choose(&mut self.random).expect("there are some");
-        self.partition(&side, &(&self.cluster.select(|_| true) - &side), cut);
+        self.partition(&side, &self.others(&side), cut);
     }
 
     /// Nodes that are in neither set reach both.
     fn partition(&mut self, side: &Nodes, others: &Nodes, cut: Cut) {
-        self.note(&format!("partition {cut:?}, from {} others:", others.len()), side);
-        let pairs = || side.iter().flat_map(|&ours| others.iter().map(move |&other| (ours, other)));
-        let outward = pairs().filter(|_| cut != Cut::Deaf);
-        let inward = pairs().filter(|_| cut != Cut::Mute).map(|(ours, other)| (other, ours));
-        self.cluster.network.partition(outward.chain(inward).collect());
+        let cuts = match cut {
+            Cut::BothWays => between(side, others),
+            Cut::Mute => one_way(side, others),
+            Cut::Deaf => one_way(others, side),
+        };
+        self.cut(&format!("partition {cut:?}, from {} others:", others.len()), side, cuts);
+    }
+
+    /// Replaces the last partition.
+    pub(super) fn cut(&mut self, verb: &str, nodes: &Nodes, cuts: Cuts) {
+        self.note(verb, nodes);
+        self.cluster.network.partition(cuts);
     }
 
     /// The old writer can learn of its successor only from storage nodes, and only by trying them.
@@ -227,7 +258,7 @@ impl Trial {
     async fn lose_zone_and_node(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
         let disks = &self.stores(zone) | &self.draw(&self.stores(zone + 1), 1);
         let doomed = &disks | writer;
-        self.partition(&doomed, &(&self.cluster.select(|_| true) - &doomed), Cut::BothWays);
+        self.partition(&doomed, &self.others(&doomed), Cut::BothWays);
         self.wait(0..700).await;
         self.kill(&doomed).await?;
         self.cluster.network.reset();
@@ -245,7 +276,7 @@ impl Trial {
 
     async fn hide_last_commits(&mut self, zone: usize, writer: &Nodes) -> io::Result<()> {
         let [behind, emptied, hidden] = [0, 1, 2].map(|step| self.stores(zone + step));
-        self.partition(&behind, &(&self.cluster.select(|_| true) - &behind), Cut::BothWays);
+        self.partition(&behind, &self.others(&behind), Cut::BothWays);
         self.until_commits().await?;
         self.kill(&(&(&emptied | &hidden) | writer)).await?;
         let from = self.tape.now();

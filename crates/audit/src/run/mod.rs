@@ -4,7 +4,9 @@
 mod cluster;
 mod faults;
 mod network;
+mod traps;
 mod trial;
+mod write_cache;
 
 use std::io;
 use std::path::PathBuf;
@@ -51,6 +53,9 @@ pub struct Args {
     /// Keep metadata in an etcd of one member, not in the embedded store
     #[arg(long)]
     etcd: bool,
+    /// Make every kill a power cut, which drops unsynced writes. Needs FUSE, and leaves etcd out
+    #[arg(long)]
+    power_cuts: bool,
     /// This and the rest go into the cluster's configuration file
     #[arg(long, default_value = "auto", value_parser = ["auto", "direct", "relays"])]
     fan_out: String,

@@ -23,10 +23,20 @@ pub type Nodes = BTreeSet<usize>;
 /// The directions in which nothing passes, as sender and receiver.
 pub type Cuts = BTreeSet<(usize, usize)>;
 
+pub fn one_way(senders: &Nodes, receivers: &Nodes) -> Cuts {
+    senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))).collect()
+}
+
+pub fn between(side: &Nodes, others: &Nodes) -> Cuts {
+    &one_way(side, others) | &one_way(others, side)
+}
+
 #[derive(Default)]
 pub struct Network {
     cuts: watch::Sender<Cuts>,
     reset: Notify,
+    /// The partition whose connections were last broken.
+    severed: watch::Sender<Cuts>,
     processes: Mutex<HashMap<usize, u32>>,
     /// Whose each connection was, by its two ports, when last looked up.
     callers: tokio::sync::Mutex<Option<(Instant, Callers)>>,
@@ -56,6 +66,11 @@ impl Network {
     /// Breaks every connection, and loses what was on its way.
     pub fn reset(&self) {
         self.reset.notify_waiters();
+    }
+
+    /// Breaks only the connections that cross the partition, as a firewall that rejects would.
+    pub fn sever(&self) {
+        self.severed.send_replace(self.cuts.borrow().clone());
     }
 
     pub fn started(&self, node: usize, process: u32) {
@@ -90,10 +105,22 @@ impl Network {
             std::future::pending().await
         };
         tokio::select! {
+            biased;
+            () = self.until_severed(&connection) => Ok(()),
+            () = self.reset.notified() => Ok(()),
             never = identify => never,
             outcome = self.forward(&connection, true, requests, to_callee) => outcome,
             outcome = self.forward(&connection, false, replies, to_caller) => outcome,
-            () = self.reset.notified() => Ok(()),
+        }
+    }
+
+    async fn until_severed(&self, connection: &Connection) {
+        let mut severed = self.severed.subscribe();
+        while severed.changed().await.is_ok() {
+            let (caller, callee) = (connection.caller.get().copied().flatten(), connection.callee);
+            if caller.is_some_and(|caller| severed.borrow().contains(&(caller, callee))) {
+                return;
+            }
         }
     }
 

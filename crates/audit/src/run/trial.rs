@@ -91,7 +91,7 @@ impl Trial {
         self.until("health", healthy).await
     }
 
-    async fn until<T>(&self, what: &str, found: impl AsyncFn() -> Option<T>) -> io::Result<T> {
+    pub async fn until<T>(&self, what: &str, found: impl AsyncFn() -> Option<T>) -> io::Result<T> {
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
             if let Some(found) = found().await {

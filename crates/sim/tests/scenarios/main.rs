@@ -8,6 +8,7 @@ mod client;
 mod disks;
 mod failover;
 mod membership;
+mod planted;
 mod recovery;
 mod seeds;
 mod stage;
