@@ -132,6 +132,16 @@ impl Raw {
         self.replies().await
     }
 
+    /// Every byte of the replies, up to the next ReadyForQuery.
+    pub async fn exchange_verbatim(&mut self, messages: &[Vec<u8>]) -> Vec<(u8, BytesMut)> {
+        self.send(&messages.concat()).await;
+        let mut replies = Vec::new();
+        while let Some(reply) = self.next().await.filter(|(kind, _)| *kind != b'Z') {
+            replies.push(reply);
+        }
+        replies
+    }
+
     pub async fn query(&mut self, text: &str) -> String {
         self.exchange(&[query(text)]).await
     }

@@ -146,7 +146,7 @@ impl Binder<'_> {
     /// What nothing else gave a type to is text.
     pub fn settle(&mut self, expr: Expr) -> Result<Expr> {
         match (&expr.kind, &expr.ty) {
-            (Kind::Param(at), Type::Unknown) => {
+            (Kind::Param(at), Type::Unknown) if !self.is_hoisted(*at) => {
                 let ty = self.found.params.get(*at).cloned().flatten().unwrap_or(Type::Text);
                 self.coerce(expr, &ty, Coercion::Implicit)
             }

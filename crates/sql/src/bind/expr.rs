@@ -10,6 +10,7 @@ use pg_query::protobuf::{
     SqlValueFunctionOp, TypeCast, a_const,
 };
 
+use super::hoist::wants_constants;
 use super::scope::{field_of, fields_of, is_star};
 use super::{Binder, MAX_PARAMETERS, Place, each, inner, naming, required, strings};
 use crate::expr::{Expr, Kind};
@@ -75,8 +76,13 @@ impl Binder<'_> {
     fn expr_of_kind(&mut self, node: &NodeEnum) -> Result<Expr> {
         match node {
             NodeEnum::ColumnRef(reference) => self.column_ref(reference),
-            NodeEnum::AConst(constant) => self.literal(constant),
+            NodeEnum::AConst(constant) => {
+                self.literal(constant).map(|literal| self.hoist(constant.location, literal))
+            }
             NodeEnum::ParamRef(param) => self.param(param.number),
+            NodeEnum::AExpr(operation) if wants_constants(operation) => {
+                self.without_hoisting(|binder| binder.operation(operation))
+            }
             NodeEnum::AExpr(operation) => self.operation(operation),
             NodeEnum::BoolExpr(logic) => self.logic(logic),
             NodeEnum::NullTest(test) => self.null_test(test),
@@ -107,7 +113,7 @@ impl Binder<'_> {
         }
     }
 
-    fn literal(&mut self, constant: &AConst) -> Result<Expr> {
+    pub fn literal(&self, constant: &AConst) -> Result<Expr> {
         Ok(match &constant.val {
             None => Expr::null(Type::Unknown),
             Some(a_const::Val::Ival(number)) => Expr::constant(number.ival, Type::Int4),
@@ -184,6 +190,8 @@ impl Binder<'_> {
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
                 self.array(array, Some(element))?
             }
+            // Its modifier decides how a literal is read.
+            (_, Type::Interval) => self.without_hoisting(|binder| binder.expr(arg))?,
             _ => self.expr(arg)?,
         };
         if let (Kind::Const(Value::Text(text)), Type::Unknown, Type::Interval) =

@@ -203,7 +203,7 @@ impl Binder<'_> {
     }
 
     fn function_source(&mut self, source: &RangeFunction) -> Result<(Logical, Item)> {
-        let place = Place { sets: true, ..Place::plain("functions in FROM") };
+        let place = Place { sets: true, ..Place::hoisting("functions in FROM") };
         let mut written = Vec::new();
         for pair in each!(source.functions, List) {
             let node = pair.items.first().ok_or_else(malformed)?;
@@ -356,7 +356,7 @@ impl Binder<'_> {
             merged.push((name, value.stored_in(id).with_typmod(typmod)));
         }
         let mut items = [left.items, right.items].concat();
-        let place = Place::plain("JOIN conditions");
+        let place = Place::hoisting("JOIN conditions");
         on.extend(
             self.seeing(&mut items, |binder| binder.condition(place, join.quals.as_deref()))?,
         );

@@ -6,6 +6,7 @@ mod coerce;
 mod expr;
 mod from;
 mod group;
+mod hoist;
 mod naming;
 mod operator;
 mod scope;
@@ -19,6 +20,7 @@ mod write;
 
 use std::sync::Arc;
 
+pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, bail, error};
 pub use naming::output_name;
@@ -65,6 +67,7 @@ pub struct Binder<'a> {
     volatile_calls: usize,
     /// Inside a view or a stored expression, whose dependencies are its own.
     in_stored_sql: bool,
+    hoisting: Hoisting<'a>,
     pub found: Found,
 }
 
@@ -72,6 +75,8 @@ pub struct Binder<'a> {
 #[derive(Default)]
 pub struct Found {
     pub params: Vec<Option<Type>>,
+    /// The [`Candidate`] that each of the last parameters stands for.
+    pub hoisted: Vec<usize>,
     /// By id. Subqueries and CTEs draw theirs from the same series as columns.
     pub names: Vec<String>,
     pub tables: Vec<Arc<Table>>,
@@ -137,6 +142,7 @@ impl<'a> Binder<'a> {
             nodes: 0,
             volatile_calls: 0,
             in_stored_sql: false,
+            hoisting: Hoisting::default(),
             found: Found { params, ..Found::default() },
         }
     }

@@ -17,14 +17,20 @@ pub struct Place {
     pub(super) aggregates: bool,
     pub(super) windows: bool,
     pub(super) sets: bool,
+    /// Whether a literal may become a parameter (`hoist.rs`).
+    pub(super) hoists: bool,
 }
 
 impl Place {
     pub(super) const OUTPUT: Place =
-        Place { name: "SELECT", aggregates: true, windows: true, sets: true };
+        Place { name: "SELECT", aggregates: true, windows: true, sets: true, hoists: false };
 
     pub const fn plain(name: &'static str) -> Place {
-        Place { name, aggregates: false, windows: false, sets: false }
+        Place { name, aggregates: false, windows: false, sets: false, hoists: false }
+    }
+
+    pub(super) const fn hoisting(name: &'static str) -> Place {
+        Place { hoists: true, ..Place::plain(name) }
     }
 }
 

@@ -188,8 +188,11 @@ impl Binder<'_> {
             let whole = self.inherit(window)?;
             self.level().windows.push(whole);
         }
-        let outputs = self.outputs(Place::OUTPUT, &select.target_list)?;
-        let terms = self.condition(Place::plain("WHERE"), select.where_clause.as_deref())?;
+        let matched = [&select.sort_clause, &select.group_clause, &select.distinct_clause];
+        let place =
+            Place { hoists: matched.iter().all(|clause| clause.is_empty()), ..Place::OUTPUT };
+        let outputs = self.outputs(place, &select.target_list)?;
+        let terms = self.condition(Place::hoisting("WHERE"), select.where_clause.as_deref())?;
         let logical = subquery::filtered(from, &terms);
         self.level().locking.recheck.extend(terms);
         Ok(Query { logical, outputs })

@@ -19,7 +19,7 @@ impl Binder<'_> {
         let mut rows = Vec::new();
         for list in each!(select.values_lists, List) {
             rows.push(
-                self.in_place(Place::plain("VALUES"), |binder| binder.expanded(&list.items))?,
+                self.in_place(Place::hoisting("VALUES"), |binder| binder.expanded(&list.items))?,
             );
         }
         let width = rows.first().map_or(0, Vec::len);

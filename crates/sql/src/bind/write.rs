@@ -165,7 +165,7 @@ impl Binder<'_> {
                 table.alias
             );
         }
-        let terms = self.condition(Place::plain("WHERE"), condition.as_deref())?;
+        let terms = self.condition(Place::hoisting("WHERE"), condition.as_deref())?;
         Ok((subquery::filtered(joined, &terms), terms))
     }
 
@@ -182,7 +182,7 @@ impl Binder<'_> {
                     }
                     row.get_mut(part.colno as usize - 1).and_then(Option::take)
                 }
-                _ => self.value_or_default(Place::plain("UPDATE"), node)?,
+                _ => self.value_or_default(Place::hoisting("UPDATE"), node)?,
             };
             let earlier = assignments.iter().position(|(other, _)| *other == id);
             let value = match value {
@@ -229,7 +229,7 @@ impl Binder<'_> {
     /// The right side of `SET (a, b) = …`.
     fn assigned_row(&mut self, source: &Node, width: usize) -> Result<Vec<Option<Expr>>> {
         let values = match inner(source)? {
-            NodeEnum::RowExpr(row) => self.written_values(Place::plain("UPDATE"), &row.args)?,
+            NodeEnum::RowExpr(row) => self.written_values(Place::hoisting("UPDATE"), &row.args)?,
             NodeEnum::SubLink(link) if link.sub_link_type() == SubLinkType::ExprSublink => {
                 let row = self.row_subquery(link)?;
                 // Each column runs it again, and must get the same row.
@@ -341,7 +341,7 @@ impl Binder<'_> {
                 == (&None, &None, &None)
         {
             let rows = each!(select.values_lists, List)
-                .map(|list| self.written_values(Place::plain("VALUES"), &list.items));
+                .map(|list| self.written_values(Place::hoisting("VALUES"), &list.items));
             return Ok((Logical::unit(), rows.collect::<Result<_>>()?));
         }
         let query = self.select_node(source, None)?;
@@ -398,7 +398,7 @@ impl Binder<'_> {
         self.level().items.push(item_of(relation, "excluded", &excluded));
         let assignments = self.assignments(table, &clause.target_list)?;
         let condition =
-            Expr::all_of(self.condition(Place::plain("WHERE"), clause.where_clause.as_deref())?);
+            Expr::all_of(self.condition(Place::hoisting("WHERE"), clause.where_clause.as_deref())?);
         self.level().items.pop();
         let target = self.write_target(table, Command::Update, Some(&assignments))?;
         Ok(OnConflict {

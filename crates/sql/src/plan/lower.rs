@@ -11,6 +11,9 @@ use crate::expr::{ColId, Expr, Kind, Scope};
 use crate::logical::Subquery;
 use crate::parse::with_stack;
 
+/// A shorter list is as quickly tested item by item.
+pub const LEAST_SEARCHED_ITEMS: usize = 16;
+
 /// Prepares an expression whose columns are numbered by their place in the row, and which holds no
 /// subquery.
 pub fn lower_over_table(cx: &Context, expr: &Expr) -> Expr {
@@ -37,12 +40,11 @@ fn folded(cx: &Context, mut expr: Expr) -> Expr {
 
 /// `IN` or `NOT IN` a long list of constants, as a binary search.
 fn as_search(expr: &Expr) -> Option<Expr> {
-    const LEAST_ITEMS: usize = 16;
     let Kind::Quantified { operator, all } = expr.kind else { return None };
     let items = expr.args[1].as_constant()?.as_array()?.items();
     let membership = if all { Comparison::Ne } else { Comparison::Eq };
     if operator.comparison != Some(membership)
-        || items.len() < LEAST_ITEMS
+        || items.len() < LEAST_SEARCHED_ITEMS
         || items.contains(&Value::Null)
     {
         return None;

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Subject};
 use ledgerline_value::{Result, Value};
-pub use lower::lower_over_table;
+pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
 use rustc_hash::FxHashMap;
 pub use write::{Change, Company, Insert, Victims, WriteAction, WritePlan};

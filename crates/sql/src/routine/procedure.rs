@@ -7,9 +7,10 @@ use ledgerline_value::{
     resolve_function,
 };
 use pg_query::NodeEnum;
-use pg_query::protobuf::{CallStmt, Node};
+use pg_query::protobuf::{CallStmt, Node, ParamRef};
 
 use super::{Invocation, invoke};
+use crate::bind::{Binder, Candidate, Hoisting};
 use crate::catalog::{Function, ParameterMode, Privileges};
 use crate::parse::parse_expression;
 use crate::{Context, Scalar, Variables};
@@ -92,6 +93,29 @@ impl ProcedureCall {
             arguments.push(cast.ok_or_else(|| SqlError::internal("an argument without a cast"))?);
         }
         Ok(ProcedureCall { procedure, arguments, output_positions, param_types })
+    }
+
+    /// Binds the arguments that are bare literals as further parameters, and says which they are.
+    pub(crate) fn compile_hoisting(
+        cx: &Context,
+        statement: &CallStmt,
+        params: &[Option<Type>],
+        Hoisting { candidates, first_param }: Hoisting<'_>,
+    ) -> Result<(ProcedureCall, Vec<usize>)> {
+        let (mut statement, mut params, mut hoisted) = (statement.clone(), params.to_vec(), vec![]);
+        params.resize(first_param, None);
+        for argument in statement.funccall.iter_mut().flat_map(|call| &mut call.args) {
+            let Some(NodeEnum::AConst(constant)) = &argument.node else { continue };
+            let (literal, location) =
+                (Binder::new(cx, &[], None).literal(constant)?, constant.location);
+            if let Some(candidate) = Candidate::find(candidates, location, &literal) {
+                hoisted.push(candidate);
+                params.push(Some(literal.ty).filter(|ty| *ty != Type::Unknown));
+                let number = params.len() as i32;
+                argument.node = Some(NodeEnum::ParamRef(ParamRef { number, location }));
+            }
+        }
+        Ok((ProcedureCall::compile(cx, &statement, &params, None)?, hoisted))
     }
 
     pub fn output_type(&self) -> Type {

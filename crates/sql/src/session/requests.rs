@@ -10,6 +10,7 @@ use pg_query::NodeEnum;
 use super::backend::Interrupt;
 use super::portal::Progress;
 use super::statement::ends_failure;
+use super::template::{Occurrence, Template};
 use super::timeout::Deadline;
 use super::{Block, Formats, Output, Session, Statement, Tag};
 use crate::ResultColumn;
@@ -34,25 +35,57 @@ impl Session {
             let statement = self.renew(statement).await?;
             return self.run_simple(statement, true, out).await;
         }
-        Box::pin(self.parse_and_run(text.into(), out)).await
+        Box::pin(self.compile_and_run(text.into(), out)).await
     }
 
-    async fn parse_and_run(&mut self, text: Arc<str>, out: &mut impl Output) -> Result<()> {
+    async fn compile_and_run(&mut self, text: Arc<str>, out: &mut impl Output) -> Result<()> {
         self.show_activity(&text);
+        let mut occurrences = Occurrence::all_in(&self.cx, &text, &[]);
+        let (count, mut done) = (occurrences.len(), 0);
+        // A syntax error anywhere in the string stops all of it, so each statement needs a template.
+        let templates: Option<Vec<_>> = occurrences.iter().map(Occurrence::template).collect();
+        for (occurrence, template) in occurrences.iter().zip(templates.unwrap_or_default()) {
+            let Some(statement) = self.instantiate(&text, occurrence, &template).await? else {
+                break;
+            };
+            self.cx.session.in_block |= count > 1;
+            done += 1;
+            self.run_simple(statement, done == count, out).await?;
+            if done == count {
+                return Ok(());
+            }
+        }
+
         let statements = parse(&text)?;
         let count = statements.len();
         if count == 0 {
             out.complete(&Tag::Empty);
             return self.sync().await;
+        } else if count != occurrences.len() {
+            occurrences.clear();
         }
-        for (index, parsed) in statements.into_iter().enumerate() {
+        for (index, parsed) in statements.into_iter().enumerate().skip(done) {
             self.enter(&text, Some(&parsed.node))?;
             self.cx.session.in_block |= count > 1;
             let statement = self.compile(text.clone(), count == 1, Some(parsed.node), &[]).await?;
             statement.share_if_seen_before();
+            occurrences.get(index).inspect(|occurrence| occurrence.learn(&self.cx, &statement));
             self.run_simple(statement, index + 1 == count, out).await?;
         }
         Ok(())
+    }
+
+    async fn instantiate(
+        &mut self,
+        text: &Arc<str>,
+        occurrence: &Occurrence<'_>,
+        template: &Template,
+    ) -> Result<Option<Arc<Statement>>> {
+        self.enter(text, template.model.node.as_deref())?;
+        if template.model.is_bound() {
+            self.cx.refresh_catalog().await?;
+        }
+        Ok(occurrence.instantiate(&self.cx, template))
     }
 
     async fn run_simple(
@@ -64,7 +97,8 @@ impl Session {
         if !statement.param_types.is_empty() {
             bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
         }
-        let mut portal = self.cx.session.portals.open("", statement)?;
+        let mut portal = self.cx.session.portals.open("", statement.clone())?;
+        portal.params.extend_from_slice(&statement.literals);
         portal.formats.0.clear();
         let deadline = Deadline::of(&self.cx);
         let tag = deadline.bound(pin!(self.run(&mut portal, usize::MAX, true, out))).await;
@@ -97,26 +131,37 @@ impl Session {
                 self.enter(&statement.text, statement.node.as_deref())?;
                 self.renew(statement).await?
             }
-            None => Box::pin(self.parse_anew(text.into(), &declared)).await?,
+            None => Box::pin(self.parse_anew(text.into(), &declared, name.is_empty())).await?,
         };
         self.note_catalog_revealed();
         self.keep_prepared(name, statement, false)
     }
 
+    /// Only a statement that is `passing` takes a template, which fixes what `'today'` means.
     async fn parse_anew(
         &mut self,
         text: Arc<str>,
         declared: &[Option<Type>],
+        passing: bool,
     ) -> Result<Arc<Statement>> {
         self.show_activity(&text);
+        let mut occurrences = Occurrence::all_in(&self.cx, &text, declared);
+        let occurrence = occurrences.pop().filter(|_| passing && occurrences.is_empty());
+        if let Some(occurrence) = &occurrence
+            && let Some(template) = occurrence.template()
+            && let Some(statement) = self.instantiate(&text, occurrence, &template).await?
+        {
+            return Ok(statement);
+        }
         let mut statements = parse(&text)?;
         if statements.len() > 1 {
             bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         let node = statements.pop().map(|statement| statement.node);
         self.enter(&text, node.as_ref())?;
-        let statement = self.compile(text, true, node, declared).await?;
+        let statement = self.compile(text.clone(), true, node, declared).await?;
         statement.share();
+        occurrence.inspect(|occurrence| occurrence.learn(&self.cx, &statement));
         Ok(statement)
     }
 
@@ -243,6 +288,7 @@ impl Session {
                 value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
             );
         }
+        portal.params.extend_from_slice(&statement.literals);
         portal.columns = self.utility_columns(&statement);
         if let Some(columns) = portal.columns().filter(|columns| !formats.suits(columns.len())) {
             let (given, wanted) = (formats.0.len(), columns.len());

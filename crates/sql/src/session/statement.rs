@@ -4,18 +4,18 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use ledgerline_value::{Result, SqlError, Type, bail, error};
+use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TransactionStmtKind;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use super::Scope;
+use super::generations::Generations;
+use crate::parse::parse;
 use crate::routine::ProcedureCall;
 use crate::{Context, Plan, ResultColumn, compile};
 
-/// The text in each half of a thread's cache. Trees and plans are some 100 times their text.
-const MAX_CACHED_TEXT_BYTES: usize = 64 << 10;
-const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
+pub(super) const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
 const SIGHTINGS: usize = 1024;
 
 pub struct Statement {
@@ -24,28 +24,30 @@ pub struct Statement {
     /// Whether `text` is this statement alone, and so can name it in the cache.
     is_whole: bool,
     pub(super) node: Option<Arc<NodeEnum>>,
-    declared: Vec<Option<Type>>,
+    /// Set if `node` and `kind` are a template's: its place among the statements of `text`.
+    borrows: Option<usize>,
+    /// What a template's plan takes after the client's parameters.
+    pub(super) literals: Vec<Value>,
+    pub(super) declared: Vec<Option<Type>>,
     pub param_types: Vec<Type>,
     scope: Scope,
     pub(super) kind: Kind,
 }
 
+#[derive(Clone)]
 pub(super) enum Kind {
     Empty,
     Plan(Arc<Plan>),
     /// `DECLARE`, with its query.
     Cursor(Arc<Plan>),
-    Call(ProcedureCall, Option<Vec<ResultColumn>>),
+    Call(Arc<ProcedureCall>, Option<Vec<ResultColumn>>),
     Control,
     Utility,
 }
 
-/// Two generations: a hit moves a statement to `young`, and `old` is dropped when `young` is full.
 #[derive(Default)]
 struct Cache {
-    young: FxHashMap<Arc<str>, Arc<Statement>>,
-    old: FxHashMap<Arc<str>, Arc<Statement>>,
-    young_bytes: usize,
+    statements: Generations<Arc<str>, Arc<Statement>>,
     /// Hashes of query strings seen lately. Most have their values written in, and never recur.
     sightings: Vec<u64>,
 }
@@ -82,18 +84,45 @@ impl Statement {
                     ),
                     _ => None,
                 };
-                Kind::Call(call, columns)
+                Kind::Call(Arc::new(call), columns)
             }
             Some(NodeEnum::TransactionStmt(_)) => Kind::Control,
             Some(_) => Kind::Utility,
         };
-        let param_types = match &kind {
-            Kind::Plan(plan) | Kind::Cursor(plan) => plan.param_types.clone(),
-            Kind::Call(call, _) => all_known(&call.param_types)?,
-            _ => all_known(declared)?,
-        };
+        let param_types = kind.param_types(declared)?;
         let (declared, scope) = (declared.to_vec(), cx.scope());
-        Ok(Statement { text, is_whole, node, declared, param_types, scope, kind })
+        let (borrows, literals) = (None, Vec::new());
+        Ok(Statement {
+            text,
+            is_whole,
+            node,
+            borrows,
+            literals,
+            declared,
+            param_types,
+            scope,
+            kind,
+        })
+    }
+
+    /// A statement that differs from this one only in the literals that `kind` takes as parameters.
+    pub(super) fn for_literals(
+        &self,
+        (text, index): (Arc<str>, usize),
+        kind: Kind,
+        literals: Vec<Value>,
+    ) -> Statement {
+        Statement {
+            text,
+            is_whole: false,
+            node: self.node.clone(),
+            borrows: Some(index),
+            literals,
+            declared: self.declared.clone(),
+            param_types: self.param_types.clone(),
+            scope: self.scope,
+            kind,
+        }
     }
 
     /// Whether its names still mean what they meant when it was compiled.
@@ -148,26 +177,22 @@ impl Statement {
         // An enum's labels and a row's fields are part of their types, and may have changed.
         let renewed = |ty: &Type| cx.catalog.type_by_oid(ty.oid()).unwrap_or_else(|| ty.clone());
         let types: Vec<_> = types.map(|ty| ty.map(renewed)).collect();
-        Statement::compile(cx, self.text.clone(), self.is_whole, self.node.clone(), &types)
-            .map(Arc::new)
+        let node = match self.borrows {
+            Some(index) => parse(&self.text)?.into_iter().nth(index).map(|it| Arc::new(it.node)),
+            None => self.node.clone(),
+        };
+        Statement::compile(cx, self.text.clone(), self.is_whole, node, &types).map(Arc::new)
     }
 
     /// `None` also for `SHOW`, `FETCH` and `EXECUTE`, whose columns the session knows.
     #[inline]
     pub(super) fn columns(&self) -> Option<&[ResultColumn]> {
-        match &self.kind {
-            Kind::Plan(plan) => plan.columns.as_deref(),
-            Kind::Call(_, columns) => columns.as_deref(),
-            _ => None,
-        }
+        self.kind.columns()
     }
 
     /// It may be out of date; see [`Statement::is_current`].
     pub(super) fn cached(text: &str, declared: &[Option<Type>]) -> Option<Arc<Statement>> {
-        let found = CACHE.with_borrow_mut(|cache| match cache.young.get(text) {
-            Some(statement) => Some(statement.clone()),
-            None => cache.old.remove(text).inspect(|statement| cache.insert(statement)),
-        });
+        let found = CACHE.with_borrow_mut(|cache| cache.statements.get(text).cloned());
         found.filter(|statement| statement.declared == declared)
     }
 
@@ -176,7 +201,8 @@ impl Statement {
             && self.text.len() <= MAX_CACHED_STATEMENT_BYTES
             && !names_the_present(&self.text)
         {
-            CACHE.with_borrow_mut(|cache| cache.insert(self));
+            let (text, bytes) = (self.text.clone(), self.text.len());
+            CACHE.with_borrow_mut(|cache| cache.statements.insert(text, self.clone(), bytes));
         }
     }
 
@@ -192,19 +218,27 @@ impl Statement {
     }
 }
 
-impl Cache {
-    fn insert(&mut self, statement: &Arc<Statement>) {
-        self.young_bytes += statement.text.len();
-        if self.young_bytes > MAX_CACHED_TEXT_BYTES {
-            self.old = std::mem::take(&mut self.young);
-            self.young_bytes = statement.text.len();
+impl Kind {
+    pub(super) fn param_types(&self, declared: &[Option<Type>]) -> Result<Vec<Type>> {
+        match self {
+            Kind::Plan(plan) | Kind::Cursor(plan) => Ok(plan.param_types.clone()),
+            Kind::Call(call, _) => all_known(&call.param_types),
+            _ => all_known(declared),
         }
-        self.young.insert(statement.text.clone(), statement.clone());
+    }
+
+    #[inline]
+    pub(super) fn columns(&self) -> Option<&[ResultColumn]> {
+        match self {
+            Kind::Plan(plan) => plan.columns.as_deref(),
+            Kind::Call(_, columns) => columns.as_deref(),
+            _ => None,
+        }
     }
 }
 
 /// A literal such as `'now'` is read when the statement is compiled, so its plan cannot be shared.
-fn names_the_present(text: &str) -> bool {
+pub(super) fn names_the_present(text: &str) -> bool {
     let Some(quote) = text.find(['\'', '$']) else { return false };
     let text = text[quote..].to_ascii_lowercase().replace("now()", "");
     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))

@@ -8,7 +8,7 @@ use pg_query::protobuf::{DefElem, ExplainStmt};
 
 use super::{Body, Command, Plan, ResultColumn, compile_with};
 use crate::Context;
-use crate::bind::Binder;
+use crate::bind::{Binder, Found};
 use crate::exec::{Run, Spool};
 use crate::plan::{Explain, Subject};
 
@@ -59,7 +59,7 @@ pub(super) fn compile(cx: &Context, binder: Binder<'_>, statement: &ExplainStmt)
     let Some(subject) = subject.filter(|subject| Plan::accepts(subject)) else {
         return Err(SqlError::unsupported("EXPLAIN of this kind of statement"));
     };
-    let (plan, names) = compile_with(cx, binder, subject)?;
+    let (plan, Found { names, .. }) = compile_with(cx, binder, subject)?;
     let column = ResultColumn {
         name: "QUERY PLAN".into(),
         ty: Type::Text,

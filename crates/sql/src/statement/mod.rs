@@ -4,14 +4,14 @@ mod explain;
 mod run;
 
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Result, Type};
+use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TypeName;
 pub(crate) use run::execute_on_latest;
 pub use run::{Outcome, Portal, execute};
 
 use crate::Context;
-use crate::bind::{Binder, Found};
+use crate::bind::{Binder, Found, Hoisting};
 use crate::catalog::{Oid, SearchPath};
 use crate::expr::Expr;
 use crate::logical::{Branch, Write};
@@ -126,6 +126,21 @@ pub fn compile(
     }
 }
 
+/// Binds literals as further parameters. Also gives [`Found::hoisted`] and [`Found::index_constants`].
+pub(crate) fn compile_hoisting(
+    cx: &Context,
+    node: &NodeEnum,
+    params: &[Option<Type>],
+    hoisting: Hoisting<'_>,
+) -> Result<(Plan, Vec<usize>, Vec<Value>)> {
+    if matches!(node, NodeEnum::ExplainStmt(_)) {
+        return Err(SqlError::internal("EXPLAIN shows its literals"));
+    }
+    let (plan, found) = compile_with(cx, Binder::new(cx, params, None).hoisting(hoisting), node)?;
+    let constants = found.index_constants();
+    Ok((plan, found.hoisted, constants))
+}
+
 /// For `CREATE VIEW`: privileges are checked when a view is read, and not before.
 pub(crate) fn compile_view(cx: &Context, node: &NodeEnum) -> Result<Plan> {
     Ok(compile_with(cx, Binder::new(cx, &[], None).describing(), node)?.0)
@@ -140,12 +155,8 @@ pub(crate) fn compile_trusted(
     Ok(compile_with(cx, Binder::new(cx, params, None).trusted(), node)?.0)
 }
 
-/// Also gives the name of each column id.
-fn compile_with(
-    cx: &Context,
-    mut binder: Binder<'_>,
-    node: &NodeEnum,
-) -> Result<(Plan, Vec<String>)> {
+/// Also gives what the plan does not keep of the binder's findings.
+fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
     let (bound, outputs) = match node {
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;
@@ -192,20 +203,20 @@ fn compile_with(
         command,
         param_types,
         columns,
-        uses: found.uses,
-        literals: found.literals.unwrap_or_default(),
-        references: found.references,
+        uses: std::mem::take(&mut found.uses),
+        literals: found.literals.take().unwrap_or_default(),
+        references: found.references.take(),
         generation: cx.catalog.generation(),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
-        locks: found.locks,
+        locks: std::mem::take(&mut found.locks),
         modifies: found.modifies,
         writes,
         early_writes,
         body,
         explain: None,
     };
-    Ok((plan, found.names))
+    Ok((plan, found))
 }
 
 fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
