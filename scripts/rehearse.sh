@@ -7,7 +7,7 @@
 #
 # Needs debootstrap and systemd-container. WORK names a folder in which to keep the Debian image,
 # and LINGER the seconds for which to keep the machines after a failure.
-set -euo pipefail
+set -Eeuo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 binary=$(realpath "${1:-$repo/target/release/ledgerline}")
 work=${WORK:-/var/tmp/ledgerline-rehearsal}
@@ -39,7 +39,8 @@ done
 address[desk]=10.0.0.2
 databases=(db-{1,2,3}) storage=(store-{a,b,c}{1,2,3}) etcds=(etcd-{a,b,c})
 
-say() { echo "[$((SECONDS))s] $*"; }
+say() { echo "[${SECONDS}s] $*"; }
+trap 'say "FAILED at line $LINENO"; ((BASH_SUBSHELL)) || sleep "${LINGER:-0}"' ERR
 
 # on MACHINE COMMAND
 on() {
@@ -51,7 +52,7 @@ on() {
 within() {
     local deadline=$((SECONDS + $1))
     until "${@:3}" >/dev/null 2>&1; do
-        ((SECONDS < deadline)) || { say "FAILED: $2"; status; firing; sleep "${LINGER:-0}"; return 1; }
+        ((SECONDS < deadline)) || { say "FAILED: $2"; status; firing; return 1; }
         sleep 0.5
     done
 }
@@ -146,7 +147,7 @@ for name in "${databases[@]}" "${storage[@]}"; do
     on "$name" "systemctl restart ledgerline@$name"
     on desk "$(guide '## Day to day')" >/dev/null
 done
-on db-1 'journalctl -u ledgerline@db-1' | grep hand
+for name in "${databases[@]}"; do on "$name" "journalctl -o cat -u ledgerline@$name"; done | grep hand
 
 say "systemd restarts a writer that crashes"
 name=$(writer)

@@ -8,7 +8,7 @@ set -euo pipefail
 packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libprotobuf-dev postgresql-client)
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
-    packages+=(postgresql etcd-server chromium curl python3 python3-venv libpq5)
+    packages+=(postgresql etcd-server chromium curl openssl python3 python3-venv libpq5)
     # Stock clients, and what examples/ runs on.
     packages+=(sysbench libpostgresql-jdbc-java)
     command -v javac >/dev/null || packages+=(default-jdk-headless)

@@ -7,9 +7,9 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use ledgerline_host::real::Lobby;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -17,20 +17,19 @@ const MAX_CONNECTIONS: usize = 512;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// For the TLS handshake, and then for each request's head, idle time included.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// Frees the slot of a client that asks and never reads.
+/// Frees the place of a client that asks and never reads.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let lobby = Lobby::new(MAX_CONNECTIONS);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok((socket, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
         let (tls, routes) = (tls.clone().map(TlsAcceptor::from), routes.clone());
-        tokio::spawn(async move {
+        tokio::spawn(lobby.enter(peer.ip()).during(async move {
             match tls {
                 None => converse(socket, routes).await,
                 Some(tls) => {
@@ -39,8 +38,7 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>
                     }
                 }
             }
-            drop(slot);
-        });
+        }));
     }
 }
 

@@ -107,7 +107,7 @@ impl<'a> Client<'a> {
     }
 
     #[inline]
-    pub fn hand_over(&mut self, clearance: Clearance) {
+    pub fn queue_replies(&mut self, clearance: Clearance) {
         self.socket.lock().outbox.push(&mut self.replies, clearance, self.statement_timeout);
     }
 
@@ -155,7 +155,7 @@ impl Output for Client<'_> {
 
     fn release(&mut self, clearance: Clearance) -> impl Future<Output = Result<()>> {
         // Before the future is first polled, since it may be dropped, and the clearance must not be.
-        self.hand_over(clearance);
+        self.queue_replies(clearance);
         poll_fn(|_| if self.has_room() { Poll::Ready(Ok(())) } else { Poll::Pending })
     }
 

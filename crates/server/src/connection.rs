@@ -11,12 +11,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
+use ledgerline_host::real::Place;
 use ledgerline_sql::session::{Formats, Interrupt, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::client::Client;
@@ -47,14 +47,13 @@ struct Connection<'a> {
 pub async fn serve(
     stream: TcpStream,
     peer: SocketAddr,
-    login: OwnedSemaphorePermit,
+    place: Place,
     shared: &Arc<Shared>,
     home: &Arc<Seat>,
 ) {
     let admitted =
         Box::pin(timeout(shared.config.login_timeout, login::admit(stream, peer, shared, home)));
-    let Ok(Some((visitor, session))) = admitted.await else { return };
-    drop(login);
+    let Some(Ok(Some((visitor, session)))) = place.during(admitted).await else { return };
     let odometer = Arc::new(Odometer::default());
     let connection =
         converse(visitor, Box::new(session), shared.clone(), home.clone(), odometer.clone());
@@ -137,7 +136,7 @@ impl Connection<'_> {
             if ends_request {
                 self.ready();
             } else if frame.kind == b'H' || self.is_skipping || self.client.has_much_to_say() {
-                self.hand_over();
+                self.queue_replies();
             }
         }
     }
@@ -249,7 +248,7 @@ impl Connection<'_> {
         let is_fatal = is_fatal || failure.is_fatal;
         self.client.replies.error(&failure.error, is_fatal);
         if is_fatal {
-            self.hand_over();
+            self.queue_replies();
         }
         is_fatal
     }
@@ -260,13 +259,13 @@ impl Connection<'_> {
         let replies = &mut self.client.replies;
         self.session.become_idle(|name, value| replies.setting(name, value));
         replies.ready(self.session.block());
-        self.hand_over();
+        self.queue_replies();
         self.client.requests_this_turn += 1;
         self.odometer.advance();
     }
 
     #[inline]
-    fn hand_over(&mut self) {
-        self.client.hand_over(self.session.take_clearance());
+    fn queue_replies(&mut self) {
+        self.client.queue_replies(self.session.take_clearance());
     }
 }

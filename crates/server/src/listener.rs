@@ -5,16 +5,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::real::Lobby;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use crate::{Shared, connection};
 
 /// After a failover every client of the old writer arrives at once.
 const BACKLOG: i32 = 8192;
-/// Bounds what strangers can make us hold. Others wait in the backlog.
-const MAX_LOGINS: usize = 2048;
+/// Bounds what strangers can make us hold, and leaves room for all of those clients.
+const MAX_LOGINS: usize = 10_000;
 /// Out of file descriptors, say. Trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// A client whose machine died must not keep its locks for long.
@@ -31,8 +31,8 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
-    let logins = Arc::new(Semaphore::new(MAX_LOGINS));
-    while let Ok(permit) = logins.clone().acquire_owned().await {
+    let lobby = Lobby::new(MAX_LOGINS);
+    loop {
         let accepted =
             listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
         let (stream, peer) = match accepted {
@@ -43,13 +43,14 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
+        let place = lobby.enter(peer.ip());
         let (seat, shared) = (shared.loops.seating.seat_for_login(), shared.clone());
         seat.handle.clone().spawn(async move {
             let tuned = stream
                 .set_nodelay(true)
                 .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));
             if let Ok(stream) = tuned.and_then(|()| TcpStream::from_std(stream)) {
-                connection::serve(stream, peer, permit, &shared, &seat).await;
+                connection::serve(stream, peer, place, &shared, &seat).await;
             }
         });
     }

@@ -4,6 +4,7 @@ mod disk;
 mod frame;
 mod greeting;
 mod link;
+mod lobby;
 mod network;
 mod runtime;
 mod timer;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use disk::Folder;
 pub use greeting::WIRE_VERSION;
+pub use lobby::{Lobby, Place};
 pub use network::{TcpNetwork, bind};
 pub use runtime::TokioRuntime;
 pub use tls::{NODE_NAME, Tls, crypto_provider};

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{Tls, greeting};
+use super::{Lobby, Tls, greeting};
 use crate::{Counter, Inbox, Link, Metrics, Network};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -100,7 +100,7 @@ pub fn bind(address: &str) -> io::Result<TcpListener> {
 
 impl Endpoint {
     async fn accept_all(self: Arc<Self>, listener: TcpListener, inbox: Inbox) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let lobby = Lobby::new(MAX_HANDSHAKES);
         let links = Arc::new(Semaphore::new(MAX_ACCEPTED_LINKS));
         loop {
             let (socket, peer) = match listener.accept().await {
@@ -112,17 +112,17 @@ impl Endpoint {
                     continue;
                 }
             };
-            let permits =
-                (handshakes.clone().try_acquire_owned(), links.clone().try_acquire_owned());
-            let (Ok(handshake), Ok(link)) = permits else {
+            let Ok(link) = links.clone().try_acquire_owned() else {
                 self.complain(&peer.to_string(), &io::Error::other("too many connections"));
                 continue;
             };
-            let (endpoint, inbox) = (self.clone(), inbox.clone());
+            let (endpoint, inbox, place) = (self.clone(), inbox.clone(), lobby.enter(peer.ip()));
             tokio::spawn(async move {
-                let greeted = endpoint.handshake(socket, Side::Listener).await;
-                drop(handshake);
-                endpoint.serve_accepted(greeted, peer, &inbox).await;
+                match place.during(endpoint.handshake(socket, Side::Listener)).await {
+                    Some(greeted) => endpoint.serve_accepted(greeted, peer, &inbox).await,
+                    None => endpoint
+                        .complain(&peer.to_string(), &io::Error::other("too many handshakes")),
+                }
                 drop(link);
             });
         }

@@ -10,6 +10,7 @@ use ledgerline_host::real::{self, Tls};
 use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{Ask, Fence, Reply, Request};
 use ledgerline_protocol::{History, NodeId, View, codec};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
@@ -131,6 +132,45 @@ async fn a_client_that_never_logs_in_is_dropped() {
         tokio::time::timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.is_ok()
     });
     assert_eq!(futures::future::join_all(waits).await, [true; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_who_takes_every_place_at_a_door_shuts_nobody_out() {
+    let cluster = Cluster::up("--replicas 0").await;
+    let writer = cluster.status().await.writer().clone();
+    // More than either port has places for.
+    let crowd = async |port| {
+        let mut held = Vec::new();
+        for _ in 0..2500 {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            held.push(socket.connect(([127, 0, 0, 1], port).into()).await.unwrap());
+        }
+        held
+    };
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+
+    let held = crowd(cluster.site.first_port + 1).await;
+    assert!(cluster.status().await.node(&writer.name).up);
+    drop(held);
+    let _held = crowd(cluster.site.first_port + 2).await;
+    assert_eq!(http(&format!("{}metrics", writer.http), &[]).await.0, 200);
+}
+
+#[tokio::test]
+async fn a_renewed_certificate_keeps_its_hosts_and_its_authority() {
+    let secrets = tempfile::tempdir().unwrap();
+    let read = |name| std::fs::read_to_string(secrets.path().join(name)).unwrap();
+    succeed(ledgerline("certs --hosts etcd.example --out").arg(secrets.path())).await;
+    let (authority, key) = (read("ca.pem"), read("node.key"));
+    succeed(ledgerline("certs --hosts db.example --out").arg(secrets.path())).await;
+    assert!(read("ca.pem") == authority && read("node.key") != key);
+    for host in ["etcd.example", "db.example"] {
+        let mut openssl = Command::new("openssl");
+        openssl.args(["verify", "-CAfile", "ca.pem", "-verify_hostname", host, "node.pem"]);
+        succeed(openssl.current_dir(secrets.path())).await;
+    }
 }
 
 #[tokio::test]
