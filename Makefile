@@ -1,5 +1,6 @@
 DIR ?= data
 LEDGERLINE := target/release/ledgerline
+PROMTOOL := $(shell command -v promtool || echo target/promtool/usr/bin/promtool)
 
 .PHONY: run demo stop build test lint fuzz
 
@@ -18,6 +19,7 @@ build:
 
 test: ## Every test, optimised because many run whole clusters
 	@scripts/setup.sh test
+	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
 
 fuzz: ## Ten minutes of bad bytes at every door

@@ -7,7 +7,7 @@
 #
 # Needs debootstrap and systemd-container. WORK names a folder in which to keep the Debian image,
 # and LINGER the seconds for which to keep the machines after a failure.
-set -Eeuo pipefail
+set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 binary=$(realpath "${1:-$repo/target/release/ledgerline}")
 work=${WORK:-/var/tmp/ledgerline-rehearsal}
@@ -40,7 +40,7 @@ address[desk]=10.0.0.2
 databases=(db-{1,2,3}) storage=(store-{a,b,c}{1,2,3}) etcds=(etcd-{a,b,c})
 
 say() { echo "[${SECONDS}s] $*"; }
-trap 'say "FAILED at line $LINENO"; ((BASH_SUBSHELL)) || sleep "${LINGER:-0}"' ERR
+trap '(($? == 0)) || { say "FAILED: $BASH_COMMAND"; sleep "${LINGER:-0}"; }' EXIT
 
 # on MACHINE COMMAND
 on() {
@@ -58,7 +58,7 @@ within() {
 }
 
 # The guide's first block of commands after the words given.
-guide() { sed -n "/$1/,\$p" "$repo/docs/operations.md" | sed -n '/```sh/,/```$/{/```sh/d;/```$/q;p}'; }
+guide() { sed -n "/$1/,\${/\`\`\`sh/,/\`\`\`\$/{/\`\`\`sh/d;/\`\`\`\$/q;p}}" "$repo/docs/operations.md"; }
 
 boot() {
     local name=$1 root=$run/$1/root
@@ -71,7 +71,7 @@ boot() {
         echo $BASHPID >"$own/cgroup.procs"
         SYSTEMD_NSPAWN_UNIFIED_HIERARCHY=1 exec systemd-nspawn --quiet --boot --directory "$root" --machine "$name" \
             --register=no --keep-unit --console=passive --network-namespace-path "/run/netns/$name"
-    ) 2>>"$run/nspawn.log" &
+    ) &>>"$run/$name/console" &
     within 60 "$name starts" pgrep -P $! -x systemd
     leader[$name]=$(pgrep -P $! -x systemd)
     within 60 "$name boots" on "$name" 'systemctl is-active multi-user.target'
@@ -104,10 +104,11 @@ for name in "${!address[@]}"; do
     ip link add "$name" up master switch type veth peer name eth0 netns "$name"
     ip -n "$name" address add "${address[$name]}/16" dev eth0
     ip -n "$name" link set eth0 up
+    ip -n "$name" link set lo up
     boot "$name"
     home=$run/$name/root
     install "$binary" "$home/usr/local/bin/ledgerline"
-    cp "$repo"/deploy/* "$home/root"
+    cp "$repo"/deploy/*.* "$home/root"
     sed -i 's/^cache_mb.*/cache_mb = 256/' "$home/root/cluster.toml"
 done
 
@@ -122,7 +123,7 @@ for name in "${etcds[@]}"; do
         $(guide 'Start etcd')" >/dev/null
 done
 for name in "${databases[@]}" "${storage[@]}"; do
-    on "$name" "$(guide 'Describe the cluster' | sed "s/store-a1/$name/")"
+    on "$name" "$(guide 'Describe the cluster' | sed "s/store-a1/$name/; s/enable/enable -q/")"
 done
 on desk "$(guide 'Describe the cluster' | sed /systemctl/d)"
 within 120 "the volume is created" shows HEALTHY

@@ -22,14 +22,14 @@ if ! command -v dpkg-query >/dev/null; then
     exit 0
 fi
 
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
 missing=()
 for package in "${packages[@]}"; do
     [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
 done
 if ((${#missing[@]})); then
     echo "Installing with apt-get: ${missing[*]}"
-    as_root=(env DEBIAN_FRONTEND=noninteractive)
-    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
     "${as_root[@]}" apt-get update -qq
     "${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
 fi
@@ -39,8 +39,20 @@ if [[ ${1:-run} == test ]] && ! { cargo fmt --version && cargo clippy --version;
     rustup component add rustfmt clippy
 fi
 
+# Unpacked and not installed, since the package that has promtool would also start a server.
+root=$(cd "$(dirname "$0")/.." && pwd)
+if [[ ${1:-run} == test && ! -x $root/target/promtool/usr/bin/promtool ]] && ! command -v promtool >/dev/null; then
+    echo "Unpacking into target/promtool: promtool"
+    mkdir -p "$root/target/promtool"
+    (
+        cd "$root/target/promtool"
+        download() { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; }
+        download || { "${as_root[@]}" apt-get update -qq && download; }
+        dpkg-deb --extract ./*.deb . && rm ./*.deb
+    )
+fi
+
 # Django, SQLAlchemy and psycopg, at versions that Debian's own are too old for.
-root=$(dirname "$0")/..
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
     echo "Installing with pip, into target/python: $(paste -sd' ' "$wanted")"

@@ -56,12 +56,6 @@ pub fn encode(out: &mut Vec<u8>, value: &Value, order: Order) {
     }
 }
 
-/// Appends a bound that lies between null and every other value: where a range that is open on
-/// that side begins (if nulls come first) or ends.
-pub fn encode_null_boundary(out: &mut Vec<u8>, order: Order) {
-    out.push(if order.nulls_first { NULL_LOW + 1 } else { NULL_HIGH - 1 });
-}
-
 /// Whether [`decode`] gives the value back exactly, so that a row need not repeat the column. It
 /// cannot where equal values differ: `1.0` and `1.00`, `0` and `-0`, `1 day` and `24 hours`.
 pub fn is_exact(ty: &Type) -> bool {

@@ -84,13 +84,6 @@ proptest! {
     }
 
     #[test]
-    fn the_null_boundary_parts_null_from_every_value((_, a, _) in typed_pairs(), order in orders()) {
-        let mut boundary = Vec::new();
-        key::encode_null_boundary(&mut boundary, order);
-        prop_assert_eq!(key_of(&a, order) < boundary, a.is_null() == order.nulls_first);
-    }
-
-    #[test]
     fn key_columns_can_be_skipped_and_exact_ones_read((ty, a, b) in typed_pairs(), order in orders()) {
         let bytes = [key_of(&a, order), key_of(&b, order)].concat();
         let mut input = &bytes[..];

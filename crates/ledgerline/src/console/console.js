@@ -2,7 +2,8 @@
 "use strict";
 
 const POLL_MS = 1000;
-const CHART_SECONDS = 120;
+// A chart is the narrowest of these that holds its samples, so the first minute is readable too.
+const CHART_SECONDS = [30, 60, 120];
 // A zone with more storage nodes than this shows them as dots.
 const MAX_LISTED_NODES = 8;
 
@@ -41,10 +42,11 @@ function drawChart(svg, samples, scale, lines) {
   const { width, height } = svg.getBoundingClientRect();
   const [left, top, bottom] = [52, 8, height - 18];
   const now = samples.at(-1)?.unix ?? 0;
-  const shown = samples.filter((sample) => sample.unix > now - CHART_SECONDS);
+  const span = CHART_SECONDS.find((seconds) => samples[0]?.unix > now - seconds) ?? CHART_SECONDS.at(-1);
+  const shown = samples.filter((sample) => sample.unix > now - span);
   const highest = Math.max(1, ...shown.flatMap((sample) => lines.map(({ key }) => sample[key] ?? 0)));
   const { ticks, share } = scale(highest);
-  const x = (unix) => width - ((now - unix) / CHART_SECONDS) * (width - left);
+  const x = (unix) => width - ((now - unix) / span) * (width - left);
   const y = (value) => bottom - share(value) * (bottom - top);
 
   svg.replaceChildren();
@@ -54,7 +56,7 @@ function drawChart(svg, samples, scale, lines) {
       shape("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, value.toLocaleString("en")),
     );
   }
-  for (const [ago, anchor] of [[CHART_SECONDS, "start"], [CHART_SECONDS / 2, "middle"], [0, "end"]]) {
+  for (const [ago, anchor] of [[span, "start"], [span / 2, "middle"], [0, "end"]]) {
     svg.append(shape("text", { x: x(now - ago), y: height - 2, "text-anchor": anchor }, ago ? `${ago} s ago` : "now"));
   }
   for (const { key, colour } of lines) {

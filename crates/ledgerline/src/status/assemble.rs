@@ -133,7 +133,23 @@ fn events(seen: &[Sighting]) -> Vec<Event> {
     let notable = reports.flat_map(|report| {
         report.events.iter().filter(|event| event.warning || report.db.is_some())
     });
-    latest_events(notable.cloned().collect())
+    // A warning that a whole fleet gives would push all else out, so it is shown once.
+    let mut events = Vec::new();
+    let mut alike = BTreeMap::<&str, (&Event, BTreeSet<&str>)>::new();
+    for event in notable {
+        if !event.warning {
+            events.push(event.clone());
+            continue;
+        }
+        let (latest, nodes) = alike.entry(&event.text).or_insert((event, BTreeSet::new()));
+        *latest = event.max(latest);
+        nodes.insert(&event.node);
+    }
+    events.extend(alike.into_values().map(|(latest, nodes)| match nodes.len() {
+        1 => latest.clone(),
+        many => Event { node: count(many, "node"), ..latest.clone() },
+    }));
+    latest_events(events)
 }
 
 fn latest_events(mut events: Vec<Event>) -> Vec<Event> {

@@ -13,9 +13,11 @@ use ledgerline_protocol::{History, NodeId, View, codec};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
+use tokio_postgres::Client;
 
 use crate::harness::{
-    Cluster, Etcd, PATIENCE, Site, complaint, http, ledgerline, query, run, succeed, until,
+    Cluster, Etcd, Node, PATIENCE, Site, complaint, connect, http, ledgerline, query, run, succeed,
+    until,
 };
 
 /// Trusts the servers of one authority, and presents a certificate from another.
@@ -236,4 +238,55 @@ async fn etcd_is_reached_with_mutual_tls_and_commits_outlast_it() {
     cluster.kill(&[&cluster.until_healthy().await.writer().name]).await;
     load.until_more(1000).await;
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grants_bind_on_replicas_too_and_no_error_quotes_a_row_that_may_not_be_read() {
+    let cluster = Cluster::up("--replicas 1").await;
+    let (admin, status) = (cluster.writer().await, cluster.until_healthy().await);
+    let setup = "CREATE ROLE clerk LOGIN PASSWORD 'pw';
+        CREATE TABLE cards (id int PRIMARY KEY CHECK (id > 0), number text UNIQUE);
+        CREATE TABLE uses (number text REFERENCES cards (number));
+        INSERT INTO cards VALUES (1, 'hidden-1'), (10, 'hidden-2'); INSERT INTO uses VALUES ('hidden-1');
+        GRANT INSERT, UPDATE, DELETE ON cards TO clerk;
+        CREATE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        REVOKE EXECUTE ON FUNCTION fee FROM PUBLIC";
+    query(&admin, setup).await.unwrap();
+    let log_in = async |node: &Node| {
+        let own = format!("ledgerline:{}@", cluster.secret("password"));
+        let dsn = node.dsn.as_ref().unwrap().replace(&own, "clerk:pw@");
+        until("the role is known", async || connect(&dsn).await.ok()).await
+    };
+    let refusal = async |client: &Client, sql: &str| {
+        query(client, sql).await.err().map(|error| error.as_db_error().unwrap().clone())
+    };
+
+    let clerk = log_in(status.writer()).await;
+    for (sql, code) in [
+        ("UPDATE cards SET id = NULL", "23502"),
+        ("UPDATE cards SET id = 0", "23514"),
+        ("UPDATE cards SET id = 2", "23505"),
+        ("DELETE FROM cards", "23503"),
+        ("DELETE FROM cards RETURNING number", "42501"),
+        ("INSERT INTO cards VALUES (1) ON CONFLICT (id) DO NOTHING", "42501"),
+    ] {
+        let error = refusal(&clerk, sql).await.unwrap();
+        assert!(
+            error.code().code() == code && !format!("{error:?}").contains("hidden"),
+            "{error:?}"
+        );
+    }
+
+    let clerk = log_in(status.with_role("replica")[0]).await;
+    for (sql, right) in
+        [("TABLE cards", "SELECT ON cards"), ("SELECT fee()", "EXECUTE ON FUNCTION fee")]
+    {
+        let is_denied =
+            async || refusal(&clerk, sql).await.is_some_and(|it| it.code().code() == "42501");
+        until("it is denied at first", async || is_denied().await.then_some(())).await;
+        query(&admin, &format!("GRANT {right} TO clerk")).await.unwrap();
+        until("the grant arrives", async || query(&clerk, sql).await.ok()).await;
+        query(&admin, &format!("REVOKE {right} FROM clerk")).await.unwrap();
+        until("it is denied again", async || is_denied().await.then_some(())).await;
+    }
 }

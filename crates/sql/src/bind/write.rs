@@ -375,7 +375,10 @@ impl Binder<'_> {
     fn on_conflict(&mut self, clause: &OnConflictClause, table: &Arc<Table>) -> Result<OnConflict> {
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
-            Some(infer) => self.arbiters(infer, table)?,
+            Some(infer) => {
+                self.require(&table.relation, Privileges::SELECT)?;
+                self.arbiters(infer, table)?
+            }
             None if updates => {
                 return Err(error!(
                     SYNTAX_ERROR,

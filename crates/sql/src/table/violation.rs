@@ -3,7 +3,7 @@
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{SqlError, Value, error, wire};
 
-use crate::catalog::{ColumnId, ForeignKey, Index, KeySource, Relation};
+use crate::catalog::{ColumnId, ForeignKey, Index, KeySource, Privileges, Relation};
 use crate::{Command, Context};
 
 /// PostgreSQL cuts each value of a failing row to this many bytes.
@@ -13,11 +13,20 @@ fn about(cx: &Context, table: &Relation, error: SqlError) -> SqlError {
     error.with_table(cx.catalog.schema_name(table.schema), &table.name)
 }
 
+/// An error's detail quotes values of a row, which a role that may only write must not learn.
+fn may_read(cx: &Context, table: &Relation) -> bool {
+    cx.catalog.privileges(cx.path.role, table).contains(Privileges::SELECT)
+}
+
 fn shown(cx: &Context, value: &Value) -> String {
     if value.is_null() { "null".into() } else { wire::to_text(&cx.env, value) }
 }
 
-fn failing_row(cx: &Context, table: &Relation, row: &[Value]) -> String {
+fn with_failing_row(cx: &Context, table: &Relation, row: &[Value], error: SqlError) -> SqlError {
+    let error = about(cx, table, error);
+    if !may_read(cx, table) {
+        return error;
+    }
     let values = table.live_columns().map(|(id, _)| {
         let text = shown(cx, &row[id]);
         match (0..=SHOWN_BYTES).rev().find(|&at| text.is_char_boundary(at)) {
@@ -25,7 +34,7 @@ fn failing_row(cx: &Context, table: &Relation, row: &[Value]) -> String {
             _ => text,
         }
     });
-    format!("Failing row contains ({}).", values.collect::<Vec<_>>().join(", "))
+    error.with_detail(format!("Failing row contains ({}).", values.collect::<Vec<_>>().join(", ")))
 }
 
 fn key_text(cx: &Context, names: impl Iterator<Item = String>, values: &[Value]) -> String {
@@ -42,6 +51,9 @@ fn index_key(cx: &Context, table: &Relation, index: &Index, values: &[Value]) ->
 }
 
 fn column_key(cx: &Context, table: &Relation, columns: &[ColumnId], values: &[Value]) -> String {
+    if !may_read(cx, table) {
+        return "Key".to_owned();
+    }
     key_text(cx, columns.iter().map(|&id| table.columns[id].name.clone()), values)
 }
 
@@ -52,7 +64,7 @@ pub fn not_null(cx: &Context, table: &Relation, column: ColumnId, row: &[Value])
         NOT_NULL_VIOLATION,
         "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
     );
-    about(cx, table, error).with_column(column).with_detail(failing_row(cx, table, row))
+    with_failing_row(cx, table, row, error).with_column(column)
 }
 
 #[cold]
@@ -61,7 +73,7 @@ pub fn check(cx: &Context, table: &Relation, name: &str, row: &[Value]) -> SqlEr
         CHECK_VIOLATION,
         "new row for relation \"{}\" violates check constraint \"{name}\"", table.name
     );
-    about(cx, table, error).with_constraint(name).with_detail(failing_row(cx, table, row))
+    with_failing_row(cx, table, row, error).with_constraint(name)
 }
 
 #[cold]
@@ -70,6 +82,7 @@ pub fn duplicate(cx: &Context, table: &Relation, name: &str, key: &[Value]) -> S
         error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
     let mut error = about(cx, table, error).with_constraint(name);
     error.detail = (table.indexes().find(|index| index.name == name))
+        .filter(|_| may_read(cx, table))
         .map(|index| format!("{} already exists.", index_key(cx, table, index, key)));
     error
 }

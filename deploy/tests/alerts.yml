@@ -1,0 +1,82 @@
+# `promtool test rules`: which alerts fire in each situation of the runbook, and that no others do.
+# scripts/rehearse.sh asks the same of a live cluster.
+rule_files: [../alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a failover of ten seconds wakes nobody
+    interval: 5s
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "1x10 stale" }
+      - { series: 'ledgerline_writable{instance="db-2"}', values: "0x12 1x20" }
+      - { series: 'ledgerline_lag_seconds{instance="db-3"}', values: "0x10 5 10 0x20" }
+    promql_expr_test:
+      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[3m])', eval_time: 150s, exp_samples: [] }
+
+  - name: a writer that waits for copies is not reported as missing
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "0x3" }
+      - { series: 'ledgerline_recovering{instance="db-1"}', values: "0x3" }
+      - { series: 'ledgerline_blocked_groups{instance="db-1"}', values: "267x3" }
+    promql_expr_test:
+      - &firing
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="CommitsStalled"}', value: 1 }]
+
+  - name: a recovery that waits for copies is not reported as stalled commits
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "0x3" }
+      - { series: 'ledgerline_recovering{instance="db-1"}', values: "1x3" }
+      - { series: 'ledgerline_blocked_groups{instance="db-1"}', values: "400x3" }
+      - { series: 'ledgerline_lag_seconds{instance="db-2"}', values: "60x3" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="RecoveryWaiting"}', value: 1 }] }
+
+  - name: with no database node there are no metrics, and still an alert
+    interval: 1m
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="RecoveryWaiting"}', value: 1 }] }
+
+  - name: a lost zone is two alerts, however many nodes it has
+    interval: 1m
+    input_series:
+      - &writable { series: 'ledgerline_writable{instance="db-1"}', values: "1x200" }
+      - { series: 'ledgerline_groups{instance="db-1",copies="4"}', values: "400x3" }
+      - { series: 'up{job="ledgerline",zone="c",instance="store-c1"}', values: "0x3" }
+      - { series: 'up{job="ledgerline",zone="c",instance="store-c2"}', values: "0x3" }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples: [{ labels: '{alertname="ZoneLost"}', value: 1 }, { labels: '{alertname="NodeDown"}', value: 1 }]
+
+  - name: a disk is reported when it is full, or has been filling for an hour
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_storage_disk_full{instance="full"}', values: "1x200" }
+      - { series: 'ledgerline_disk_free_bytes{instance="filling"}', values: "2000-10x200" }
+      - { series: 'ledgerline_disk_free_bytes{instance="new"}', values: "2000 1000x200" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
+      - { <<: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 2 }] }
+
+  - name: a replica that is behind a working writer, or has never reached it
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_lag_seconds{instance="db-2"}', values: "2x3" }
+      - { series: 'ledgerline_lag_seconds{instance="db-3"}', values: "Inf Inf Inf" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="ReplicaRefusing"}', value: 2 }] }
+
+  - name: the metadata store is missed once no node reaches it
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_metadata_reachable{instance="db-1"}', values: "0x9" }
+      - { series: 'ledgerline_metadata_reachable{instance="db-2"}', values: "1x3 0x6" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
