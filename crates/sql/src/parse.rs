@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ledgerline_value::{Result, SqlError, state};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Node, ParseResult};
+use pg_query::protobuf::{Node, ParseResult, Token};
 use prost::Message;
 
 /// Every pass over a parse tree recurses, down to its `Drop`. A level of SQL nesting is two or
@@ -42,6 +42,7 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 
 pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
     check_tokens(sql)?;
+    check_numbers(sql)?;
     let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
     let tree = stacker::maybe_grow(stack, MOST_STACK, || raw_parse(sql, mode))?;
     let statements = tree.stmts.into_iter().filter_map(|raw| {
@@ -63,6 +64,26 @@ fn check_tokens(sql: &str) -> Result<()> {
     {
         return Err(SqlError::new(state::PROGRAM_LIMIT_EXCEEDED, "the query string is too long")
             .with_hint("Split it, pass long values as parameters, or use COPY."));
+    }
+    Ok(())
+}
+
+/// The parser is a later version's, which also reads `0x10` and `1_000`.
+fn check_numbers(sql: &str) -> Result<()> {
+    let is_newer = |pair: &[u8]| {
+        matches!(pair, [b'0'..=b'9', b'_'] | [b'0', b'x' | b'X' | b'o' | b'O' | b'b' | b'B'])
+    };
+    if !sql.as_bytes().windows(2).any(is_newer) {
+        return Ok(());
+    }
+    for token in pg_query::scan_tokens(sql).unwrap_or_default() {
+        let text = sql.get(token.start as usize..token.end as usize).unwrap_or_default();
+        if matches!(token.token(), Token::Iconst | Token::Fconst)
+            && text.as_bytes().windows(2).any(is_newer)
+        {
+            let message = format!("trailing junk after numeric literal at or near \"{text}\"");
+            return Err(SqlError::new(state::SYNTAX_ERROR, message).at(token.start));
+        }
     }
     Ok(())
 }

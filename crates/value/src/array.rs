@@ -177,6 +177,31 @@ impl Array {
         Ok(())
     }
 
+    /// `a[i:j] := source`, with `None` for a bound that is left out.
+    pub fn set_slice(&mut self, bounds: [Option<i64>; 2], source: &Array) -> Result<()> {
+        let (from, to) = match (&self.dimensions[..], bounds) {
+            ([], [Some(from), Some(to)]) => (from, to),
+            ([], _) => {
+                bail!(ARRAY_SUBSCRIPT_ERROR, "array slice subscript must provide both boundaries")
+            }
+            ([only], [from, to]) => {
+                (from.unwrap_or(only.lower.into()), to.unwrap_or(only.upper().into()))
+            }
+            _ => return Err(SqlError::unsupported("assigning to a slice of several dimensions")),
+        };
+        if from > to {
+            bail!(ARRAY_SUBSCRIPT_ERROR, "upper bound cannot be less than lower bound");
+        }
+        let Some(items) = source.items.get(..=(to - from) as usize) else {
+            bail!(ARRAY_SUBSCRIPT_ERROR, "source array too small");
+        };
+        self.set(&[from], Value::Null)?;
+        self.set(&[to], Value::Null)?;
+        let start = (from - i64::from(self.dimensions[0].lower)) as usize;
+        self.items[start..][..items.len()].clone_from_slice(items);
+        Extent::of(&self.items).map(drop)
+    }
+
     /// Items decide first, then the shape.
     pub(crate) fn cmp(&self, other: &Array) -> Ordering {
         self.items.cmp(&other.items).then_with(|| self.shape().cmp(other.shape()))

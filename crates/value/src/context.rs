@@ -19,6 +19,8 @@ pub trait ObjectNames: Send + Sync {
 #[derive(Clone)]
 pub struct Context {
     pub time_zone: TimeZone,
+    /// `IntervalStyle = iso_8601`.
+    pub iso_intervals: bool,
     pub transaction_time: i64,
     pub statement_time: i64,
     /// The present, for `clock_timestamp()`.
@@ -38,6 +40,7 @@ impl Context {
         let now = crate::datetime::now();
         Context {
             time_zone: TimeZone::UTC,
+            iso_intervals: false,
             transaction_time: now,
             statement_time: now,
             clock: crate::datetime::now,

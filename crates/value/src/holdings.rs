@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use crate::{MAX_VALUE_BYTES, Result, Value, error};
 
 /// A statement has too few expressions for smaller values to matter.
-const LARGE_BYTES: usize = 1 << 10;
+pub const LARGE_BYTES: usize = 1 << 10;
 /// What remains is counted each time that this much more has been made.
 const RECOUNT_BYTES: usize = 1 << 20;
 const SESSION_BYTES: usize = 3 * MAX_VALUE_BYTES + (32 << 20);

@@ -29,6 +29,7 @@ pub use cast::{Cast, Coercion};
 pub use context::{Context, ObjectNames, TimeZone};
 pub use datetime::Interval;
 pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use holdings::LARGE_BYTES;
 pub use json::Jsonb;
 pub use numeric::Numeric;
 pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_operator};

@@ -142,12 +142,13 @@ impl Transaction {
         Ok(())
     }
 
-    /// The value that a locked row has for this transaction.
+    /// The value that a locked row has for this transaction. `found_in` is where the caller looks.
     pub(super) async fn check_unchanged(
         &mut self,
         row: RowKey<'_>,
         mode: RowLock,
         newest: Newest,
+        found_in: Option<&Snapshot>,
     ) -> Result<Option<Blob>> {
         let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
         let (written, snapshot) = (fixed.was_written(row, newest.source), fixed.snapshot.clone());
@@ -158,6 +159,11 @@ impl Transaction {
         }
         if written == Some(false) {
             return Ok(newest.value);
+        }
+        if let Some(found_in) = found_in.filter(|_| only_the_key) {
+            let old = self.read_committed(found_in, row).await?;
+            let is_another = old.is_some() && self.was_replaced(Some(found_in), row, &newest)?;
+            return if is_another { Err(Error::ConcurrentUpdate) } else { Ok(old) };
         }
         let old = self.read_committed(&snapshot, row).await?;
         // Once the commits are forgotten, an equal value may have been changed and changed back.

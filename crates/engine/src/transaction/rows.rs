@@ -96,7 +96,7 @@ impl Transaction {
         }
         let newest = self.read_newest(row, true).await?;
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
-            true => Box::pin(self.check_unchanged(row, mode, newest)).await?,
+            true => Box::pin(self.check_unchanged(row, mode, newest, snapshot)).await?,
             false if self.was_replaced(snapshot, row, &newest)? => None,
             false => newest.value,
         };
@@ -164,7 +164,7 @@ impl Transaction {
     }
 
     #[inline]
-    fn was_replaced(
+    pub(super) fn was_replaced(
         &self,
         snapshot: Option<&Snapshot>,
         row: RowKey<'_>,

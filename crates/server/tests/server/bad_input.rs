@@ -206,12 +206,15 @@ async fn a_statement_that_holds_many_large_values_fails_alone() {
          $$ DECLARE kept text := {large}; BEGIN RETURN deep(g + 1) + length(kept); END $$"
     ))
     .await;
+    raw.query("CREATE TABLE stored AS SELECT repeat('x', 20000000) t").await;
+    let read = ["(SELECT t FROM stored)"; 400].join(", ");
     let gathered = ["(SELECT string_agg(t, t) FROM large)"; 400].join(", ");
     for text in [
         format!("SELECT {many} FROM generate_series(1, 2) g"),
         format!("SELECT ARRAY[{many}] FROM generate_series(1, 2) g"),
         format!("WITH large AS (SELECT {large} t FROM generate_series(1, 1) g) SELECT {gathered}"),
         "SELECT deep(1)".into(),
+        format!("SELECT {read}"),
     ] {
         let replies = raw.query(&text).await;
         assert!(replies.ends_with("ERROR 53200, ready I"), "{replies}");

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Value, Volatility, bail,
-    builtin, error, resolve_function,
+    Body, Builtin, Coercion, Field, NO_TYPMOD, Result, Signature, SqlError, Type, Value,
+    Volatility, bail, builtin, error, resolve_function,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FuncCall, Node};
 
 use super::operator::applied;
+use super::scope::field_of;
 use super::{Binder, Place, each, malformed, strings};
 use crate::catalog::{self, Privileges};
 use crate::expr::{AggregateCall, Expr, Kind};
@@ -59,6 +60,19 @@ fn enum_labels(name: &str, args: &[Expr]) -> Result<Option<Expr>> {
         ("enum_range", 2) => return Err(SqlError::unsupported("enum_range between two labels")),
         _ => return Ok(None),
     }))
+}
+
+/// The last argument of a built-in that makes rows of a given type, since it sees only values.
+fn shape_of(function: &str, ty: &Type) -> Result<Expr> {
+    match ty {
+        Type::Composite(row) => {
+            let typmod = |at| row.typmods.get(at).copied().unwrap_or(NO_TYPMOD).into();
+            let typmods = (0..row.fields.len()).map(typmod).collect();
+            Ok(Expr::constant(Value::record(row.fields.clone(), typmods), Type::Record))
+        }
+        Type::Record => Err(SqlError::unsupported(format!("{function} of an unnamed row type"))),
+        _ => Ok(Expr::null(Type::Record)),
+    }
 }
 
 fn row_type(columns: &Arc<[Field]>, declared: Type) -> Type {
@@ -225,6 +239,11 @@ impl Binder<'_> {
                 *arg = self.coerce(arg.clone(), &text, Coercion::Explicit)?;
             }
         }
+        if name.contains("_populate_record")
+            && matches!(candidates[chosen.target].0, Some(Callee::Builtin(_)))
+        {
+            args.push(shape_of(name, &chosen.returns)?);
+        }
         let call = match candidates[chosen.target].0.take().ok_or_else(malformed)? {
             Callee::Builtin(function) if function.refused => {
                 return Err(SqlError::unsupported(format!("{name} with these arguments")));
@@ -254,30 +273,43 @@ impl Binder<'_> {
         mut args: Vec<Expr>,
         names: &[&str],
     ) -> Result<Vec<Expr>> {
-        const INTERVAL_PARTS: [&str; 7] =
-            ["years", "months", "weeks", "days", "hours", "mins", "secs"];
-        if name != "make_interval" || args.len() > INTERVAL_PARTS.len() {
-            return Err(SqlError::unsupported(format!("naming the arguments of {name}")));
-        }
+        let parameters = match name {
+            "make_interval" => "years months weeks days hours mins secs",
+            "make_date" => "year month day",
+            "make_time" => "hour min sec",
+            "make_timestamp" => "year month mday hour min sec",
+            "make_timestamptz" => "year month mday hour min sec timezone",
+            "jsonb_set" => "jsonb_in path replacement create_if_missing",
+            "jsonb_insert" => "jsonb_in path replacement insert_after",
+            _ => return Err(SqlError::unsupported(format!("naming the arguments of {name}"))),
+        };
+        let unknown =
+            || error!(UNDEFINED_FUNCTION, "function {name} does not take these arguments");
         let named = args.split_off(args.len() - names.len());
-        let given = args.len();
-        args.resize(INTERVAL_PARTS.len(), Expr::constant(0, Type::Int4));
+        let mut placed: Vec<_> = args.into_iter().map(Some).collect();
         for (name, value) in names.iter().zip(named) {
-            let at = INTERVAL_PARTS.iter().position(|part| part == name).filter(|at| *at >= given);
-            args[at.ok_or_else(|| {
-                error!(UNDEFINED_FUNCTION, "make_interval has no such argument as {name}")
-            })?] = value;
+            let at = parameters.split(' ').position(|known| known == *name).ok_or_else(unknown)?;
+            placed.resize(placed.len().max(at + 1), None);
+            if placed[at].replace(value).is_some() {
+                return Err(unknown());
+            }
         }
-        Ok(args)
+        let default = || (name == "make_interval").then(|| Expr::constant(0, Type::Int4));
+        placed.into_iter().map(|arg| arg.or_else(default).ok_or_else(unknown)).collect()
     }
 
-    /// `date(x)` and the like, where no function has that name.
+    /// `date(x)` and the like, or a row's `column(row)`, where no function has that name.
     fn cast_by_name(
         &mut self,
         schema: &str,
         name: &str,
         mut args: Vec<Expr>,
     ) -> Result<Option<Expr>> {
+        if let ([row], "") = (&args[..], schema)
+            && let Some(field) = field_of(row, name)
+        {
+            return Ok(Some(field));
+        }
         match (args.pop(), self.cx.catalog.find_type(&self.path, schema, name)?) {
             (Some(arg), Some(ty)) if args.is_empty() && !matches!(ty, Type::Composite(_)) => {
                 self.try_coerce(arg, &ty, Coercion::Explicit)

@@ -309,11 +309,18 @@ impl Binder<'_> {
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "array subscript must have type integer"))
     }
 
+    pub(super) fn json_subscript(&mut self, node: &Node) -> Result<Expr> {
+        let subscript = self.expr(node)?;
+        let ty = if subscript.ty.is_integer() { Type::Int4 } else { Type::Text };
+        (self.try_coerce(subscript, &ty, Coercion::Implicit)?)
+            .ok_or_else(|| error!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"))
+    }
+
     fn subscript(&mut self, mut value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
         let is_slice = subscripts.iter().any(|indices| indices.is_slice);
         if value.ty == Type::Jsonb && !is_slice {
             for indices in subscripts {
-                let key = self.operand(&indices.uidx)?;
+                let key = self.json_subscript(required(&indices.uidx)?)?;
                 let path = self.coerce(key, &Type::Text, Coercion::Assignment)?;
                 value = self.operator(
                     "#>",

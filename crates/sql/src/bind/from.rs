@@ -83,8 +83,10 @@ impl Binder<'_> {
                 (query, item, &name.alias)
             }
             NodeEnum::RangeSubselect(sub) => {
-                let lock =
-                    self.lock_request(sub.alias.as_ref().map_or("", |alias| &alias.aliasname));
+                let Some(alias) = &sub.alias else {
+                    bail!(SYNTAX_ERROR, "subquery in FROM must have an alias");
+                };
+                let lock = self.lock_request(&alias.aliasname);
                 let bind = |binder: &mut Self| binder.select_node(required(&sub.subquery)?, lock);
                 let query =
                     if sub.lateral { bind(self)? } else { self.seeing(&mut Vec::new(), bind)? };

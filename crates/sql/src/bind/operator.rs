@@ -68,7 +68,10 @@ impl Binder<'_> {
 
     pub(super) fn operation(&mut self, operation: &AExpr) -> Result<Expr> {
         use AExprKind::*;
-        let name = strings(&operation.name).pop().ok_or_else(malformed)?;
+        let name = match strings(&operation.name)[..] {
+            [name] | ["pg_catalog", name] => name,
+            _ => return Err(SqlError::unsupported("an operator outside pg_catalog")),
+        };
         let Some(left) = &operation.lexpr else {
             let operand = self.operand(&operation.rexpr)?;
             return self.operator(name, vec![operand]);

@@ -1,6 +1,6 @@
 //! What names mean at a point in a query.
 
-use ledgerline_value::{Field, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Field, Result, SqlError, Type, bail, builtin, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnRef, WindowDef};
 
@@ -261,7 +261,15 @@ impl Binder<'_> {
         let Some(table) = qualifier.last() else {
             return error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         };
-        if self.find_item(qualifier).is_some() {
+        if let Some(item) = self.find_item(qualifier) {
+            let row = [item.whole_row().ty];
+            let mut routines =
+                self.cx.catalog.find_functions(&self.path, "", name).into_iter().flatten();
+            if name.contains("json") && builtin::function(name, &row).is_ok()
+                || routines.any(|it| it.input_types() == row)
+            {
+                return SqlError::unsupported("calling a function as if it were a column");
+            }
             return error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist");
         }
         match self.find_variable(qualifier).map(|variable| variable.ty) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{LockMode, TreeId};
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     InferClause, InsertStmt, Node, OnConflictAction, OnConflictClause, OverridingKind, RangeVar,
@@ -251,29 +251,37 @@ impl Binder<'_> {
         Ok(values)
     }
 
+    /// The column's new value after `column[…] = value`.
     fn set_element(
         &mut self,
-        array: Expr,
+        whole: Expr,
         column: &Column,
         path: &[Node],
         value: Option<Expr>,
     ) -> Result<Expr> {
-        let subscripts: Vec<_> =
-            each!(path, AIndices).filter(|indices| !indices.is_slice).collect();
-        let (Some(element), Some(value), true) =
-            (column.ty.element(), value, subscripts.len() == path.len())
-        else {
-            return Err(SqlError::unsupported(
-                "assigning to anything but a column or an array's element",
-            ));
+        let subscripts: Vec<_> = each!(path, AIndices).collect();
+        let (Some(value), true) = (value, subscripts.len() == path.len()) else {
+            return Err(SqlError::unsupported("assigning to a field, or DEFAULT to an element"));
         };
-        let value =
-            self.assign(value, &Column::new(&column.name, element.clone(), column.typmod))?;
-        let mut args = vec![array, value];
-        for indices in subscripts {
-            args.push(self.array_subscript(required(&indices.uidx)?)?);
+        let is_slice = subscripts.iter().any(|indices| indices.is_slice);
+        let (kind, ty) = match (column.ty.element(), &subscripts[..]) {
+            (None, _) if column.ty == Type::Jsonb && !is_slice => (Kind::SetJsonPath, &column.ty),
+            (None, _) => {
+                bail!(DATATYPE_MISMATCH, "cannot subscript type {} in this way", column.ty)
+            }
+            (Some(element), _) if !is_slice => (Kind::SetElement, element),
+            (_, [only]) => (Kind::SetSlice(only.lidx.is_some(), only.uidx.is_some()), &column.ty),
+            _ => return Err(SqlError::unsupported("assigning to a slice of several dimensions")),
+        };
+        let value = self.assign(value, &Column::new(&column.name, ty.clone(), column.typmod))?;
+        let mut args = vec![whole, value];
+        for node in subscripts.iter().flat_map(|indices| indices.lidx.iter().chain(&indices.uidx)) {
+            args.push(match kind {
+                Kind::SetJsonPath => self.json_subscript(node)?,
+                _ => self.array_subscript(node)?,
+            });
         }
-        Ok(Expr::new(Kind::SetElement, args, column.ty.clone()))
+        Ok(Expr::new(kind, args, column.ty.clone()))
     }
 
     fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<Action> {

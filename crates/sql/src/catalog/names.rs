@@ -104,7 +104,7 @@ impl Namer {
     fn parse_function(&self, name: &str, types: Option<&str>) -> Result<Oid> {
         let (schema, last) = schema_and_name(name)?;
         let mut found = self.catalog.find_functions(&self.path, &schema, &last)?;
-        if let Some(types) = types {
+        if let Some(types) = types.filter(|_| !found.is_empty()) {
             let types = types.split(',').filter(|text| !text.trim().is_empty());
             let types = types.map(|text| self.parse_type(text)).collect::<Result<Vec<_>>>()?;
             found.retain(|function| function.input_types() == types);

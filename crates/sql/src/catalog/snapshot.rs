@@ -211,8 +211,8 @@ impl Catalog {
         name: &str,
     ) -> Result<&Arc<Relation>> {
         let Some(oid) = self.find_class(path, schema, name)? else {
-            let is_system = schema == "information_schema"
-                || matches!(schema, "" | "pg_catalog") && name.starts_with("pg_stat");
+            let is_system = matches!(schema, "information_schema" | "pg_catalog")
+                || schema.is_empty() && name.starts_with("pg_");
             if is_system {
                 bail!(FEATURE_NOT_SUPPORTED, "the system view \"{name}\" is not supported");
             }

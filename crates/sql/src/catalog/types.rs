@@ -12,9 +12,13 @@ use super::{
 };
 
 /// Types that PostgreSQL has and we do not, so that naming one is 0A000 and not "does not exist".
-const REFUSED_TYPES: &str = "bit box cid cidr circle datemultirange daterange inet int4multirange \
-    int4range int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange \
-    numrange path pg_lsn pg_snapshot point polygon refcursor regconfig tid timetz tsmultirange \
+const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
+    anycompatiblerange anymultirange anyrange bit box cid cidr circle cstring datemultirange \
+    daterange event_trigger fdw_handler gtsvector index_am_handler inet int4multirange int4range \
+    int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
+    nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
+    pg_dependencies pg_lsn pg_mcv_list pg_ndistinct pg_snapshot point polygon refcursor \
+    regcollation regconfig regdictionary table_am_handler tid timetz tsm_handler tsmultirange \
     tsquery tsrange tstzmultirange tstzrange tsvector txid_snapshot varbit xid8 xml";
 
 pub(super) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {

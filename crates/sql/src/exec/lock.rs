@@ -58,7 +58,7 @@ impl<'p> Locking<'p> {
             target.layout.decode(key, &value, &mut self.newest)?;
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &self.newest[column]) {
-                    row[at] = self.newest[column].clone();
+                    row[at] = run.cx.env.holdings.admit(self.newest[column].clone())?;
                     changed = true;
                 }
             }

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use ledgerline_engine::{Cursor, Direction};
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Result, Value, error};
+use ledgerline_value::{LARGE_BYTES, Result, Value, error};
 
 use super::{BATCH_ROWS, Operator, Run};
 use crate::plan::{KeyBound, KeyRange, KeyTerm, Scan};
@@ -119,6 +119,7 @@ impl Scan {
     ) -> Result<()> {
         if !self.decoder.reads_index() {
             self.decoder.row(key, value, out)?;
+            hold_last(run, value, out)?;
         } else {
             let row_key = self.decoder.entry(key, value, out)?;
             if self.decoder.needs_value() {
@@ -128,6 +129,7 @@ impl Scan {
                     error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
                 })?;
                 self.decoder.row(row_key, &value, out)?;
+                hold_last(run, &value, out)?;
             } else {
                 self.decoder.row(row_key, &[], out)?;
             }
@@ -151,6 +153,15 @@ impl Scan {
             None => Ok(()),
         }
     }
+}
+
+/// Counts the values that were just decoded from a large row against the session's memory.
+#[inline]
+fn hold_last(run: &Run<'_>, stored: &[u8], out: &Rows) -> Result<()> {
+    if stored.len() < LARGE_BYTES {
+        return Ok(());
+    }
+    out.last().iter().try_for_each(|value| run.cx.env.holdings.admit(value.clone()).map(drop))
 }
 
 /// Runs a scan that [`Scan::is_one_key`], with no operator. `key` is a buffer.
@@ -218,6 +229,7 @@ impl Operator for Scanning<'_> {
                         && let Some((key, value)) = cursor.try_next()
                     {
                         scan.decoder.row(key, value, out)?;
+                        hold_last(run, value, out)?;
                         scan.filter_last(run, out)?;
                         continue;
                     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    self as value, Array, Body, Builtin, Comparison, Result, SqlError, Value, apply_typmod, bail,
+    self as value, Array, Body, Builtin, Comparison, Jsonb, Result, SqlError, Value, apply_typmod,
+    bail,
 };
 use smallvec::SmallVec;
 
@@ -209,9 +210,29 @@ impl Expr {
                 array.set(&subscripts, args[1].clone())?;
                 Value::Array(Arc::new(array))
             }
+            Kind::SetSlice(low, high) => {
+                let Some(bounds) = integers(&args[2..]) else {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+                };
+                let Some(source) = args[1].as_array() else { return Ok(args[0].clone()) };
+                let mut array = args[0].as_array().cloned().unwrap_or_default();
+                array.set_slice(
+                    [low.then(|| bounds[0]), high.then(|| bounds[bounds.len() - 1])],
+                    source,
+                )?;
+                array.into()
+            }
+            Kind::SetJsonPath => set_json_path(&args[0], &args[2..], &args[1])?,
             _ => return Err(unplanned()),
         })
     }
+}
+
+/// `json[a][b] = value`.
+pub fn set_json_path(json: &Value, path: &[Value], value: &Value) -> Result<Value> {
+    let json = if let Value::Jsonb(json) = json { Some(&**json) } else { None };
+    let value = if let Value::Jsonb(value) = value { Jsonb::clone(value) } else { Jsonb::Null };
+    Jsonb::with_subscript(json, path, value).map(Value::from)
 }
 
 fn unplanned() -> SqlError {

@@ -7,7 +7,7 @@ mod eval;
 use std::sync::Arc;
 
 pub use columns::{ColId, ColumnSet};
-pub use eval::{Scope, call_scalar, compare_rows};
+pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
 use ledgerline_value::key::Order;
 use ledgerline_value::{
     Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
@@ -86,7 +86,10 @@ pub enum Kind {
     Slice(Vec<(bool, bool)>),
     /// `[array, value, subscript…]`.
     SetElement,
-
+    /// `[array, source, bound…]`, with whether the lower and the upper bound are given.
+    SetSlice(bool, bool),
+    /// `[jsonb, value, subscript…]`.
+    SetJsonPath,
     Routine(Arc<catalog::Function>),
     System(&'static system::Function),
     /// The operands that it is compared with, then a value for each of [`Subquery::params`].
@@ -298,6 +301,7 @@ impl PartialEq for Expr {
             (Cast(_), Cast(_)) | (Array, Array) => same_type,
             (Fit { explicit: a }, Fit { explicit: b }) => a == b && same_type,
             (Slice(a), Slice(b)) => a == b,
+            (SetSlice(a, x), SetSlice(b, y)) => (a, x) == (b, y),
             (Routine(a), Routine(b)) => a.oid == b.oid,
             (System(a), System(b)) => std::ptr::eq(*a, *b),
             (Subquery(a), Subquery(b)) => a.id == b.id,

@@ -271,7 +271,11 @@ impl<'p> Explain<'p> {
             Kind::Array => format!("ARRAY[{}]", args.join(", ")),
             Kind::Row(_) => call("ROW"),
             Kind::Field(at) => format!("({}).f{}", args[0], at + 1),
-            Kind::Element | Kind::Slice(_) | Kind::SetElement => {
+            Kind::Element
+            | Kind::Slice(_)
+            | Kind::SetElement
+            | Kind::SetSlice(..)
+            | Kind::SetJsonPath => {
                 format!("{}[{}]", args[0], args[1..].join(", "))
             }
             Kind::Operand

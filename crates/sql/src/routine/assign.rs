@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail,
-    error, wire,
+    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, wire,
 };
 
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
+use crate::expr::set_json_path;
 use crate::{Context, ResultColumn};
 
 /// An assignment cast if there is one, and otherwise by way of text.
@@ -89,10 +89,8 @@ impl Frame<'_> {
         from: &Type,
     ) -> Result<()> {
         let variable = &self.routine.program.namespace.variables[target.slot];
-        let subscripts = target.subscripts.iter().map(|&slot| self.values[slot].as_int());
-        let Some(subscripts) = subscripts.collect::<Option<Vec<_>>>() else {
-            bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
-        };
+        let subscripts: Vec<_> =
+            target.subscripts.iter().map(|&slot| self.values[slot].clone()).collect();
         let (mut place, mut ty, mut typmod) =
             (&mut self.values[target.slot], &variable.ty, variable.typmod);
         if let Some(name) = &target.field {
@@ -116,15 +114,20 @@ impl Frame<'_> {
             *place = convert(cx, value, from, ty)?;
             return Ok(());
         }
-        let element = ty.element().ok_or_else(|| match ty {
-            Type::Jsonb => {
-                error!(FEATURE_NOT_SUPPORTED, "assignment to a subscript of jsonb is not supported")
-            }
-            _ => error!(
+        if *ty == Type::Jsonb {
+            *place = set_json_path(place, &subscripts, &convert(cx, value, from, ty)?)?;
+            return Ok(());
+        }
+        let Some(element) = ty.element() else {
+            bail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {ty} because it does not support subscripting"
-            ),
-        })?;
+            );
+        };
+        let subscripts = subscripts.iter().map(Value::as_int).collect::<Option<Vec<_>>>();
+        let Some(subscripts) = subscripts else {
+            bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
+        };
         let value = apply_typmod(convert(cx, value, from, element)?, element, typmod, false)?;
         match place {
             Value::Array(array) => Arc::make_mut(array).set(&subscripts, value),

@@ -180,6 +180,7 @@ impl Context {
         let session = &mut self.session;
         session.applied_settings = session.settings.version();
         self.env.time_zone = session.settings.time_zone.clone();
+        self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
         let application = session.settings.get("application_name").unwrap_or_default();
         application.clone_into(&mut session.backend.activity.lock().application);

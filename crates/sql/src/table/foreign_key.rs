@@ -15,7 +15,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value, bail};
 use rustc_hash::FxHashMap;
 
-use super::violation;
+use super::{lock_newest, violation};
 use crate::catalog::{ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
 use crate::statement::{Plan, compile_trusted, execute_on_latest};
 use crate::{Context, EngineResult, parse};
@@ -102,7 +102,8 @@ pub fn reference(
     }
 }
 
-/// Locks a new child row's parent. If there is none yet, the statement may still make one.
+/// Locks a new child row's parent, if it is there and free. If not, the check is left to the
+/// statement's end, where PostgreSQL makes it.
 pub async fn find_parent(
     cx: &mut Context,
     child: &Relation,
@@ -111,7 +112,7 @@ pub async fn find_parent(
 ) -> Result<Option<Obligation>> {
     let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
     let waits = cx.exec.foreign_keys.defers(key);
-    if !waits && lock_parent(cx, child, key, &values, true).await? {
+    if !waits && lock_parent(cx, child, key, &values, true, Wait::No).await? {
         return Ok(None);
     }
     let cause = Cause::ChildWritten;
@@ -143,16 +144,22 @@ pub fn locate_parent(
     Ok((index.tree, bytes))
 }
 
+/// Only a parent that the transaction can see counts: one that is being inserted is not waited for.
 async fn lock_parent(
     cx: &mut Context,
     child: &Relation,
     key: &ForeignKey,
     values: &[Value],
     in_child_types: bool,
+    wait: Wait,
 ) -> Result<bool> {
     let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
     let (tree, bytes) = locate_parent(cx, [child, parent], key, values, in_child_types)?;
-    Ok(cx.txn.lock_row(tree, &bytes, RowLock::KeyShare, Wait::Block).await.sql()?.is_some())
+    let (snapshot, mut place) = (cx.txn.statement().sql()?, bytes.clone());
+    match lock_newest(cx, &snapshot, tree, &mut place, RowLock::KeyShare, wait).await {
+        Err(ledgerline_engine::Error::LockNotAvailable) => Ok(false),
+        locked => Ok(locked.sql()?.is_some() && place == bytes),
+    }
 }
 
 /// Meets an obligation, or if `may_defer` and its constraint is deferred, keeps it for the commit.
@@ -208,7 +215,7 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
     }
 
     if action != ReferentialAction::Restrict
-        && lock_parent(cx, &child, key, values, from_child).await?
+        && lock_parent(cx, &child, key, values, from_child, Wait::Block).await?
     {
         return Ok(());
     }

@@ -253,6 +253,16 @@ impl Target {
             if was == is && old_entry == new_entry && !moved {
                 continue;
             }
+            // The entry only points elsewhere. A child that waits for it must not find it deleted.
+            if [was, is] == [Entry::Unique; 2] && old_entry == new_entry && index.complete {
+                run.cx
+                    .txn
+                    .lock_row(index.tree, old_entry, RowLock::Update, Wait::Block)
+                    .await
+                    .sql()?;
+                run.cx.txn.put(index.tree, new_entry, new_key).await.sql()?;
+                continue;
+            }
             index.remove(run, was, old_entry, old_key).await?;
             if index.add(run, is, new_entry, new_key).await?.is_some() {
                 let key = index.values(run, new.unwrap_or_default()).await?;

@@ -1,6 +1,6 @@
 //! Aggregates that keep all their input until the end.
 
-use crate::builtin::{Args, json_list, json_object, jsonb_array, jsonb_object};
+use crate::builtin::{json_list, json_object, jsonb_array, jsonb_object};
 use crate::value::check_size;
 use crate::{Array, Context, Result, Value, bail};
 
@@ -25,12 +25,13 @@ pub(super) struct List {
     gather: Gather,
     values: Vec<Value>,
     bytes: usize,
-    fraction: f64,
+    /// One, or an array of them.
+    fraction: Value,
 }
 
 impl List {
     pub fn new(gather: Gather) -> List {
-        List { gather, values: Vec::new(), bytes: 0, fraction: 0.0 }
+        List { gather, values: Vec::new(), bytes: 0, fraction: Value::Null }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -53,7 +54,7 @@ impl List {
                 bail!(ARRAY_SUBSCRIPT_ERROR, "cannot accumulate empty arrays")
             }
             (Gather::Percentile { .. }, value) => {
-                self.fraction = args.float(1)?;
+                self.fraction.clone_from(&args[1]);
                 self.push(value)
             }
             (_, value) => self.push(value),
@@ -89,7 +90,12 @@ impl List {
                 let longest_run = values.chunk_by(|a, b| a == b).rev().max_by_key(|run| run.len());
                 Ok(longest_run.map(|run| run[0].clone()).into())
             }
-            Gather::Percentile { continuous } => self.percentile(continuous),
+            Gather::Percentile { continuous } => match &self.fraction {
+                Value::Array(all) => {
+                    all.map(|one| self.percentile(one, continuous)).map(Value::from)
+                }
+                one => self.percentile(one, continuous),
+            },
         }
     }
 
@@ -107,8 +113,10 @@ impl List {
         Ok(Value::Json((out + "]").into()))
     }
 
-    fn percentile(&self, continuous: bool) -> Result<Value> {
-        let (values, fraction) = (&self.values, self.fraction);
+    fn percentile(&self, fraction: &Value, continuous: bool) -> Result<Value> {
+        let (values, Some(fraction)) = (&self.values, fraction.as_float()) else {
+            return Ok(Value::Null);
+        };
         if !(0.0..=1.0).contains(&fraction) {
             bail!(NUMERIC_VALUE_OUT_OF_RANGE, "percentile value {fraction} is not between 0 and 1");
         } else if !continuous {

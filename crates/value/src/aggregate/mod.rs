@@ -2,7 +2,9 @@
 
 mod list;
 mod moments;
+mod regression;
 
+use self::regression::{Estimate, Pairs};
 use crate::builtin::{Args, Registry, add_floats, narrow_float, out_of_range};
 use crate::{Context, Numeric, Result, Value};
 use list::{Gather, List};
@@ -18,6 +20,7 @@ enum Kind {
     Integers(Total),
     Fold(Fold),
     Moments(Statistic),
+    Regression(Estimate),
     List(Gather),
 }
 
@@ -54,6 +57,7 @@ enum State {
     Integers(Total, [u8; 16]),
     Fold(Fold, Value),
     Moments(Box<Moments>),
+    Regression(Estimate, Box<Pairs>),
     List(Box<List>),
 }
 
@@ -64,6 +68,7 @@ impl Aggregate {
             Kind::Integers(total) => State::Integers(total, [0; 16]),
             Kind::Fold(fold) => State::Fold(fold, Value::Null),
             Kind::Moments(statistic) => State::Moments(Box::new(Moments::new(statistic))),
+            Kind::Regression(estimate) => State::Regression(estimate, Box::default()),
             Kind::List(gather) => State::List(Box::new(List::new(gather))),
         };
         Accumulator { rows: 0, state }
@@ -83,6 +88,7 @@ impl Accumulator {
             }
             State::Fold(fold, so_far) => fold.combine(so_far, &args[0])?,
             State::Moments(moments) => moments.add(&args[0], self.rows)?,
+            State::Regression(_, pairs) => pairs.add(args.float(0)?, args.float(1)?, self.rows)?,
             State::List(list) => list.add(args)?,
         }
         Ok(())
@@ -110,6 +116,7 @@ impl Accumulator {
             }
             State::Fold(_, result) => result.clone(),
             State::Moments(moments) => moments.finish(rows)?,
+            State::Regression(estimate, pairs) => pairs.finish(*estimate, rows),
             State::List(list) => list.finish(context)?,
         })
     }
@@ -119,6 +126,7 @@ impl Accumulator {
             State::Count | State::Integers(..) => 0,
             State::Fold(_, value) => value.heap_bytes(),
             State::Moments(_) => size_of::<Moments>(),
+            State::Regression(..) => size_of::<Pairs>(),
             State::List(list) => list.heap_bytes(),
         }
     }
@@ -196,16 +204,17 @@ pub(crate) fn register(r: &mut Registry) {
             );
         }
     }
+    add("regr_count(float8, float8) int8", Kind::Count);
+    for (name, estimate) in regression::NAMED {
+        add(&format!("{name}(float8, float8) float8"), Kind::Regression(estimate));
+    }
     add("mode(anyelement) anyelement", Kind::List(Gather::Mode));
-    add(
-        "percentile_disc(anyelement, float8) anyelement",
-        Kind::List(Gather::Percentile { continuous: false }),
-    );
+    let percentile = |continuous| Kind::List(Gather::Percentile { continuous });
+    add("percentile_disc(anyelement, float8) anyelement", percentile(false));
+    add("percentile_disc(anyelement, float8[]) anyarray", percentile(false));
     for ty in ["float8", "interval"] {
-        add(
-            &format!("percentile_cont({ty}, float8) {ty}"),
-            Kind::List(Gather::Percentile { continuous: true }),
-        );
+        add(&format!("percentile_cont({ty}, float8) {ty}"), percentile(true));
+        add(&format!("percentile_cont({ty}, float8[]) {ty}[]"), percentile(true));
     }
 
     for (declaration, gather) in [

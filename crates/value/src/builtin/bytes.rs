@@ -52,7 +52,10 @@ pub(super) fn register(r: &mut Registry) {
     })
     .stable();
 
-    r.scalar("hashtext(text) int4", |_, a| Ok((lookup3(a.str(0)?.as_bytes()) as i32).into()));
+    r.scalar("hashtext(text) int4", |_, a| Ok((lookup3(a.str(0)?.as_bytes(), 0) as i32).into()));
+    r.scalar("hashtextextended(text, int8) int8", |_, a| {
+        Ok((lookup3(a.str(0)?.as_bytes(), a.int(1)? as u64) as i64).into())
+    });
     r.scalar("md5(text) text", |_, a| Ok(wire::hex(&Md5::digest(a.str(0)?)).into()));
     r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&Md5::digest(a.bytes(0)?)).into()));
     r.scalar("sha224(bytea) bytea", |_, a| concat(&[&sha2::Sha224::digest(a.bytes(0)?)]));
@@ -71,7 +74,7 @@ pub(super) fn register(r: &mut Registry) {
 }
 
 /// Bob Jenkins's hash, seeded as PostgreSQL seeds it. Applications name advisory locks with it.
-fn lookup3(bytes: &[u8]) -> u32 {
+fn lookup3(bytes: &[u8], seed: u64) -> u64 {
     let mut state = [0x9e37_79b9u32.wrapping_add(bytes.len() as u32).wrapping_add(3_923_095); 3];
     let absorb = |state: &mut [u32; 3], block: &[u8; 12]| {
         for (word, bytes) in state.iter_mut().zip(block.as_chunks().0) {
@@ -79,7 +82,9 @@ fn lookup3(bytes: &[u8]) -> u32 {
         }
     };
     let (blocks, tail) = bytes.as_chunks();
-    for block in blocks {
+    let mut seeding = [0; 12];
+    seeding[..8].copy_from_slice(&seed.rotate_left(32).to_le_bytes());
+    for block in (seed != 0).then_some(&seeding).into_iter().chain(blocks) {
         absorb(&mut state, block);
         for turn in [4, 6, 8, 16, 19, 4] {
             let [a, b, c] = state;
@@ -94,7 +99,7 @@ fn lookup3(bytes: &[u8]) -> u32 {
         let [a, b, c] = state;
         state = [b, (c ^ b).wrapping_sub(b.rotate_left(turn)), a];
     }
-    state[1]
+    u64::from(state[0]) << 32 | u64::from(state[1])
 }
 
 fn concat(parts: &[&[u8]]) -> Result<Value> {

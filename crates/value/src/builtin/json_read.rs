@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use super::series::rows;
 use super::{Args, Registry, Rows};
-use crate::json::Raw;
+use crate::json::{Quoted, Raw};
 use crate::{Context, Field, Jsonb, Result, SqlError, Text, Type, Value, apply_typmod, bail, wire};
 
 /// One value within a document of either type.
@@ -109,16 +109,34 @@ pub(super) fn register(r: &mut Registry) {
             Ok((Node::root(a)?.members("array")?.len() as i64).into())
         });
         r.scalar(format!("{ty}_to_record({ty}) record"), |cx, a| {
-            to_record(cx, Node::root(a)?, a.get(1))
+            to_record(cx, Node::root(a)?, a.get(1), &Value::Null)
         })
         .stable();
         r.set(format!("{ty}_to_recordset({ty}) record"), |cx, a| {
             let objects = Node::root(a)?.members("array")?.into_iter();
             objects
-                .map(|(_, object)| to_record(cx, object, a.get(1)))
+                .map(|(_, object)| to_record(cx, object, a.get(1), &Value::Null))
                 .collect::<Result<_>>()
                 .map(rows)
         })
+        .stable();
+        r.scalar(format!("{ty}_populate_record(anyelement, {ty}) anyelement"), |cx, a| {
+            match (row_shape(a)?, &a[1]) {
+                (_, Value::Null) => Ok(a[0].clone()),
+                (shape, _) => to_record(cx, Node::root(&a[1..])?, shape, &a[0]),
+            }
+        })
+        .takes_nulls()
+        .stable();
+        r.set(format!("{ty}_populate_recordset(anyelement, {ty}) anyelement"), |cx, a| {
+            let shape = row_shape(a)?;
+            let objects =
+                if a[1].is_null() { Vec::new() } else { Node::root(&a[1..])?.members("array")? };
+            let records =
+                objects.into_iter().map(|(_, object)| to_record(cx, object, shape, &a[0]));
+            records.collect::<Result<_>>().map(rows)
+        })
+        .takes_nulls()
         .stable();
         r.set(format!("{ty}_object_keys({ty}) text"), |_, a| {
             Ok(rows(
@@ -134,6 +152,11 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("?&,jsonb_exists_all(jsonb, text[]) bool", |_, a| {
         Ok(presence(a)?.all(|has| has).into())
+    });
+    r.scalar("json_strip_nulls(json) json", |_, a| {
+        let mut out = String::new();
+        write_without_nulls(Raw::new(a.str(0)?), &mut out)?;
+        Ok(Value::Json(out.into()))
     });
     r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(format!("{:#}", a.jsonb(0)?).into()));
 }
@@ -177,15 +200,49 @@ fn each<const AS_TEXT: bool>(object: Node) -> Result<Rows> {
     object.members("object")?.into_iter().map(pair).collect::<Result<_>>().map(rows)
 }
 
-/// The binder adds `shape` from the query's list of columns: a record of each one's type modifier.
-fn to_record(context: &Context, object: Node, shape: Option<&Value>) -> Result<Value> {
+fn row_shape(args: &[Value]) -> Result<Option<&Value>> {
+    match args.get(2) {
+        Some(Value::Null) => bail!(DATATYPE_MISMATCH, "the first argument must be of a row type"),
+        shape => Ok(shape),
+    }
+}
+
+fn write_without_nulls(json: Raw, out: &mut String) -> Result<()> {
+    let (is_object, [open, close]) = match json.kind() {
+        "object" => (true, ['{', '}']),
+        "array" => (false, ['[', ']']),
+        kind => {
+            let text = json.to_text()?.filter(|_| kind == "string");
+            out.push_str(&text.map_or_else(|| json.0.to_owned(), |text| Quoted(&text).to_string()));
+            return Ok(());
+        }
+    };
+    out.push(open);
+    let kept = json.members()?.into_iter().filter(|(_, it)| !is_object || it.kind() != "null");
+    for (index, (key, member)) in kept.enumerate() {
+        out.extend((index > 0).then_some(','));
+        out.extend(is_object.then(|| format!("{}:", Quoted(&key))));
+        write_without_nulls(member, out)?;
+    }
+    out.push(close);
+    Ok(())
+}
+
+/// The binder adds `shape`: a record of each column's type modifier. A column that the object
+/// lacks is taken from `base`.
+fn to_record(
+    context: &Context,
+    object: Node,
+    shape: Option<&Value>,
+    base: &Value,
+) -> Result<Value> {
     let Some(shape) = shape.and_then(Value::as_record) else {
         bail!(FEATURE_NOT_SUPPORTED, "could not determine the row type of the result");
     };
     let members = object.members("object")?;
     let values = shape.fields.iter().enumerate().map(|(index, field)| {
         let Some((_, node)) = members.iter().rfind(|(key, _)| *key == field.name) else {
-            return Ok(Value::Null);
+            return Ok(base.as_record().and_then(|base| base.values.get(index)).cloned().into());
         };
         apply_typmod(
             to_type(context, *node, &field.ty)?,

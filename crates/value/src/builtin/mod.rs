@@ -7,6 +7,7 @@ mod args;
 mod array;
 mod bytes;
 mod compare;
+mod crypto;
 mod decimal;
 mod float;
 mod format;
@@ -125,6 +126,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         decimal::register,
         text::register,
         bytes::register,
+        crypto::register,
         format::register,
         pattern::register,
         time::register,

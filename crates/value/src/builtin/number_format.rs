@@ -1,9 +1,12 @@
-//! `to_char` for numbers, with the patterns that amounts of money use: `9 0 . , D G S MI FM`.
+//! `to_char` and `to_number`, with the patterns that amounts of money use:
+//! `9 0 . , D G S MI PR L FM`, and text before and after the number.
 
 use super::{Args, Registry};
-use crate::{Numeric, Result, SqlError, Value};
+use crate::{Numeric, Result, SqlError, Value, bail};
 
 pub(super) fn register(r: &mut Registry) {
+    r.scalar("to_number(text, text) numeric", |_, a| Template::parse(a.str(1)?)?.read(a.str(0)?))
+        .stable();
     r.scalar("to_char(numeric, text) text", |_, a| to_char(a.numeric(0)?, a.str(1)?)).stable();
     for ty in ["int4", "int8"] {
         r.scalar(format!("to_char({ty}, text) text"), |_, a| to_char(&a.int(0)?.into(), a.str(1)?))
@@ -40,6 +43,8 @@ enum Sign {
     After,
     /// `MI` last: a space or a minus.
     MinusAfter,
+    /// `PR` last: spaces, or angle brackets.
+    Brackets,
 }
 
 struct Template {
@@ -56,31 +61,112 @@ struct Template {
 
 impl Template {
     fn parse(text: &str) -> Result<Template> {
-        let upper = text.to_ascii_uppercase().replace('D', ".").replace('G', ",");
-        let is_symbol = |c: char| "$%€£ ".contains(c);
-        let unfilled = upper.replacen("FM", "", 1);
-        let body = unfilled.trim_matches(is_symbol);
-        let (prefix, suffix) = unfilled.split_once(body).unwrap_or_default();
+        let refused = || SqlError::unsupported(format_args!("the number template \"{text}\""));
+        let (mut prefix, mut body, mut suffix) = (String::new(), String::new(), String::new());
+        let (mut compact, mut rest) = (false, text);
+        while let Some(first) = rest.chars().next() {
+            let (literal, length) = match first {
+                '"' => {
+                    let (quoted, _) = rest[1..].split_once('"').ok_or_else(refused)?;
+                    (quoted, quoted.len() + 2)
+                }
+                // The C locale has no currency symbol.
+                'L' | 'l' => (" ", 1),
+                '$' | '%' | '€' | '£' | ' ' => (&rest[..first.len_utf8()], first.len_utf8()),
+                _ if rest.starts_with("FM") || rest.starts_with("fm") => {
+                    compact = true;
+                    ("", 2)
+                }
+                _ if !suffix.is_empty() => return Err(refused()),
+                _ => {
+                    body.push(first.to_ascii_uppercase());
+                    ("", first.len_utf8())
+                }
+            };
+            if literal.contains('\\') {
+                return Err(refused());
+            }
+            (if body.is_empty() { &mut prefix } else { &mut suffix }).push_str(literal);
+            rest = &rest[length..];
+        }
+        let body = &*body.replace('D', ".").replace('G', ",");
         let (sign, body) = (body.strip_prefix('S').map(|rest| (Sign::Before, rest)))
             .or(body.strip_suffix('S').map(|rest| (Sign::After, rest)))
             .or(body.strip_suffix("MI").map(|rest| (Sign::MinusAfter, rest)))
+            .or(body.strip_suffix("PR").map(|rest| (Sign::Brackets, rest)))
             .unwrap_or((Sign::Default, body));
         let (whole, fraction) = body.split_once('.').unwrap_or((body, ""));
         if !whole.starts_with(['9', '0'])
             || !whole.chars().all(|c| "90,".contains(c))
             || !fraction.chars().all(|c| "90".contains(c))
         {
-            return Err(SqlError::unsupported(format_args!("the number template \"{text}\"")));
+            return Err(refused());
         }
         Ok(Template {
-            compact: upper.contains("FM"),
+            compact,
             sign,
-            prefix: prefix.into(),
+            prefix,
             whole: whole.into(),
             has_point: body.contains('.'),
             fraction: fraction.into(),
-            suffix: suffix.into(),
+            suffix,
         })
+    }
+
+    /// Each place in the template takes one byte, whatever it is, as in PostgreSQL.
+    fn read(&self, mut text: &str) -> Result<Value> {
+        for _ in self.prefix.chars() {
+            text = text.strip_prefix(|c| !"0123456789.,+-".contains(c)).unwrap_or(text);
+        }
+        let mut input = text.bytes().peekable();
+        let places = self.whole.bytes().chain(self.has_point.then_some(b'.'));
+        let (mut negative, mut whole, mut fraction) = (None, String::new(), None::<String>);
+        let is_sign = |c: &u8| matches!(c, b'-' | b'+');
+        for place in places.chain(self.fraction.bytes()) {
+            if place == b',' {
+                input.next_if_eq(&b',');
+                continue;
+            }
+            input.next_if_eq(&b' ');
+            let has_digits = |whole: &str, fraction: &Option<String>| {
+                !whole.is_empty() || fraction.as_ref().is_some_and(|it| !it.is_empty())
+            };
+            if place != b'.' && negative.is_none() && !has_digits(&whole, &fraction) {
+                let opens = |c: &u8| is_sign(c) || self.sign == Sign::Brackets && *c == b'<';
+                negative = input.next_if(opens).map(|c| c != b'+');
+            }
+            let Some(next) = input.next() else { break };
+            let is_read = match (next, &mut fraction) {
+                (b'0'..=b'9', Some(digits)) if digits.len() == self.fraction.len() => continue,
+                (b'0'..=b'9', digits) => {
+                    digits.as_mut().unwrap_or(&mut whole).push(next.into());
+                    true
+                }
+                (b'.', None) if self.has_point => {
+                    fraction = Some(String::new());
+                    true
+                }
+                _ => false,
+            };
+            if negative.is_none() && has_digits(&whole, &fraction) {
+                let sign = match self.sign {
+                    Sign::Before | Sign::After if is_read => input.next_if(is_sign),
+                    Sign::MinusAfter => Some(next).filter(is_sign),
+                    _ => None,
+                };
+                negative = sign.map(|c| c == b'-');
+            }
+        }
+        if self.sign == Sign::MinusAfter && input.next() == Some(b'-') {
+            negative = Some(true);
+        }
+        let sign = if negative == Some(true) { "-" } else { "" };
+        let number = Numeric::parse(&format!("{sign}{whole}.{}", fraction.unwrap_or_default()))?;
+        let room = self.whole.bytes().filter(|&c| c != b',').count() as i32;
+        if number.digits().is_some_and(|digits| digits.point > room) {
+            bail!(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
+        }
+        Ok(number.into())
     }
 
     fn show(&self, rounded: &Numeric, negative: bool) -> Result<Value> {
@@ -93,6 +179,8 @@ impl Template {
         let (before, after) = match (self.sign, negative) {
             (Sign::Default | Sign::Before, true) => ("-", ""),
             (Sign::After | Sign::MinusAfter, true) => ("", "-"),
+            (Sign::Brackets, true) => ("<", ">"),
+            (Sign::Brackets, false) => (blank, blank),
             (Sign::Default, false) => (blank, ""),
             (Sign::Before, false) => ("+", ""),
             (Sign::After, false) => ("", "+"),

@@ -174,7 +174,15 @@ impl Parser {
             }
             _ => return Ok(None),
         };
-        Ok(Some(match self.tokens.next_if(|token| matches!(token, Token::Repeat(_))) {
+        let repeat = self.tokens.next_if(|token| matches!(token, Token::Repeat(_)));
+        let ends_branch = matches!(self.tokens.peek(), None | Some(Token::Or | Token::Close));
+        Ok(Some(match repeat {
+            // There PostgreSQL drops `{1,1}` and its greed, unless the atom has one of its own.
+            Some(Token::Repeat(Repeat { min: 1, max: Some(1), .. }))
+                if ends_branch && atom.captures && atom.greed.is_none() =>
+            {
+                atom
+            }
             Some(Token::Repeat(repeat)) => atom.repeated(repeat),
             _ => atom,
         }))

@@ -225,8 +225,31 @@ fn words(text: &str) -> Vec<String> {
     words
 }
 
+impl Interval {
+    fn write_iso(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let part =
+            |count: i64, unit| if count == 0 { String::new() } else { format!("{count}{unit}") };
+        let (months, days) = (i64::from(self.months), i64::from(self.days));
+        write!(f, "P{}{}{}", part(months / 12, 'Y'), part(months % 12, 'M'), part(days, 'D'))?;
+        if self.micros == 0 {
+            return f.write_str(if (months, days) == (0, 0) { "T0S" } else { "" });
+        }
+        let (minutes, micros) = (self.micros / 60_000_000, self.micros % 60_000_000);
+        write!(f, "T{}{}", part(minutes / 60, 'H'), part(minutes % 60, 'M'))?;
+        if micros == 0 {
+            Ok(())
+        } else {
+            write!(f, "{}S", crate::Numeric::scaled(micros.into(), 6).trim_scale())
+        }
+    }
+}
+
+/// The alternate form is ISO 8601's.
 impl fmt::Display for Interval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if f.alternate() {
+            return self.write_iso(f);
+        }
         let (mut gap, mut after_negative) = ("", false);
         for (count, unit) in
             [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")]

@@ -1,6 +1,7 @@
 //! Changing a `jsonb` document.
 
-use super::{Jsonb, key_order, position};
+use super::{Jsonb, MAX_DEPTH, key_order, position};
+use crate::value::check_size;
 use crate::{Result, Value, bail};
 
 /// What to do at the end of a path.
@@ -60,6 +61,61 @@ impl Jsonb {
             _ => {}
         }
         Ok(())
+    }
+
+    /// `json[a][b] = value`, which makes whatever is missing on the way. `None` is SQL's null.
+    pub fn with_subscript(json: Option<&Jsonb>, path: &[Value], value: Jsonb) -> Result<Jsonb> {
+        let mut json = match (json, path.first()) {
+            (Some(json), _) => json.clone(),
+            (None, Some(Value::Int(_))) => Jsonb::Array(Vec::new()),
+            (None, _) => Jsonb::Object(Vec::new()),
+        };
+        if path.len() > MAX_DEPTH {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "too many subscripts");
+        }
+        let (mut place, mut is_new) = (&mut json, false);
+        for step in path {
+            let step = match (step.as_int(), step.as_str()) {
+                (Some(index), _) => index.to_string(),
+                (_, Some(key)) => key.to_owned(),
+                _ => {
+                    bail!(NULL_VALUE_NOT_ALLOWED, "jsonb subscript in assignment must not be null")
+                }
+            };
+            let index = step.parse::<i32>().ok();
+            if is_new {
+                *place = if index.is_some() {
+                    Jsonb::Array(Vec::new())
+                } else {
+                    Jsonb::Object(Vec::new())
+                };
+            }
+            place = match (place, index) {
+                (Jsonb::Object(pairs), _) => {
+                    let found = pairs.binary_search_by(|pair| key_order(&pair.0, &step));
+                    is_new = found.is_err();
+                    let at = found.inspect_err(|&at| pairs.insert(at, (step.into(), Jsonb::Null)));
+                    &mut pairs[at.unwrap_or_else(|at| at)].1
+                }
+                (Jsonb::Array(items), Some(index)) => {
+                    let found = position(index.into(), items.len());
+                    if found.is_none() && index < 0 && !is_new {
+                        bail!(INVALID_PARAMETER_VALUE, "path element {index} is out of range");
+                    }
+                    let at = found.unwrap_or(index.max(0) as usize);
+                    check_size(at * size_of::<Jsonb>())?;
+                    is_new = found.is_none();
+                    items.resize(items.len().max(at + 1), Jsonb::Null);
+                    &mut items[at]
+                }
+                (Jsonb::Array(_), None) => {
+                    bail!(INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"{step}\"")
+                }
+                _ => bail!(INVALID_PARAMETER_VALUE, "cannot replace existing key"),
+            };
+        }
+        *place = value;
+        json.bounded()
     }
 
     /// `||`: objects merge; anything else joins as arrays.

@@ -117,6 +117,9 @@ pub fn write_text(context: &Context, value: &Value, out: &mut Vec<u8>) {
         Value::Date(_) | Value::Time(_) | Value::Timestamp(_) | Value::TimestampTz(_) => {
             show(out, datetime::Shown { value, zone: &context.time_zone, json: false });
         }
+        Value::Interval(interval) if context.iso_intervals => {
+            show(out, format_args!("{interval:#}"))
+        }
         Value::Interval(interval) => show(out, interval),
         Value::Jsonb(json) => show(out, json),
         Value::Array(array) => container::write_array(context, array, out),

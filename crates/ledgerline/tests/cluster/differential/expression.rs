@@ -55,6 +55,7 @@ impl Expressions {
             .filter(|f| {
                 !matches!(f.body, Body::Aggregate(_)) && f.volatility != Volatility::Volatile
             })
+            .filter(|f| !f.name.starts_with("ledgerline_"))
             .filter(|f| !INEXACT.contains(&f.name) && f.signature.returns != Type::Record)
             .filter(|f| !OF_THE_CLOCK.contains(&f.name) && f.signature.params.iter().all(can_make))
             .collect();

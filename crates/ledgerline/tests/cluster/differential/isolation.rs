@@ -82,6 +82,14 @@ const SCHEDULES: &[(&str, &str)] = &[
         b UPDATE t SET v = 12 WHERE id = 1; a ROLLBACK TO p; b COMMIT; a COMMIT"),
     ("a child of an updated parent", "a UPDATE t SET v = 11 WHERE id = 1; b INSERT INTO child VALUES (1, 1); b COMMIT; a COMMIT"),
     ("a child of a deleted parent", "a DELETE FROM t WHERE id = 1; b INSERT INTO child VALUES (1, 1); a COMMIT; b COMMIT"),
+    ("a child of a parent that is being inserted", "a INSERT INTO t VALUES (3, 30); b INSERT INTO child VALUES (1, 3); a COMMIT; b COMMIT"),
+    ("a child of a parent that came after the snapshot", "b TABLE child; a INSERT INTO t VALUES (3, 30); a COMMIT;
+        b INSERT INTO child VALUES (1, 3); b COMMIT"),
+    ("a child of a replaced parent", "a DELETE FROM t WHERE id = 1; a INSERT INTO t VALUES (1, 10);
+        b INSERT INTO child VALUES (1, 1); a COMMIT; b COMMIT"),
+    ("a child of a parent whose key moved", "a UPDATE t SET id = 5 WHERE id = 1; b INSERT INTO child VALUES (1, 1); a COMMIT; b COMMIT"),
+    ("deleting the parent of a child that came after the snapshot", "b TABLE t; a INSERT INTO child VALUES (1, 1); a COMMIT;
+        b DELETE FROM t WHERE id = 1; b COMMIT"),
     ("deleting a new child's parent", "a INSERT INTO child VALUES (1, 1); b DELETE FROM t WHERE id = 1; a COMMIT; b COMMIT"),
     ("a write during a change of schema", "a ALTER TABLE t ADD w int DEFAULT 5; b INSERT INTO t VALUES (3, 30); a COMMIT; b COMMIT"),
     ("an index built beside a write", "a INSERT INTO t VALUES (3, 10); b CREATE UNIQUE INDEX ON t (v); a COMMIT; b COMMIT"),

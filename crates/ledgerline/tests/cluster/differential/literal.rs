@@ -163,9 +163,16 @@ pub fn argument(
         ("timezone", 0) | ("date_trunc", 2) | ("make_timestamptz", 6) => {
             "UTC|America/New_York|Asia/Kolkata|europe/london|Australia/Lord_Howe|PST|UTC+3|+05:30|Nowhere"
         }
+        ("to_number", 0) => {
+            "12|-12.5|1,234.50|$1,234.56| 7|<3.25>|12.345-|+0012|1 234|abc||.5|123456789|€9.99|1.2.3|- 4"
+        }
+        ("to_number", 1) => {
+            "999|9,999.99|9G999D99|S000.0|999.99MI|FM99.99|L9,999.00|999.9S|999.99PR"
+        }
         ("to_char", 1) if *first == Type::Interval => "HH24:MI:SS|DD \"days\" HH24|YYYY-MM",
         ("to_char", 1) if first.category() == ledgerline_value::Category::Numeric => {
-            "999|FM999,999,990.00|9G999D99|S000.0|999.99MI|FM99.99|$9,999.00|0999S|FM9999999999999"
+            "999|FM999,999,990.00|9G999D99|S000.0|999.99MI|FM99.99|$9,999.00|0999S|FM9999999999999|\
+             L999G990D00|FM9,990.00PR|999.9PR|\"USD \"FM990.00|FM990.0\" pct\""
         }
         ("to_char", 1) => {
             "YYYY-MM-DD HH24:MI:SS.US|FMDay, FMDDth Month YYYY|hh12:mi am TZ|IYYY-IW-ID Q WW W DDD|\

@@ -74,7 +74,15 @@ impl Compiler<'_> {
     fn assignment(&mut self) -> Result<()> {
         let mut target = self.writable_target()?;
         while self.tokens.take("[") {
-            let (subscript, slot) = (self.expression(&["]"])?, self.hidden(Type::Int4));
+            let whole = &self.program.namespace.variables[target.slot].ty;
+            let has_keys = match (whole, &target.field) {
+                (Type::Composite(row), Some(name)) => {
+                    row.fields.iter().any(|it| it.name == *name && it.ty == Type::Jsonb)
+                }
+                (ty, _) => *ty == Type::Jsonb,
+            };
+            let subscript = self.expression(&["]"])?;
+            let slot = self.hidden(if has_keys { Type::Text } else { Type::Int4 });
             self.tokens.expect("]")?;
             self.emit(Op::Assign(Target::whole(slot), Some(subscript)));
             target.subscripts.push(slot);

@@ -81,7 +81,7 @@ definitions! {
     "idle_session_timeout" = "0": Milliseconds,
     "in_hot_standby" = "off": Fixed,
     "integer_datetimes" = "on": Fixed,
-    "IntervalStyle" = "postgres": Only(&[]),
+    "IntervalStyle" = "postgres": Choice(&["postgres", "iso_8601"]),
     "is_superuser" = "off": Fixed,
     "jit" = "off": Bool,
     "lc_collate" = "C": Fixed,
@@ -155,6 +155,11 @@ pub fn find(name: &str) -> Option<&'static Definition> {
 }
 
 pub fn unrecognized(name: &str) -> SqlError {
+    /// Every name in PostgreSQL 15's `pg_settings`.
+    const THEIRS: &str = include_str!("postgresql_settings.txt");
+    if THEIRS.split_whitespace().any(|known| known.eq_ignore_ascii_case(name)) {
+        return SqlError::unsupported(format_args!("the setting \"{name}\""));
+    }
     error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
 }
 
@@ -187,6 +192,12 @@ impl Definition {
                     "sqlascii" => "SQL_ASCII".to_owned(),
                     _ => return Err(SqlError::unsupported(format!("client_encoding \"{value}\""))),
                 }
+            }
+            Kind::Choice(_)
+                if name == "IntervalStyle"
+                    && matches!(value, "sql_standard" | "postgres_verbose") =>
+            {
+                return Err(SqlError::unsupported(format!("{name} = \"{value}\"")));
             }
             Kind::Choice(choices) => {
                 let choice = choices.iter().find(|choice| choice.eq_ignore_ascii_case(value));

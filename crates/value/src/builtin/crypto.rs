@@ -1,0 +1,49 @@
+//! What the functions of the `pgcrypto` and `uuid-ossp` extensions call.
+
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Digest;
+
+use super::{Args, Registry};
+use crate::{Result, SqlError, Value, bail};
+
+/// `pgcrypto`'s limit.
+const MAX_RANDOM_BYTES: i64 = 1024;
+
+pub(super) fn register(r: &mut Registry) {
+    r.scalar("ledgerline_digest(bytea, text, bytea?) bytea", |_, a| {
+        digest(a.bytes(0)?, a.str(1)?, a.bytes(2).ok())
+    });
+    r.scalar("ledgerline_random_bytes(int4) bytea", |cx, a| {
+        let count = a.int(0)?;
+        if !(1..=MAX_RANDOM_BYTES).contains(&count) {
+            bail!(EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "Length not in range");
+        }
+        let bytes = std::iter::repeat_with(cx.entropy).flat_map(u128::to_le_bytes);
+        Ok(Value::Bytea(bytes.take(count as usize).collect()))
+    })
+    .volatile();
+}
+
+/// With a key, the HMAC.
+fn digest(data: &[u8], algorithm: &str, key: Option<&[u8]>) -> Result<Value> {
+    macro_rules! by {
+        ($hash:ty) => {
+            Value::Bytea(match key {
+                None => <$hash>::digest(data)[..].into(),
+                Some(key) => {
+                    let mac = Hmac::<$hash>::new_from_slice(key).expect("HMAC takes any key");
+                    mac.chain_update(data).finalize().into_bytes()[..].into()
+                }
+            })
+        };
+    }
+    Ok(match algorithm.to_ascii_lowercase().as_str() {
+        "md5" => by!(md5::Md5),
+        "sha1" => by!(sha1::Sha1),
+        "sha224" => by!(sha2::Sha224),
+        "sha256" => by!(sha2::Sha256),
+        "sha384" => by!(sha2::Sha384),
+        "sha512" => by!(sha2::Sha512),
+        _ => return Err(SqlError::unsupported(format_args!("the digest \"{algorithm}\""))),
+    })
+}
