@@ -97,6 +97,9 @@ def edits():
     for target in "frames", "files", "pages", "trees":
         for length in range(100):
             save(target, draw.randbytes(8 + length % 50))
+    for target in "expressions", "requests", "replies":
+        for length in range(300):
+            save(target, draw.randbytes(8 + length % 200))
 
 
 sql()

@@ -2,5 +2,8 @@
 
 pub mod cluster;
 pub mod database;
+pub mod draw;
 pub mod edit;
+pub mod lone;
+pub mod plausible;
 pub mod tokens;

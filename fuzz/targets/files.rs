@@ -1,39 +1,28 @@
 //! The files of a cluster that lost power, changed before it starts again: journals, layers,
-//! manifests, orders, identities and the metadata store. It then recovers, reads and writes.
+//! manifests, orders, identities and the metadata store. Mostly one storage node then starts
+//! alone, and is asked for every page. Now and then the whole cluster recovers, reads and writes.
 #![no_main]
 
-use std::sync::{Arc, LazyLock};
-
-use ledgerline_fuzz::cluster::Cluster;
 use ledgerline_fuzz::edit::Edit;
-use ledgerline_simhost::DiskImage;
-use ledgerline_volume::FanOut;
+use ledgerline_fuzz::lone::{self, DISKS, Lone};
 use libfuzzer_sys::fuzz_target;
 
 const KINDS: [&str; 8] =
     ["journal", "layers", "layers", "layers", "manifest", "orders", "identity", "metadata"];
 
-static DISKS: LazyLock<Vec<DiskImage>> = LazyLock::new(|| {
-    let cluster = cluster();
-    cluster.start_all();
-    cluster.run_for(4000);
-    let machines = cluster.sim.machines();
-    machines.iter().for_each(|machine| machine.power_off());
-    machines.iter().map(|machine| machine.drive().image()).collect()
-});
-
-fn cluster() -> Cluster {
-    Cluster::new(FanOut::Direct, Arc::new(|_, message| message))
-}
-
 fuzz_target!(|input: &[u8]| {
-    let (cluster, edits) = (cluster(), Edit::list(input));
-    for (index, (machine, image)) in cluster.sim.machines().iter().zip(&*DISKS).enumerate() {
-        machine.drive().restore(image);
+    let (edits, alone) = (Edit::list(input), input.len() % 32 != 1);
+    let machines = if alone { 2 } else { DISKS.len() };
+    let cluster = lone::restored(machines);
+    for (index, (machine, image)) in
+        cluster.sim.machines().iter().zip(&DISKS[..machines]).enumerate()
+    {
         let disk = machine.start().disk();
         cluster.sim.run(async {
             // An edit goes to one machine or to all, since readers would get round one bad copy.
-            for edit in edits.iter().filter(|edit| [0, index].contains(&(edit.turns % 4).into())) {
+            for edit in
+                edits.iter().filter(|edit| alone || [0, index].contains(&(edit.turns % 4).into()))
+            {
                 let kind = KINDS[usize::from(edit.subject) % KINDS.len()];
                 let names: Vec<_> = image.names().filter(|name| name.contains(kind)).collect();
                 let Some(name) = names.iter().cycle().nth(edit.turn.into()) else { continue };
@@ -51,6 +40,9 @@ fuzz_target!(|input: &[u8]| {
                 _ = ledgerline_storage::inspect(&*disk, true).await;
             }
         });
+    }
+    if alone {
+        return Lone::start(cluster).read_everything();
     }
     cluster.start_all();
     cluster.run_for(3000);

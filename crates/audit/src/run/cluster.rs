@@ -119,9 +119,9 @@ impl Cluster {
         output.ok().and_then(|it| serde_json::from_slice(&it.stdout).ok()).unwrap_or_default()
     }
 
-    pub async fn writer(&self) -> Option<usize> {
-        let writer = self.status().await.nodes.into_iter().find(|node| node.role == "writer")?;
-        self.nodes.iter().position(|node| node.name == writer.name)
+    pub async fn with_role(&self, role: &str) -> Option<usize> {
+        let found = self.status().await.nodes.into_iter().find(|node| node.role == role)?;
+        self.nodes.iter().position(|node| node.name == found.name)
     }
 
     pub fn start(&mut self, at: usize) -> io::Result<()> {

@@ -10,6 +10,7 @@ use crate::history::Event;
 
 /// A successor's first commit has about a tenth of a second in which to meet an old lease.
 const STRANDINGS: usize = 3;
+const TURNS_TO_CLAIM: usize = 10;
 
 impl Trial {
     /// R11. A busy writer that is cut off answers no read, since each has seen a commit that never
@@ -41,10 +42,19 @@ impl Trial {
         let reports = one_way(&stores, &replicas);
 
         let claims = between(&replicas, &metadata);
-        self.cut("hold claims back, and cut off", writer, &from_all | &claims);
-        self.wait(1700..2000).await;
-        self.cut("let claims through, and hold back reports to", &replicas, &from_all | &reports);
-        self.wait(200..300).await;
+        self.cut("cut off", writer, &from_all | &reports);
+        self.wait(1200..1400).await;
+        // A replica must hear the storage nodes to suspect the writer, and not hear them once it has
+        // claimed. So the storage nodes and the metadata store take turns.
+        for _ in 0..TURNS_TO_CLAIM {
+            self.cut("hold back claims of", &replicas, &from_all | &claims);
+            self.wait(120..180).await;
+            self.cut("hold back reports to", &replicas, &from_all | &reports);
+            self.wait(150..250).await;
+            if self.cluster.with_role("recovering").await.is_some() {
+                break;
+            }
+        }
         self.cut("give storage back to", writer, &from_peers | &reports);
         self.wait(400..600).await;
         self.cut("let reports through to", &replicas, from_peers);
@@ -109,7 +119,7 @@ impl Trial {
             self.cluster.wipe(at).await?;
             self.cluster.start(at)?;
         }
-        self.wait(2000..2500).await;
+        self.wait(4500..5500).await;
         self.kill(&(&hidden | writer)).await?;
         self.offer_recovery(&Nodes::new()).await
     }
