@@ -46,6 +46,7 @@ pub struct Stats {
     pub batches: u64,
     pub log_bytes: u64,
     pub cache_misses: u64,
+    pub cache_unpacks: u64,
     pub cached_bytes: u64,
     pub lock_waits: u64,
     pub deadlocks: u64,
@@ -59,6 +60,7 @@ pub(crate) struct Counters {
     pub batches: Counter,
     pub log_bytes: Counter,
     pub cache_misses: Counter,
+    pub cache_unpacks: Counter,
     pub lock_waits: Counter,
     pub deadlocks: Counter,
     pub refused_commits: Counter,
@@ -71,6 +73,8 @@ impl Counters {
             batches: metrics.counter("engine_batches", "Batches handed to the log"),
             log_bytes: metrics.counter("engine_log_bytes", "Bytes of page changes in batches"),
             cache_misses: metrics.counter("engine_cache_misses", "Pages read from storage"),
+            cache_unpacks: metrics
+                .counter("engine_cache_unpacks", "Cached pages that were unpacked"),
             lock_waits: metrics.counter("engine_lock_waits", "Lock requests that had to queue"),
             deadlocks: metrics.counter("engine_deadlocks", "Lock requests failed by a deadlock"),
             refused_commits: metrics
@@ -189,6 +193,7 @@ impl Engine {
             batches: counters.batches.get(),
             log_bytes: counters.log_bytes.get(),
             cache_misses: counters.cache_misses.get(),
+            cache_unpacks: counters.cache_unpacks.get(),
             cached_bytes: view.base.cache.cached_bytes() as u64,
             lock_waits: counters.lock_waits.get(),
             deadlocks: counters.deadlocks.get(),

@@ -70,6 +70,7 @@ pub enum Answer {
     },
     Page {
         id: u64,
+        /// As `Page::pack` writes it.
         page: Result<Bytes, Refusal>,
     },
     /// For each group asked about, the pages changed, or `None` if the segment cannot say.

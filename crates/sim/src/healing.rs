@@ -176,7 +176,7 @@ impl Audit {
             let Answer::Page { id, page } = reply.body else { continue };
             let read = self.asked[id as usize];
             let verdict = page.map_err(|refusal| format!("{refusal:?}")).map(|bytes| {
-                let page = Page::from_bytes(&bytes).expect("a node sends whole pages");
+                let page = Page::unpack(&bytes).expect("a node sends whole pages");
                 world.referee().log.check_page(read.page, read.upto, &page);
                 world.events.count("checked: pages on single copies");
             });

@@ -147,7 +147,7 @@ impl Reader {
         })?;
         let recent = version.advance(&self.recent, self.recent.len());
         let applied = older + recent.map_err(|_| Refusal::TryAnother)?;
-        let bytes = Bytes::copy_from_slice(version.page.as_bytes());
+        let bytes = version.page.pack(Bytes::copy_from_slice);
         if applied >= COSTLY_FOLDS * self.store.limits.fold_bytes {
             *self.remembered.slot(page).lock() = Some((page, version));
         }

@@ -207,7 +207,7 @@ impl Reader {
                 match self.0.host.timeout(patience, question.answers.recv()).await.flatten() {
                     Some((from, Answer::Page { page: Ok(bytes), .. })) => {
                         let Some(page) =
-                            Page::from_bytes(&bytes).ok().filter(|page| page.lsn() <= read.upto)
+                            Page::unpack(&bytes).ok().filter(|page| page.lsn() <= read.upto)
                         else {
                             break;
                         };

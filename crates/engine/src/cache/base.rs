@@ -93,10 +93,10 @@ impl Base {
     }
 
     /// Starts reading a page for a scan, unless `read` will find it. A scan fills free room in the
-    /// cache, but evicts nothing.
+    /// cache, but evicts nothing, and packed pages stay so until it comes to them.
     pub fn read_ahead(&self, id: PageId) -> Option<Ahead> {
-        match self.cache.peek(id, |frame| frame.page.lsn() <= self.lsn()) {
-            Some(true) => return None,
+        match self.cache.lsn_of(id) {
+            Some(lsn) if lsn <= self.lsn() => return None,
             None if self.cache.has_room() && !self.cache.is_closed() => {
                 self.cache.prefetch(id);
                 return None;

@@ -10,8 +10,6 @@ use tokio::sync::oneshot;
 use super::{Cache, Entry, Frame, State};
 use crate::{Error, Result, wait_until};
 
-/// Buckets that one miss looks at for a page to evict.
-const EVICTION_EFFORT: usize = 256;
 const RETRY: Duration = Duration::from_millis(20);
 /// A replica reads at most this many pages, this often, that nobody has asked it for: 1,600 a
 /// second, so that fifteen cold replicas together are no storm for storage.
@@ -119,7 +117,7 @@ impl Cache {
                 return;
             }
             let page = cache.fetch(id, point).await;
-            cache.trim(EVICTION_EFFORT);
+            cache.trim(1);
             cache.finish_load(id, &identity, page);
         });
     }
@@ -139,7 +137,7 @@ impl Cache {
         match frame {
             Ok(frame) => {
                 bucket.push(Entry { id, state: State::Ready(frame) });
-                self.cached.fetch_add(1, Relaxed);
+                self.tally.frames.fetch_add(1, Relaxed);
                 drop(bucket);
             }
             Err(error) => load.waiters.into_iter().for_each(|waiter| _ = waiter.send(error)),

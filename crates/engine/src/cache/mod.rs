@@ -1,9 +1,11 @@
 //! The page cache. A cached page has every applied batch in it; records change it in place.
+//! Once it is full, the pages that were used least lately are packed, and only later dropped.
 //! [`Base`] reads pages as they were at some earlier point.
 
 mod base;
 mod evict;
 mod load;
+mod packed;
 mod undo;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -16,6 +18,7 @@ use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
 use load::{Load, WARMING_PAGES};
+use packed::Packed;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -30,6 +33,8 @@ const MIN_PAGES: usize = 16;
 const MAX_UNDO_BYTES: usize = 64 << 20;
 /// Buckets are allocated this many at a time, so that a large empty cache costs nothing.
 const SHELF_BUCKETS: usize = 512;
+/// For each page that the cache has room for, since most may be packed.
+const BUCKETS_PER_PAGE: usize = 2;
 /// Records whose memory is asked for together.
 const APPLY_STRIDE: usize = 16;
 
@@ -44,7 +49,10 @@ struct Entry {
 enum State {
     Loading(Box<Load>),
     Ready(Frame),
+    Packed(Packed),
 }
+
+const _: () = assert!(size_of::<Bucket>() == 64, "a bucket is one cache line");
 
 pub(crate) struct Frame {
     pub page: Page,
@@ -55,17 +63,19 @@ pub(crate) struct Frame {
     pinned: AtomicU32,
     /// How many more passes of the clock the page survives.
     credit: AtomicU8,
+    /// Packing it saved too little.
+    dense: bool,
 }
 
 impl Frame {
     fn new(page: Page, pinned: u32) -> Self {
         let (reshaped, pinned) = (page.lsn(), AtomicU32::new(pinned));
-        Self { page, reshaped, undo: Link::NONE, pinned, credit: AtomicU8::new(1) }
+        Self { page, reshaped, undo: Link::NONE, pinned, credit: AtomicU8::new(1), dense: false }
     }
 
     #[inline]
     fn touch(&self) {
-        let credit = if self.page.level() == 0 { 2 } else { 4 };
+        let credit = self.full_credit();
         if self.credit.load(Relaxed) != credit {
             self.credit.store(credit, Relaxed);
         }
@@ -79,6 +89,7 @@ pub(crate) struct Cache {
     shelves: Box<[OnceLock<Box<[Bucket; SHELF_BUCKETS]>>]>,
     /// A power of two.
     buckets: usize,
+    /// In bytes.
     capacity: usize,
     undo: Undo,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
@@ -91,10 +102,19 @@ pub(crate) struct Cache {
     progress: Notify,
     /// Odd while the applier is at work.
     round: AtomicU32,
-    cached: Padded<AtomicUsize>,
-    hand: AtomicUsize,
-    evictions: AtomicU64,
+    tally: Padded<Tally>,
+    /// How many frames have been packed or dropped.
+    evictions: Padded<AtomicU64>,
     next_warming: Mutex<Instant>,
+}
+
+/// What each miss changes.
+#[derive(Default)]
+struct Tally {
+    frames: AtomicUsize,
+    packed_bytes: AtomicUsize,
+    /// The clock's next bucket.
+    hand: AtomicUsize,
 }
 
 impl Cache {
@@ -106,8 +126,8 @@ impl Cache {
         durable: ReadPoint,
     ) -> Arc<Self> {
         let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
-        let capacity = (bytes.saturating_sub(undo_bytes) / PAGE_SIZE).max(MIN_PAGES);
-        let buckets = capacity.next_power_of_two();
+        let capacity = bytes.saturating_sub(undo_bytes).max(MIN_PAGES * PAGE_SIZE);
+        let buckets = (capacity / PAGE_SIZE * BUCKETS_PER_PAGE).next_power_of_two();
         Arc::new(Self {
             host,
             pages,
@@ -121,15 +141,14 @@ impl Cache {
             durable: Padded(Mutex::new(durable)),
             progress: Notify::new(),
             round: AtomicU32::new(0),
-            cached: Padded::default(),
-            hand: AtomicUsize::new(0),
-            evictions: AtomicU64::new(0),
+            tally: Padded::default(),
+            evictions: Padded::default(),
             next_warming: Mutex::default(),
         })
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.cached.load(Relaxed) * PAGE_SIZE
+        self.tally.frames.load(Relaxed) * PAGE_SIZE + self.tally.packed_bytes.load(Relaxed)
     }
 
     pub fn durable(&self) -> Lsn {
@@ -144,12 +163,16 @@ impl Cache {
         self.progress.notify_waiters();
     }
 
-    /// Calls `read` under the page's latch, if the page is cached.
+    /// Calls `read` under the page's latch, if the page is cached. A packed one is unpacked.
     #[inline]
     pub fn peek<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
-        let bucket = self.bucket(id).read();
-        let State::Ready(frame) = &bucket.iter().find(|entry| entry.id == id)?.state else {
-            return None;
+        let mut bucket = self.bucket(id).read();
+        let frame = loop {
+            match &bucket.iter().find(|entry| entry.id == id)?.state {
+                State::Ready(frame) => break frame,
+                State::Loading(_) => return None,
+                State::Packed(_) => bucket = self.unpack(id, bucket),
+            }
         };
         if self.is_closed() {
             return None;
@@ -159,13 +182,22 @@ impl Cache {
         Some(answer)
     }
 
+    /// The last batch that changed the page, if it is cached. This does not count as a use.
+    fn lsn_of(&self, id: PageId) -> Option<Lsn> {
+        match &self.bucket(id).read().iter().find(|entry| entry.id == id)?.state {
+            State::Loading(_) => None,
+            State::Ready(frame) => Some(frame.page.lsn()),
+            State::Packed(packed) => Some(packed.lsn()),
+        }
+    }
+
     /// Asks for the page's bucket.
     #[inline]
     pub fn expect(&self, id: PageId) {
         prefetch::for_writing(self.bucket(id));
     }
 
-    /// Like `peek`, but waits for none of the page's memory unless `read` does.
+    /// Like `peek`, but unpacks nothing, and waits for none of the page's memory unless `read` does.
     #[inline]
     pub fn glance(&self, id: PageId, read: impl FnOnce(&Page)) -> bool {
         let bucket = self.bucket(id).read();
@@ -239,7 +271,7 @@ impl Cache {
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
-        bucket.retain(|entry| entry.id != record.page);
+        self.remove(&mut bucket, record.page);
         self.add_afresh(&mut bucket, lsn, record).expect("a new page's cells fit");
     }
 
@@ -252,7 +284,7 @@ impl Cache {
         let mut page = Page::zeroed();
         page.apply(lsn, record.change)?;
         bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
-        self.cached.fetch_add(1, Relaxed);
+        self.tally.frames.fetch_add(1, Relaxed);
         Ok(())
     }
 
@@ -266,14 +298,16 @@ impl Cache {
                 starts_afresh(record.change) && self.has_room_for_unasked() && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
-        match &mut entry.state {
-            State::Loading(load) => load.missed.push((lsn, record.change.to_vec())),
-            State::Ready(frame) => {
-                if let Err(error) = self.apply_to(frame, (lsn, turn), record.change) {
-                    tracing::error!(page = record.page.0, %lsn, %error, "dropping a cached page");
-                    self.remove(&mut bucket, record.page);
-                }
+        let applied = match &mut entry.state {
+            State::Loading(load) => {
+                load.missed.push((lsn, record.change.to_vec()));
+                Ok(())
             }
+            State::Ready(frame) => self.apply_to(frame, (lsn, turn), record.change),
+            State::Packed(packed) => self.add_to_packed(packed, lsn, record.change),
+        };
+        if let Err(error) = applied {
+            self.remove_misfit(&mut bucket, record.page, error);
         }
         true
     }
@@ -315,11 +349,18 @@ impl Cache {
     }
 
     fn remove(&self, bucket: &mut SmallVec<[Entry; 1]>, id: PageId) {
-        if let Some(index) = bucket.iter().position(|entry| entry.id == id)
-            && let State::Ready(_) = bucket.swap_remove(index).state
-        {
-            self.cached.fetch_sub(1, Relaxed);
+        let Some(index) = bucket.iter().position(|entry| entry.id == id) else { return };
+        match bucket.swap_remove(index).state {
+            State::Loading(_) => {}
+            State::Ready(_) => _ = self.tally.frames.fetch_sub(1, Relaxed),
+            State::Packed(packed) => _ = self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed),
         }
+    }
+
+    #[cold]
+    fn remove_misfit(&self, bucket: &mut SmallVec<[Entry; 1]>, id: PageId, error: Malformed) {
+        tracing::error!(page = id.0, %error, "dropping a cached page that a record does not fit");
+        self.remove(bucket, id);
     }
 
     #[inline]

@@ -20,7 +20,7 @@ const WRITE_AHEAD_BYTES: usize = 512;
 
 /// A ring, and a position that counts all the bytes that ever passed through it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Link(u64);
+pub(super) struct Link(pub u64);
 
 impl Link {
     pub const NONE: Self = Self(u64::MAX);

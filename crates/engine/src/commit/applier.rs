@@ -31,8 +31,6 @@ const PRELUDES_IN_FLIGHT: usize = 8;
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
 const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// Buckets looked at for each page that the cache is over its bound.
-const EVICTION_EFFORT: usize = 32;
 /// Lanes beside the applier's own, on a machine with [`MIN_CORES_FOR_HELPERS`].
 const HELPERS: usize = 2;
 const MIN_CORES_FOR_HELPERS: usize = 4;
@@ -83,7 +81,7 @@ impl Applier {
 
     pub async fn run(mut self) {
         while !self.writer.progress.is_deposed() {
-            self.cache.trim(self.cache.excess() * EVICTION_EFFORT);
+            self.cache.trim(self.cache.excess());
             if self.writer.is_idle() {
                 self.writer.work.notified().await;
                 continue;
@@ -249,7 +247,7 @@ impl Applier {
             if in_flight.len() == PRELUDES_IN_FLIGHT {
                 let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
                 progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
-                self.cache.trim(self.cache.excess() * EVICTION_EFFORT);
+                self.cache.trim(self.cache.excess());
             }
         }
         Ok(())

@@ -212,10 +212,12 @@ async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_fo
     const LEAVES: u64 = 400;
     let engine = tiny_writer(&MemoryVolume::new());
     let tree = tree_with(&engine, &[]).await;
-    let write = async |step, value| {
+    let write = async |step, value: u64| {
         let mut transaction = begin(&engine);
         for key in (0..LEAVES * 16).step_by(step) {
-            transaction.put(tree, &key.to_be_bytes(), &[value; 1000]).await.unwrap();
+            // Rows that are alike would be packed, and not evicted.
+            let row: [u8; 1000] = StdRng::seed_from_u64(key * 2 + value).random();
+            transaction.put(tree, &key.to_be_bytes(), &row).await.unwrap();
         }
         transaction
     };

@@ -9,6 +9,7 @@
 
 mod change;
 mod edit;
+mod packed;
 #[cfg(test)]
 mod tests;
 

@@ -14,6 +14,10 @@ fn borrowed(model: &Model) -> impl ExactSizeIterator<Item = Cell<'_>> {
     model.iter().map(|(key, value, external)| Cell { key, value, external: *external })
 }
 
+fn packed(page: &Page) -> Vec<u8> {
+    page.pack(<[u8]>::to_vec)
+}
+
 fn size(model: &Model) -> usize {
     borrowed(model).map(|cell| cell.size()).sum()
 }
@@ -69,6 +73,7 @@ proptest! {
             prop_assert_eq!(page.used(), size(&model));
             let in_use = page.0[SLOTS..].iter().filter(|&&byte| byte != 0).count();
             prop_assert!(in_use <= page.used(), "free space must be zero");
+            prop_assert!(Page::unpack(&packed(&page)).unwrap() == page);
 
             twin.apply(Lsn(8), &undo).unwrap();
             prop_assert_eq!(cells(&twin), before);
@@ -88,7 +93,13 @@ proptest! {
                 for at in [at, at % 64] {
                     let mut damaged = page.clone();
                     damaged.0[at] = byte;
+                    let _ = Page::unpack(&packed(&damaged));
                     let _ = damaged.apply_reversibly(Lsn(1), &change, &mut Vec::new());
+
+                    let mut damaged = packed(&page);
+                    let at = at % damaged.len();
+                    damaged[at] = byte;
+                    let _ = (Page::unpack(&damaged), Page::unpack(&damaged[..at]));
                 }
                 let mut damaged = change.clone();
                 if let Some(target) = damaged.get_mut(at % 8) {
@@ -156,4 +167,21 @@ fn a_run_of_like_cells_gives_the_same_bytes_as_adding_them_one_by_one() {
         page
     });
     assert!(together == singly && together.check().is_ok());
+}
+
+#[test]
+fn like_cells_pack_small_and_no_page_grows() {
+    let page_of = |count: usize, value: &dyn Fn(usize) -> Vec<u8>| {
+        let model = (0..count).map(|at| (vec![7, at as u8], value(at), false)).collect();
+        let (mut page, mut change) = (Page::zeroed(), sample_change(true, &[]));
+        Change(&mut change).insert(1, borrowed(&model));
+        page.apply(Lsn(1), &change).unwrap();
+        assert!(Page::unpack(&packed(&page)).unwrap() == page);
+        packed(&page).len()
+    };
+    let noise =
+        |seed: usize| ((seed * seed) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()[7];
+    assert!(page_of(250, &|_| b"the same in every row".to_vec()) < PAGE_SIZE / 4);
+    assert_eq!(page_of(4, &|at| (0..2000).map(|i| noise(at * 2000 + i)).collect()), PAGE_SIZE);
+    assert!(page_of(1300, &|_| Vec::new()) < PAGE_SIZE / 2);
 }

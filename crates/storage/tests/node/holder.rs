@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Host, Link};
-use ledgerline_log::{Epoch, GroupId, Lsn, PageId};
+use ledgerline_log::{Epoch, GroupId, Lsn, Page, PageId};
 use ledgerline_meta::Store;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::*;
@@ -357,7 +357,10 @@ impl Holder {
             _ => None,
         };
         let bytes = self.call(node, self.request(node, Ask::ReadPage(read)), pick).await?;
-        assert!(bytes == self.model.page(page, at).as_bytes()[..], "{page:?} at {at} is wrong");
+        assert!(
+            Page::unpack(&bytes).unwrap() == self.model.page(page, at),
+            "{page:?} at {at} is wrong"
+        );
         Ok(())
     }
 
