@@ -84,12 +84,23 @@ impl Compute for Engine {
         }
     }
 
+    fn retire(&self) -> Option<ReadPoint> {
+        let drained = match &self.views.current().state {
+            State::Writer(writer) => writer.drained(),
+            _ => None,
+        };
+        let Some(base) = drained else {
+            self.depose();
+            return None;
+        };
+        self.end_term();
+        let point = base.point.clone();
+        self.publish_replica(&self.views.current(), base, true);
+        Some(point)
+    }
+
     fn depose(&self) {
-        if let State::Writer(writer) = &self.views.current().state {
-            writer.depose();
-            self.locks.revoke_session_locks();
-        }
-        self.fresh_as_of.store(NEVER, Release);
+        self.end_term();
         let old = self.views.current();
         let base = Base::nowhere(old.base.cache.clone());
         self.publish(State::Starting, base, old.catalog_version + 1);
@@ -98,6 +109,14 @@ impl Compute for Engine {
 }
 
 impl Engine {
+    fn end_term(&self) {
+        if let State::Writer(writer) = &self.views.current().state {
+            writer.depose();
+            self.locks.revoke_session_locks();
+        }
+        self.fresh_as_of.store(NEVER, Release);
+    }
+
     fn publish_replica(&self, old: &View, base: Arc<Base>, changes_catalog: bool) {
         let behind = self.high_water.fetch_max(base.lsn().0, Relaxed) > base.lsn().0;
         let state = if behind { State::Starting } else { State::Replica };

@@ -71,7 +71,7 @@ pub trait Log: Send + Sync {
 /// What the volume tells the engine. Calls never overlap, and must not wait for I/O.
 ///
 /// An engine starts with no read point. `skip` makes it a replica, `lead` makes that replica the
-/// writer, and `depose` returns it to the start.
+/// writer, `depose` returns it to the start, and `retire` makes it a replica again.
 pub trait Compute: Send + Sync {
     /// Moves to `to` without its records: cached copies of `changed`, or of every page if that is
     /// `None`, are not good from there on.
@@ -88,6 +88,9 @@ pub trait Compute: Send + Sync {
     fn leased(&self, until: Instant);
     /// Refuses new commits from now on. Resolves once all ordered ones are durable.
     fn drain(&self) -> BoxFuture<'static, ()>;
+    /// Ends the epoch like `depose`. But if all that was ordered is durable, the engine stays at the
+    /// last batch as a replica, with its cache, and returns that read point.
+    fn retire(&self) -> Option<ReadPoint>;
     /// The epoch is over, and its lease with it. Commits that are not durable have an unknown
     /// outcome, and no cached page can be trusted.
     fn depose(&self);

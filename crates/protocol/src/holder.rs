@@ -169,6 +169,11 @@ impl Holder {
         }
     }
 
+    /// If so, the epoch is to be given up, or commits could wait for ever.
+    pub fn has_outgrown_journals(&self, now: Instant) -> bool {
+        matches!(&self.phase, Phase::Open(shipping) if shipping.has_outgrown_journals(now))
+    }
+
     /// `floor` is at or below every reader's oldest read point.
     pub fn set_floor(&mut self, floor: Lsn) {
         self.floor = floor;
@@ -257,12 +262,12 @@ impl Holder {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
-        self.ship_new(now);
         if let Phase::Open(shipping) = &mut self.phase {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }
         }
+        self.ship_new(now);
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -288,7 +293,7 @@ impl Holder {
             self.due.review = now;
         }
         if let Some(cut) = recovery.poll_open(now).cloned() {
-            self.phase = Phase::Open(Shipping::new(cut.clone()));
+            self.phase = Phase::Open(Shipping::new(cut.clone(), self.roster.smallest_journal()));
             self.actions.push_back(Action::Open { cut });
             self.due.heartbeat = now;
         }

@@ -151,6 +151,8 @@ pub struct Health {
     /// A moving average of the journal's fsync.
     pub fsync_micros: u32,
     pub disk_full: bool,
+    /// What is not yet durable cannot leave the journal, so this bounds what may be sent.
+    pub journal_bytes: u64,
     pub stored_bytes: u64,
     /// Received from peers since this boot.
     pub copied_bytes: u64,

@@ -13,6 +13,9 @@ use crate::{Layout, NodeId};
 
 /// Twenty missed heartbeats. Until then a node is sent every slice.
 pub const UP_WITHIN: Duration = Duration::from_secs(1);
+/// Until then a node is told that we hear it, which is what keeps replicas from taking over. So a
+/// holder that can send but not receive is replaced this much later than a silent one.
+const JUST_NOW: Duration = Duration::from_millis(300);
 /// A disk is slow if its fsync takes this long, and [`SLOW_FACTOR`] times the fleet's median.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
@@ -174,6 +177,17 @@ impl Roster {
         self.get(node).is_some_and(|contact| {
             !contact.condemned && contact.heard.is_some_and(|heard| now.since(heard) < UP_WITHIN)
         })
+    }
+
+    pub fn has_just_answered(&self, now: Instant, node: NodeId) -> bool {
+        let heard = self.get(node).and_then(|contact| contact.heard);
+        self.answers(now, node) && heard.is_some_and(|heard| now.since(heard) < JUST_NOW)
+    }
+
+    /// Of the nodes that have said. No limit while none has.
+    pub fn smallest_journal(&self) -> u64 {
+        let sizes = self.contacts.values().map(|contact| contact.health.journal_bytes);
+        sizes.filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)
     }
 
     pub fn condition(&self, now: Instant, node: NodeId) -> Condition {

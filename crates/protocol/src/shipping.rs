@@ -24,6 +24,16 @@ const MOST_PATIENCE: Duration = Duration::from_millis(400);
 /// A large batch is given this long for each byte before it counts as late: 20 MB a second.
 const NANOS_PER_BYTE: u64 = 50;
 
+/// A slice stays in a journal until it is durable, so a journal that filled up with later batches
+/// could never take the one that they all wait for. Only this share of the smallest is sent ahead.
+/// That leaves room for the same again to be wasted where the ring wraps, and for a flush.
+const WINDOWS_PER_JOURNAL: u64 = 4;
+/// What a journal may add, at most: an entry's header to each slice, and padding to each batch.
+const JOURNAL_BYTES_PER_SLICE: u64 = 64;
+const JOURNAL_BYTES_PER_BATCH: u64 = 4096;
+/// A batch larger than the window goes alone, and may still fit. It is given this long to.
+const OVERSIZE_PATIENCE: Duration = Duration::from_secs(10);
+
 /// What each node is to be sent.
 pub type Parcels = FxHashMap<NodeId, Vec<Shipment>>;
 
@@ -33,6 +43,8 @@ struct InFlight {
     appended: Instant,
     sent: Instant,
     resends: u32,
+    /// The most that it takes of any one journal.
+    weight: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +53,11 @@ pub struct Shipping {
     in_flight: VecDeque<InFlight>,
     /// How many of those, at the back, have not been sent yet.
     unsent: usize,
+    /// The weight of the others. Within `window`, unless there is only one.
+    sent_weight: u64,
+    window: u64,
+    /// When the batch that is out alone, for being larger than the window, was sent.
+    oversize_since: Option<Instant>,
     durable: Tails,
     highest_page: PageId,
     mean_wait: Duration,
@@ -48,11 +65,15 @@ pub struct Shipping {
 }
 
 impl Shipping {
-    pub fn new(cut: Tails) -> Self {
+    /// `journal_bytes` is the size of the smallest journal.
+    pub fn new(cut: Tails, journal_bytes: u64) -> Self {
         let (mean_wait, longest_wait) = Default::default();
         Self {
             in_flight: VecDeque::new(),
             unsent: 0,
+            sent_weight: 0,
+            window: journal_bytes / WINDOWS_PER_JOURNAL,
+            oversize_since: None,
             durable: cut,
             highest_page: PageId(0),
             mean_wait,
@@ -60,20 +81,34 @@ impl Shipping {
         }
     }
 
+    pub fn set_smallest_journal(&mut self, bytes: u64) {
+        self.window = bytes / WINDOWS_PER_JOURNAL;
+    }
+
+    /// Whether a batch seems not to fit the journals. Only a new epoch can drop it. No batch is
+    /// larger than the window of journals of the usual size.
+    pub fn has_outgrown_journals(&self, now: Instant) -> bool {
+        self.oversize_since.is_some_and(|since| now.since(since) > OVERSIZE_PATIENCE)
+    }
+
     pub fn append(&mut self, now: Instant, batch: Batch, quorum: &mut Quorum) {
         let last = self.in_flight.back().map_or(self.durable.lsn, |last| last.batch.header.lsn);
         assert_eq!(batch.header.previous, last, "batches are appended in order");
         quorum.expect(batch.header.lsn, batch.slices().map(|(group, _)| group).collect());
         self.highest_page = self.highest_page.max(batch.highest_page);
-        self.in_flight.push_back(InFlight { batch, appended: now, sent: now, resends: 0 });
+        let weight = batch.encoded_len() as u64
+            + u64::from(batch.header.groups) * JOURNAL_BYTES_PER_SLICE
+            + JOURNAL_BYTES_PER_BATCH;
+        self.in_flight.push_back(InFlight { batch, appended: now, sent: now, resends: 0, weight });
         self.unsent += 1;
     }
 
     pub fn poll_durable(&mut self, now: Instant, quorum: &mut Quorum) -> Option<Batch> {
         let (lsn, groups) = quorum.poll_durable()?;
-        let InFlight { batch, appended, .. } = self.in_flight.pop_front().expect("it was expected");
+        let InFlight { batch, appended, weight, .. } = self.in_flight.pop_front().expect("it was expected");
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
+        (self.sent_weight, self.oversize_since) = (self.sent_weight.saturating_sub(weight), None);
         self.durable.lsn = lsn;
         for group in groups {
             self.durable.set(group, lsn);
@@ -85,12 +120,17 @@ impl Shipping {
     }
 
     /// The next batches that have never been sent, for every segment whose node `takes` slices.
-    pub fn poll_new(&mut self, layout: &Layout, takes: impl Fn(NodeId) -> bool) -> Option<Parcels> {
+    pub fn poll_new(&mut self, now: Instant, layout: &Layout, takes: impl Fn(NodeId) -> bool) -> Option<Parcels> {
         let (mut parcels, mut bytes) = (Parcels::default(), 0);
-        for flight in self.in_flight.range(self.in_flight.len() - self.unsent..) {
-            if bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES {
+        for flight in self.in_flight.range_mut(self.in_flight.len() - self.unsent..) {
+            let parcel_is_full = bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES;
+            let window_is_full = self.sent_weight > 0 && self.sent_weight + flight.weight > self.window;
+            if parcel_is_full || window_is_full {
                 break;
             }
+            flight.sent = now;
+            self.sent_weight += flight.weight;
+            self.oversize_since = (flight.weight > self.window).then_some(now);
             bytes += flight.batch.encoded_len();
             self.unsent -= 1;
             pack(&flight.batch, layout, &mut parcels, |_, _| true);

@@ -90,6 +90,12 @@ impl Server {
         self.shared.stats()
     }
 
+    /// Closes every connection of a writer that is cut off. A commit that is waiting gets 08007, and
+    /// nobody can log in again without the lease.
+    pub fn send_clients_away(&self) {
+        self.shared.node.backends().iter().for_each(|it| it.interrupt(Interrupt::CutOff));
+    }
+
     /// Stops accepting, sends the replies already earned, and closes every connection.
     pub async fn shutdown(&self) {
         self.accepting.abort();

@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::gauges::Gauges;
 use crate::claim::{Claim, Registrations};
 use crate::links::Links;
-use crate::node::{Desk, Node};
+use crate::node::{Bulletin, Desk, Node};
 use crate::publisher::{self, Publisher};
 use crate::replica::Replica;
 use crate::{HandOverError, recorder};
@@ -40,6 +40,9 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
 /// How long a handover waits for the commits under way; the outcome of the rest is unknown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A writer that has heard from neither storage nor the metadata store for this long is about to
+/// have a successor, and nobody will be able to tell it so.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 const ABSTAIN_AFTER_HANDOVER: Duration = Duration::from_secs(1);
 
 type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
@@ -106,6 +109,8 @@ struct Holding<'a> {
     /// The read point of each batch in flight, and when it was appended.
     in_flight: VecDeque<(ReadPoint, Instant)>,
     lease_end: Instant,
+    /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
+    unconfirmed_for: Duration,
     handing_over: bool,
     gauges: Gauges,
 }
@@ -142,6 +147,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         publisher: None,
         in_flight: VecDeque::new(),
         lease_end: Instant::default(),
+        unconfirmed_for: Duration::ZERO,
         handing_over: false,
         gauges: Gauges::new(&host.metrics),
     };
@@ -224,14 +230,17 @@ impl Holding<'_> {
                 (self.version, self.recording_since) = (version, None);
                 self.holder.handle_recorded(now);
             }
-            Input::Registrations(registrations) => self.holder.handle_registrations(registrations),
+            Input::Registrations(registrations) => {
+                self.unconfirmed_for = Duration::ZERO;
+                self.holder.handle_registrations(registrations);
+            }
             Input::EpochLost => return Flow::Break("another node claimed the next"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(to, done),
             Input::Drained { reader, name, done } => {
                 let publisher = self.publisher.take().expect("only a writer drains");
                 // R11: the lease is given up before the successor is told that it need not wait.
-                self.replica.compute.depose();
+                self.replica.retire();
                 self.replica.abstains_until = now + ABSTAIN_AFTER_HANDOVER;
                 publisher
                     .send(publisher::Input::HandOver { reader, epoch: self.holder.state().epoch });
@@ -249,11 +258,27 @@ impl Holding<'_> {
                 .set_floor(self.node.points.floor().map_or(replicas, |own| own.min(replicas)));
         }
         self.holder.tick(now);
+        self.watch_for_isolation();
+        if self.holder.has_outgrown_journals(now) {
+            return Flow::Break("a batch does not fit the storage nodes' journals; raise journal_mb");
+        }
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         if !self.holder.is_open() && waiting > RECORD_TIMEOUT_IN_RECOVERY {
             return Flow::Break("it cannot reach the metadata store");
         }
         Flow::Continue(())
+    }
+
+    /// The epoch is kept: if the metadata store is down for everyone, there can be no successor, and
+    /// commits go on as soon as storage answers again.
+    fn watch_for_isolation(&mut self) {
+        self.unconfirmed_for += TICK;
+        let cut_off = self.publisher.is_some() && self.unconfirmed_for >= CUT_OFF_AFTER;
+        let was_cut_off = std::mem::replace(&mut self.node.bulletin.lock().cut_off, cut_off);
+        if cut_off && !was_cut_off {
+            let name = &self.node.config.name;
+            self.node.announce(format!("{name} reaches neither storage nor the metadata store"));
+        }
     }
 
     fn act(&mut self) -> Flow {
@@ -314,7 +339,7 @@ impl Holding<'_> {
     }
 
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
-        self.lease_end = until;
+        (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);
@@ -392,7 +417,8 @@ impl Holding<'_> {
             self.replica.compute.depose();
         }
         self.gauges.clear();
-        let status = &mut self.node.bulletin.lock().status;
+        let Bulletin { status, cut_off, .. } = &mut *self.node.bulletin.lock();
+        *cut_off = false;
         (status.role, status.fleet, status.replicas) = (Role::Replica, None, Vec::new());
     }
 }

@@ -100,6 +100,12 @@ impl Volume {
         self.0.status()
     }
 
+    /// Whether this is a writer that reaches nobody who could tell it of a successor. Its clients
+    /// would wait for as long as that lasts, and had better look elsewhere.
+    pub fn is_cut_off(&self) -> bool {
+        self.0.bulletin.lock().cut_off
+    }
+
     /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one
     /// furthest along, to take over. Returns its name, without waiting for it to open.
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {

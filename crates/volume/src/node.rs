@@ -39,6 +39,7 @@ pub struct Bulletin {
     pub status: NodeStatus,
     pub fresh_as_of: Option<Instant>,
     pub lease_end: Instant,
+    pub cut_off: bool,
 }
 
 pub struct Node {

@@ -76,11 +76,20 @@ impl Replica {
         }
     }
 
-    /// Hands the read point to the writer's role, which must end with `Compute::depose`.
+    /// Hands the read point to the writer's role, which must end with `Compute::depose` or
+    /// [`Self::retire`].
     pub fn promote(&mut self) -> ReadPoint {
         self.freshness = Freshness::default();
         self.node.bulletin.lock().fresh_as_of = None;
         self.point.take().expect("the engine has been brought to the cut")
+    }
+
+    /// Takes the read point back from a writer that has drained, so that its cache stays good.
+    pub fn retire(&mut self) {
+        if let Some(point) = self.compute.retire() {
+            self.freshness.handle_applied(self.node.host.now(), point.lsn());
+            self.point = Some(point);
+        }
     }
 
     pub fn refresh(&mut self) {

@@ -3,7 +3,7 @@
 
 mod cluster;
 mod faults;
-mod network;
+pub mod network;
 mod traps;
 mod trial;
 mod write_cache;

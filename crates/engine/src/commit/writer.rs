@@ -264,10 +264,21 @@ impl Writer {
         _ = self.suspects.send(Some(tree));
     }
 
-    /// Refuses new commits, and waits for the others.
+    /// Refuses new commits, and waits for the others to be durable and in the pages.
     pub fn drain(self: Arc<Self>) -> impl Future<Output = ()> {
         let seen = Seen { commit: self.refuse(), lsn: Lsn::ZERO };
-        async move { self.progress.settled(seen, 0).await }
+        async move {
+            self.progress.settled(seen, 0).await;
+            _ = self.progress.applied(seen.commit).await;
+        }
+    }
+
+    /// The pages, if they hold every commit of this term, all are durable, and no more can come.
+    pub fn drained(&self) -> Option<Arc<Base>> {
+        let order = self.order.lock();
+        let all = Seen { commit: order.last_commit, lsn: order.base.lsn() };
+        let applied = order.chunks.iter().all(|chunk| chunk.len() == 0);
+        (order.refusing && applied && self.progress.is_durable(all)).then(|| order.base.clone())
     }
 
     /// No view is published from now on.

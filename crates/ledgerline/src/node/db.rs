@@ -26,6 +26,7 @@ use crate::{console, metadata};
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
 const RETIRE_POLL: Duration = Duration::from_millis(5);
+const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 
 pub struct Db {
     pub volume: Volume,
@@ -54,6 +55,7 @@ impl Db {
 
         let db = Arc::new(Self { volume, engine, server, history: Mutex::default() });
         db.export(&host.metrics);
+        tokio::spawn(db.clone().send_clients_away_while_cut_off());
         let sampled = db.clone();
         tokio::spawn(async move {
             loop {
@@ -63,6 +65,15 @@ impl Db {
             }
         });
         Ok(db)
+    }
+
+    async fn send_clients_away_while_cut_off(self: Arc<Self>) {
+        loop {
+            sleep(CUT_OFF_POLL).await;
+            if self.volume.is_cut_off() {
+                self.server.send_clients_away();
+            }
+        }
     }
 
     pub fn report(&self, with_traffic: bool) -> DbReport {

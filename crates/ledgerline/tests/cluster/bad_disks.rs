@@ -6,7 +6,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::harness::{Cluster, Load, metric, succeed, until};
+use crate::harness::{Cluster, Load, Signal, metric, query, succeed, until};
 
 const SIX_NODES: &str = "--storage-nodes 6 --replicas 0 --groups 40";
 const VICTIM: &str = "store-a1";
@@ -131,6 +131,30 @@ async fn a_failed_fsync_ends_the_node_without_an_acknowledgment() {
     drop(failing);
     cluster.start(&names).await;
     commits_can_rest_on_the_victim(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_reads_are_hedged_past_nodes_that_say_nothing() {
+    const SCAN: &str = "SELECT count(*), sum(balance) FROM accounts";
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 40 --cache-mb 2").await;
+    let load = cluster.pay("--riders 400000 --rate 200").await;
+    let status = cluster.until_healthy().await;
+    let replica = status.with_role("replica")[0];
+    let client = cluster.session(replica).await;
+    let scan = async || until("it reads", async || query(&client, SCAN).await.ok()).await;
+    let expected = scan().await;
+
+    // It asks these first. Their kernels still take its requests, so only lateness tells.
+    let nearest = cluster.storage_in(replica.zone.as_ref().unwrap()).await;
+    let counts = async || {
+        (metric(replica, "page_read_hedges_total").await, metric(replica, "cache_misses_total").await)
+    };
+    nearest.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let before = counts().await;
+    assert_eq!(scan().await, expected);
+    let after = counts().await;
+    assert!(after.0 > before.0 && after.1 > before.1 + 500.0, "{before:?} and then {after:?}");
+    load.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

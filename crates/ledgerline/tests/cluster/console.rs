@@ -60,7 +60,7 @@ async fn the_demo_keeps_its_ledger_true_while_things_are_killed() {
         .kill_on_drop(true)
         .spawn()
         .unwrap();
-    let cluster = Cluster { site, dir, dsn: String::new() };
+    let cluster = Cluster { site, dir, dsn: String::new(), etcd: None };
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
     let link = loop {
         if let Some(link) =

@@ -3,21 +3,47 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_log::PAGE_SIZE;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::RwLock;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Cluster, Etcd, Signal, Site, Status, metric, query, until};
+use crate::harness::{Cluster, Etcd, PATIENCE, Signal, Site, Status, Store, connect, metric, query, until, workload};
+
+/// Makes two tests of each of these: one with the embedded store, and one with etcd.
+macro_rules! on_both_stores {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[tokio::test(flavor = "multi_thread")]
+            async fn embedded() {
+                super::$test(super::Store::Embedded).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn etcd() {
+                super::$test(super::Store::Etcd).await;
+            }
+        }
+    )*};
+}
+
+on_both_stores! {
+    rivals_end_with_one_writer_and_its_cache_is_warm,
+    a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins,
+    a_writer_that_storage_hears_is_not_deposed_by_replicas_that_cannot,
+    recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three,
+    a_switchover_finishes_although_some_groups_have_three_copies,
+    a_writer_and_a_replica_that_are_cut_off_together_refuse_and_later_rejoin,
+}
 
 async fn until_replaced(cluster: &Cluster, before: &Status) -> Status {
     let replaced = |it: &Status| it.writable && it.writer().name != before.writer().name;
     cluster.until_status("another node is the writer", replaced).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rivals_end_with_one_writer_and_its_cache_is_warm() {
+async fn rivals_end_with_one_writer_and_its_cache_is_warm(store: Store) {
     const SCAN: &str = "SELECT sum(balance) FROM accounts";
-    let mut cluster = Cluster::up("--replicas 0").await;
+    let mut cluster = Cluster::up_on(store, "--replicas 0").await;
     // Replicas that saw the load would have every page without reading one, so they come after it.
     cluster.run("bench --riders 200000 --seconds 0").await;
     cluster.run("up --detach --replicas 4").await;
@@ -52,9 +78,8 @@ async fn a_replica_that_nobody_reads_from_still_gathers_the_pages_that_the_write
     load.finish().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins() {
-    let cluster = Cluster::up("").await;
+async fn a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins(store: Store) {
+    let cluster = Cluster::up_on(store, "").await;
     let load = cluster.pay("").await;
     let before = cluster.until_healthy().await;
     let old = before.writer();
@@ -86,6 +111,70 @@ async fn a_woken_writer_acknowledges_nothing_serves_nothing_stale_and_rejoins() 
     load.finish().await;
 }
 
+/// Their zone's storage nodes are on their side, and go on taking what the old writer sends.
+async fn a_writer_and_a_replica_that_are_cut_off_together_refuse_and_later_rejoin(store: Store) {
+    const READ: &str = "SELECT said FROM t";
+    let cluster = Cluster::up_on(store, "--groups 40").await;
+    let proxies = cluster.behind_proxies().await;
+    let load = cluster.pay("").await;
+    let before = cluster.until_healthy().await;
+    let (old, replicas) = (before.writer(), before.with_role("replica"));
+    let (committer, reader) = tokio::join!(cluster.session(old), cluster.session(replicas[0]));
+    query(&committer, "CREATE TABLE t (said text); INSERT INTO t VALUES ('old')").await.unwrap();
+    until("the replica has it", async || query(&reader, READ).await.ok()).await;
+    query(&committer, "BEGIN; INSERT INTO t VALUES ('late')").await.unwrap();
+
+    let mut side = cluster.storage_in("a").await;
+    side.extend([old.name.clone(), replicas[0].name.clone()]);
+    proxies.cut_off(&side);
+    let take_over = async {
+        let new = cluster.session(replicas[1]).await;
+        let update = async || query(&new, "UPDATE t SET said = 'new'").await.ok();
+        until("the other replica takes writes", update).await;
+    };
+    // Nobody can tell the old writer that it is deposed, and yet its client is not left waiting.
+    let commit = tokio::time::timeout(PATIENCE, query(&committer, "COMMIT"));
+    let (commit, ()) = tokio::join!(commit, take_over);
+    let unknown = commit.expect("the client was kept waiting").unwrap_err();
+    assert_eq!(unknown.code(), Some(&SqlState::TRANSACTION_RESOLUTION_UNKNOWN), "{unknown:?}");
+    assert!(connect(old.dsn.as_ref().unwrap()).await.is_err());
+    for _ in 0..5 {
+        let refusal = query(&reader, READ).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW), "{refusal:?}");
+        load.until_more(200).await;
+    }
+
+    proxies.heal();
+    assert_eq!(cluster.until_healthy().await.writer().name, replicas[1].name);
+    for client in [reader, cluster.session(old).await] {
+        assert_eq!(until("it reads", async || query(&client, READ).await.ok()).await, "new");
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_hands_over_keeps_its_cache_and_follows_from_there() {
+    let check = std::fs::read_to_string(workload("check.sql")).unwrap();
+    let cluster = Cluster::up("--replicas 1 --groups 40").await;
+    let load = cluster.pay("--riders 200000").await;
+    let before = cluster.until_healthy().await;
+    let first = before.writer();
+    query(&cluster.session(first).await, &check).await.unwrap();
+    let pages = metric(first, "cache_bytes").await / PAGE_SIZE as f64;
+    let misses = metric(first, "cache_misses_total").await;
+    for _ in 0..4 {
+        cluster.run("switchover").await;
+        load.until_more(500).await;
+        cluster.until_healthy().await;
+        let client = cluster.session(first).await;
+        let totals = until("it reads", async || query(&client, &check).await.ok()).await;
+        assert!(totals.ends_with("|0|0|0"), "{totals}");
+    }
+    let read = metric(first, "cache_misses_total").await - misses;
+    assert!(read < pages / 2.0, "it read {read} pages, and had {pages}");
+    load.finish().await;
+}
+
 /// Passes connections on to `target`, except while someone holds the lock for writing.
 async fn relay(listener: TcpListener, target: String, open: Arc<RwLock<()>>) {
     while let Ok((mut near, _)) = listener.accept().await {
@@ -104,12 +193,11 @@ async fn relay(listener: TcpListener, target: String, open: Arc<RwLock<()>>) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_writer_that_storage_hears_is_not_deposed_by_replicas_that_cannot() {
-    let cluster = Cluster::up("--groups 40").await;
+async fn a_writer_that_storage_hears_is_not_deposed_by_replicas_that_cannot(store: Store) {
+    let cluster = Cluster::up_on(store, "--groups 40").await;
     // Replicas dial the address that the writer advertises. Storage nodes never do.
     let real = cluster.status().await.node("db-1").address.clone();
-    let detour = format!("127.0.0.1:{}", cluster.site.spare_port(0));
+    let detour = format!("127.0.0.1:{}", cluster.site.spare_port(6));
     let open = Arc::new(RwLock::new(()));
     tokio::spawn(relay(TcpListener::bind(&detour).await.unwrap(), real.clone(), open.clone()));
     cluster.run("down").await;
@@ -177,9 +265,8 @@ async fn failover_needs_two_of_three_etcd_members_and_commits_and_reads_need_non
     load.finish().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three() {
-    let cluster = Cluster::up("--replicas 1 --groups 40").await;
+async fn recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three(store: Store) {
+    let cluster = Cluster::up_on(store, "--replicas 1 --groups 40").await;
     let load = cluster.pay("").await;
     let before = cluster.until_healthy().await;
     let successor = &before.with_role("replica")[0].name;
@@ -201,9 +288,8 @@ async fn recovery_names_what_it_waits_for_on_two_copies_and_goes_on_with_three()
     load.finish().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_switchover_finishes_although_some_groups_have_three_copies() {
-    let cluster = Cluster::up("--groups 40").await;
+async fn a_switchover_finishes_although_some_groups_have_three_copies(store: Store) {
+    let cluster = Cluster::up_on(store, "--groups 40").await;
     let load = cluster.pay("").await;
     cluster.until_healthy().await;
     cluster.kill(&cluster.storage_in("c").await).await;

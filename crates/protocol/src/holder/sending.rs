@@ -32,7 +32,7 @@ impl Holder {
     pub(super) fn ship_new(&mut self, now: Instant) {
         while let Phase::Open(shipping) = &mut self.phase
             && let Some(parcels) =
-                shipping.poll_new(&self.state.layout, |node| self.roster.takes_slices(now, node))
+                shipping.poll_new(now, &self.state.layout, |node| self.roster.takes_slices(now, node))
         {
             let frames = self.appends(now, parcels, false);
             self.send_by_relays(frames, Some(now));
@@ -122,7 +122,7 @@ impl Holder {
             Phase::Recovering(_) => (Lsn::ZERO, Lsn::ZERO),
         };
         let append = |(node, batches)| {
-            let hears_you = self.roster.answers(now, node);
+            let hears_you = self.roster.has_just_answered(now, node);
             (
                 node,
                 self.frame(

@@ -45,6 +45,9 @@ impl Holder {
 
     fn review(&mut self, now: Instant) {
         self.roster.judge_speeds(now);
+        if let Phase::Open(shipping) = &mut self.phase {
+            shipping.set_smallest_journal(self.roster.smallest_journal());
+        }
         for &node in self.state.layout.nodes.keys() {
             if self.roster.condition(now, node) != Condition::Gone {
                 self.forgotten.remove(&node);

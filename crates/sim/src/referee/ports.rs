@@ -169,6 +169,15 @@ impl Compute for WatchedCompute {
         self.inner.drain()
     }
 
+    fn retire(&self) -> Option<ReadPoint> {
+        self.world.referee().leases.remove(&self.machine.id());
+        self.state.lock().point = None;
+        let point = self.inner.retire()?;
+        self.move_to(&point);
+        self.world.events.count("checked: caches kept across a handover");
+        Some(point)
+    }
+
     fn depose(&self) {
         self.world.referee().leases.remove(&self.machine.id());
         self.state.lock().point = None;

@@ -163,6 +163,11 @@ impl Compute for PageClient {
         Box::pin(async move { _ = done.await })
     }
 
+    fn retire(&self) -> Option<ReadPoint> {
+        self.depose();
+        None
+    }
+
     fn depose(&self) {
         *self.state.lock() = State::default();
     }

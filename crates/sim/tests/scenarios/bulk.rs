@@ -4,12 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use ledgerline_engine::{Error, Isolation, TreeId};
+use ledgerline_sim::cluster::Above;
 use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
 use ledgerline_volume::FanOut;
 
 use crate::client::{engine, get, idle_engines, put};
-use crate::stage::{SECOND, play_times};
+use crate::stage::{SECOND, carried, play_times};
 
 fn real_limits(plan: &mut Plan) {
     idle_engines(plan);
@@ -81,4 +82,47 @@ fn a_transaction_of_many_batches_is_wholly_present_or_wholly_absent_after_a_cras
         stage.demand_six_copies().await;
     });
     assert_eq!(outcomes.borrow().len(), 2, "the crashes should fall on both sides of the commit");
+}
+
+fn small_journals(plan: &mut Plan) {
+    plan.limits = Limits { journal_bytes: 1 << 20, flush_bytes: 1 << 18, ..Limits::default() };
+}
+
+fn engines_on_small_journals(plan: &mut Plan) {
+    small_journals(plan);
+    idle_engines(plan);
+}
+
+#[test]
+fn later_batches_do_not_fill_the_journals_that_an_earlier_one_still_needs() {
+    play_times(2, small_journals, async |stage| {
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        let Above::Pages(client) = writer.database().unwrap().above else { unreachable!() };
+        let lost = client.append([0, 3, 6], 2000).unwrap();
+        stage.lose(move |sent| carried(sent).any(|lsn| lsn == lost));
+        // Other groups' pages, and more than a journal holds.
+        let mut last = lost;
+        for batch in 0..400 {
+            stage.wait(SECOND / 100).await;
+            last = client.append((0..8).map(|page| 1 + 3 * (8 * batch + page)), 2000).unwrap();
+        }
+        stage.stop_steering();
+        stage.until("all are durable", || stage.is_kept(last)).await;
+        assert_eq!(stage.epoch(), epoch);
+        stage.demand_six_copies().await;
+    });
+}
+
+#[test]
+fn a_commit_that_no_journal_can_hold_costs_a_failover_and_not_the_volume() {
+    play_times(2, engines_on_small_journals, async |stage| {
+        let old = stage.writer().unwrap();
+        put(&old, "small", "before").await.unwrap();
+        assert_eq!(put(&old, "large", &noise(1, 12 << 20)).await, Err(Error::OutcomeUnknown));
+        stage.until("every node serves", || stage.is_serving()).await;
+        let new = stage.writer().unwrap();
+        assert_eq!(get(&new, "large").await.unwrap(), "");
+        put(&new, "small", "after").await.unwrap();
+        stage.demand_six_copies().await;
+    });
 }

@@ -52,6 +52,39 @@ fn failover_keeps_to_its_budget_of_timeouts() {
 }
 
 #[test]
+fn a_writer_that_is_cut_off_either_way_is_replaced_within_the_budget_and_knows_it_is_alone() {
+    for (mute, deaf) in [(true, true), (true, false), (false, true)] {
+        play(six_nodes, async |stage| {
+            let (old, start, net) = (stage.writer().unwrap(), stage.sim.now(), stage.sim.net());
+            for other in stage.all().iter().filter(|node| **node != old) {
+                mute.then(|| net.cut(old.id(), other.id()));
+                deaf.then(|| net.cut(other.id(), old.id()));
+            }
+            successor_of(stage, &old).await;
+            stage.commit().await;
+            stage.until("it knows", || old.database().unwrap().volume.is_cut_off()).await;
+            assert!(stage.sim.now() - start < 3 * SECOND, "{:?}", stage.sim.now() - start);
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_was_cut_off_carries_on_if_nobody_could_take_over() {
+    play(six_nodes, async |stage| {
+        let writer = stage.writer().unwrap();
+        let is_cut_off = || writer.database().unwrap().volume.is_cut_off();
+        stage.named("meta").power_off();
+        stage.always("storage vouches for it", 5 * SECOND, || !is_cut_off()).await;
+        stage.set_partition(std::slice::from_ref(&writer), true);
+        stage.until("it is cut off", is_cut_off).await;
+        stage.set_partition(std::slice::from_ref(&writer), false);
+        stage.until("it is in touch", || !is_cut_off()).await;
+        stage.commit().await;
+        assert_eq!(stage.epoch(), Epoch(1));
+    });
+}
+
+#[test]
 fn a_switchover_goes_to_the_named_replica_without_waiting_out_the_lease() {
     play(six_nodes, async |stage| {
         let (old, chosen, start) =

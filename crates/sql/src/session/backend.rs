@@ -59,6 +59,8 @@ pub enum Interrupt {
     Cancel = 1,
     Timeout = 2,
     Terminate = 3,
+    /// As `Terminate`, because this writer may have a successor.
+    CutOff = 4,
 }
 
 impl Node {
@@ -146,7 +148,7 @@ impl Backend {
     pub(super) fn forget_cancel(&self) {
         let why = self.interrupt.load(Ordering::SeqCst);
         if why != 0
-            && why != Interrupt::Terminate as u8
+            && why < Interrupt::Terminate as u8
             && self.interrupt.compare_exchange(why, 0, Ordering::SeqCst, Ordering::SeqCst).is_ok()
         {
             self.client.clear_cancel();
@@ -160,7 +162,7 @@ impl Backend {
     }
 
     pub fn is_terminated(&self) -> bool {
-        self.interrupt.load(Ordering::SeqCst) == Interrupt::Terminate as u8
+        self.interrupt.load(Ordering::SeqCst) >= Interrupt::Terminate as u8
     }
 
     /// Wakes the session to look for its client, if its statement started before `time`.
@@ -186,7 +188,10 @@ impl Backend {
 
 #[cold]
 fn interrupted(why: u8) -> SqlError {
-    if why == Interrupt::Terminate as u8 {
+    if why == Interrupt::CutOff as u8 {
+        error!(ADMIN_SHUTDOWN, "terminating connection because this writer is cut off from storage")
+            .with_hint("Connect again: another node may have taken over.")
+    } else if why == Interrupt::Terminate as u8 {
         error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
     } else if why == Interrupt::Timeout as u8 {
         error!(QUERY_CANCELED, "canceling statement due to statement timeout")

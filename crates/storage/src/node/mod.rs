@@ -217,6 +217,7 @@ impl Node {
         Health {
             fsync_micros: self.fsync.as_micros().try_into().unwrap_or(u32::MAX),
             disk_full,
+            journal_bytes: store.identity.journal_bytes,
             stored_bytes: store.metrics.layer_file_bytes.get() as u64
                 + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),

@@ -6,6 +6,7 @@ mod disks;
 mod etcd;
 mod load;
 mod machine;
+mod network;
 mod postgres;
 
 use std::path::{Path, PathBuf};
@@ -150,6 +151,15 @@ pub struct Cluster {
     pub dir: PathBuf,
     /// Finds the writer, wherever it is.
     pub dsn: String,
+    /// If the test leaves its etcd alone.
+    pub etcd: Option<Etcd>,
+}
+
+/// Where a cluster keeps its metadata.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Store {
+    Embedded,
+    Etcd,
 }
 
 impl Cluster {
@@ -158,8 +168,19 @@ impl Cluster {
         Self::up_at(Site::reserve().await, flags).await
     }
 
+    pub async fn up_on(store: Store, flags: &str) -> Self {
+        if store == Store::Embedded {
+            return Self::up(flags).await;
+        }
+        let site = Site::reserve().await;
+        let etcd = Etcd::start(&site, None);
+        let mut cluster = Self::up_at(site, &format!("--etcd {} {flags}", etcd.urls)).await;
+        cluster.etcd = Some(etcd);
+        cluster
+    }
+
     pub async fn up_at(site: Site, flags: &str) -> Self {
-        let mut cluster = Self { dir: site.path("cluster"), site, dsn: String::new() };
+        let mut cluster = Self { dir: site.path("cluster"), site, dsn: String::new(), etcd: None };
         let mut up =
             cluster.command(&format!("up --detach --port {} {flags}", cluster.site.first_port));
         for (flag, value) in DEFAULT_FLAGS.into_iter().filter(|(flag, _)| !flags.contains(flag)) {
