@@ -5,160 +5,50 @@ Starts a cluster, fills its volume, and then for each scenario pays at a fixed r
 strikes, checks the payments against those acknowledged, and prints a line. The default size needs
 some 50 GB of disk.
 
-    scripts/faults.py kill pause switchover
-    scripts/faults.py --save figures healthy slow-disks zone-dies zone-silent zone-and-node
-    scripts/faults.py --replicas 15 healthy
+    scripts/faults.py kill pause partition switchover
+    scripts/faults.py --etcd kill kill-with-etcd-leader
+    scripts/faults.py --save figures slow-disks zone-dies zone-silent zone-and-node
+    scripts/faults.py --replicas 15 lag
     for mb in 1000 4000; do scripts/faults.py --dir kept --volume-mb $mb kill; done
 
 A stall is the longest time in which no client had a payment acknowledged. A wait counts from when
-the payment was due, so the backlog after a stall shows in the percentiles.
+the payment was due, so the backlog after a stall shows in the percentiles. Tails drift with the
+disks' background work, so healthy and faulty windows alternate within one run of the load.
 """
 
 import argparse
 import json
 import math
 import os
-import shutil
 import signal
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark import FAREPATH, ROOT, Ledgerline, output
+from benchmark import FAREPATH, ROOT, output
+from fault_rig import LOOPBACK, WARMUP, Cluster, Etcd, Payments, Switch, metric, sleep_until, until
 
-WARMUP = 5
 MOST_RATE = 60_000
-PATIENCE = 600
 # A second counts as back to normal once the backlog is gone too.
 CAUGHT_UP_P99_MS = 100
-BALLAST_ROWS = 100_000
-BALLAST_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(14))
+ETCD_PORT_OFFSET = 200
+IN_NAMESPACE = "LEDGERLINE_FAULTS_IN_NAMESPACE"
 
 
-def until(what, condition):
-    deadline = time.time() + PATIENCE
-    while not (found := condition()):
-        if time.time() > deadline:
-            sys.exit(f"gave up waiting until {what}")
-        time.sleep(0.25)
-    return found
+def spread(figures):
+    return f"{statistics.median(figures):.3g}, worst {max(figures):.3g}"
 
 
-def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
-
-
-def metric(nodes, name):
-    """Summed over the nodes."""
-    pages = (urllib.request.build_opener(urllib.request.ProxyHandler({})).open(node["http"] + "metrics").read().decode() for node in nodes)
-    return sum(float(page.split(f"\nledgerline_{name} ")[1].split()[0]) for page in pages)
-
-
-class Cluster(Ledgerline):
-    def run(self, *command):
-        return output(self.binary, *command, "--dir", self.folder)
-
-    def sql(self, text, dsn=None):
-        return output("psql", dsn or self.dsn, "-XAtqc", "SET client_min_messages = warning", "-c", text).strip()
-
-    def nodes(self, role, zone=None):
-        return [node for node in self.status()["nodes"] if node["role"] == role and zone in (None, node["zone"])]
-
-    def until_healthy(self):
-        until("the cluster is healthy", lambda: (it := self.status())["health"] == "healthy" and not it["repair"])
-
-    def volume_mb(self):
-        return metric(self.nodes("storage"), "storage_layer_file_bytes") / 6 / 1e6
-
-    def fill(self, riders, volume_mb):
-        """Farepath's riders, and then rows that do not compress, until a copy of the volume is that large."""
-        self.dsn = self.start()
-        self.run("bench", "--quiet", "--riders", riders, "--seconds", 0)
-        self.sql("CREATE TABLE IF NOT EXISTS ballast (id bigint PRIMARY KEY, weight bytea)")
-        while self.volume_mb() < volume_mb:
-            last = int(self.sql("SELECT id FROM ballast ORDER BY id DESC LIMIT 1") or 0)
-            self.sql(f"INSERT INTO ballast SELECT g, {BALLAST_ROW} FROM generate_series({last} + 1::bigint, {last + BALLAST_ROWS}) g")
-
-    def warm(self):
-        """As in a cluster that has run for a while, every database node has the pages that payments change."""
-        self.until_healthy()
-        with ThreadPoolExecutor() as pool:
-            scan = "SELECT sum(balance) FROM accounts; SELECT count(*) FROM entries"
-            list(pool.map(lambda node: self.sql(scan, node["dsn"]), self.nodes("writer") + self.nodes("replica")))
-
-    def signal(self, nodes, number):
-        for node in nodes:
-            os.kill(node["pid"], number)
-
-    def revive(self, nodes):
-        """All at once, as machines that regain power would."""
-        starts = [subprocess.Popen([self.binary, "start", node["name"], "--dir", self.folder]) for node in nodes]
-        if any([start.wait() for start in starts]):
-            sys.exit("a node did not start")
-
-    def lose_disks(self, nodes):
-        for node in nodes:
-            shutil.rmtree(node["data_dir"])
-
-
-class Payments:
-    """Load for as long as its `with` block. The overall figures leave out the warm-up before the block."""
-
-    def __init__(self, cluster, args, watch_replicas=True):
-        self.start = int(time.time()) + 3
-        self.begins, self.marks = self.start + WARMUP, {}
-        options = f"--start-at {self.start} --warmup {WARMUP} --seconds 3600 --clients {args.clients} --pipeline {args.pipeline}"
-        options += f" --rate {args.rate}" if args.rate else ""
-        options += f" --lag --lookup-rate {args.lookups} --lookup-clients 30" if watch_replicas else ""
-        command = [cluster.binary, "bench", "--dir", cluster.folder, *f"--quiet --json - --check payments {options}".split()]
-        self.process = subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        sleep_until(self.begins)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, failure, *_):
-        self.process.send_signal(signal.SIGKILL if failure else signal.SIGINT)
-        text, remarks = self.process.communicate()
-        if failure:
-            return
-        if self.process.returncode:
-            sys.exit(f"the load failed:\n{remarks[-2000:]}")
-        self.report = json.loads(text) | {"marks": self.marks}
-
-    def mark(self, name):
-        self.marks[name] = round(time.time() - self.start, 2)
-        return self.marks[name]
-
-    def mark_next_second(self, name):
-        """So that the timeline's seconds count from the fault."""
-        sleep_until(math.ceil(time.time()))
-        return round(self.mark(name))
-
-    def seconds(self, first=WARMUP, last=None, kind="payments"):
-        return [second[kind] for second in self.report["timeline"][first:last]]
-
-    def stall(self, first=WARMUP, last=None):
-        return max(second["longest_stall_ms"] for second in self.seconds(first, last)) / 1e3
-
-    def summary(self):
-        overall, seconds = self.report["overall"], self.seconds()
-        line = "{per_second:.0f}/s p50 {p50_ms:.1f} p99 {p99_ms:.1f} stall {longest_stall_ms:.0f} ms".format(**overall["payments"])
-        line += f"; worst second {min(it['done'] for it in seconds)}/s p99 {max(it['p99_ms'] for it in seconds):.0f}"
-        if overall["lag"]:
-            line += "; lag p99 {p99_ms:.1f} max {max_ms:.0f}".format(**overall["lag"])
-            line += "; look-ups p99 {p99_ms:.1f} refused {refused}".format(**overall["lookups"])
-        return line
+def latest(cluster, event):
+    return max(it["unix_ms"] for it in cluster.status()["events"] if event in it["text"]) / 1e3
 
 
 def failover(cluster, args, strike, mend):
     """Each trial strikes the writer of a healthy cluster."""
     trials, recoveries = [], []
+    age = time.time() + WARMUP + 3 - latest(cluster, "is the writer of")
     with Payments(cluster, args, watch_replicas=False) as load:
         for trial in range(args.trials):
             writer = cluster.nodes("writer")
@@ -166,11 +56,9 @@ def failover(cluster, args, strike, mend):
             strike(writer)
             sleep_until(load.start + struck + args.trial_seconds)
             trials.append((struck, struck + args.trial_seconds))
-            events = cluster.status()["events"]
-            claimed, opened = (max(it["unix_ms"] for it in events if text in it["text"]) for text in ("claimed epoch", "is the writer of"))
-            recoveries.append((opened - claimed) / 1e3)
             mend(writer)
             cluster.until_healthy()
+            recoveries.append(latest(cluster, "is the writer of") - latest(cluster, "claimed epoch"))
 
     def seconds_until(first, last, good):
         """Whole seconds from the fault to the end of the last bad one; infinite if the trial ended in one."""
@@ -184,7 +72,8 @@ def failover(cluster, args, strike, mend):
         "backlog gone": [seconds_until(*trial, lambda it: it["done"] and it["p99_ms"] < CAUGHT_UP_P99_MS) for trial in trials],
     }
     load.report["trials"] = {name: [None if it == math.inf else it for it in each] for name, each in figures.items()}
-    yield "", load, "; ".join(f"{name} {statistics.median(each):.3g} s, worst {max(each):.3g}" for name, each in figures.items())
+    line = "; ".join(f"{name} {spread(each)}" for name, each in figures.items())
+    yield "", load, f"{line}; the first, of a writer {age:.0f} s old, {figures['next commit'][0]:.3g} and {recoveries[0]:.3g}"
 
 
 def kill(cluster, args):
@@ -199,58 +88,108 @@ def switchover(cluster, args):
     return failover(cluster, args, lambda _: cluster.run("switchover"), lambda _: None)
 
 
-def endure(cluster, args, strike, mend):
+def partition(cluster, args):
+    """The writer loses its clients too."""
+    return failover(cluster, args, cluster.switch.unplug, cluster.switch.plug)
+
+
+def kill_with_etcd_leader(cluster, args):
+    """As when they share a zone. No claim can be made until etcd has had its own election."""
+    def strike(writer):
+        leader = cluster.etcd.leader()
+        cluster.signal(writer, signal.SIGKILL)
+        cluster.etcd.kill(leader)
+
+    def mend(writer):
+        cluster.etcd.mend()
+        cluster.revive(writer)
+        time.sleep(2)
+
+    return failover(cluster, args, strike, mend)
+
+
+def lag(cluster, args):
+    """From a commit's acknowledgment until a replica shows it, over all replicas."""
     with Payments(cluster, args) as load:
-        load.mark("fault")
-        strike()
-        time.sleep(args.seconds)
-    mend()
-    yield "", load, load.summary()
+        trials = [load.during(f"trial {trial + 1}", args.trial_seconds) for trial in range(args.trials)]
+    yield "", load, f"p99 ms {spread([load.percentile(0.99, [it], 'lag') for it in trials])}; {load.summary(trials)}"
+
+
+def compare(load, healthy, faulty):
+    """The p99 of all faulty windows against that of all healthy ones, and then window by window."""
+    usual, suffered = (load.percentile(0.99, it) for it in (healthy, faulty))
+    each = " against ".join(spread([load.percentile(0.99, [it]) for it in windows]) for windows in (faulty, healthy))
+    medians = " against ".join(f"{load.percentile(0.5, it):.1f}" for it in (faulty, healthy))
+    return f"p99 {suffered:.1f} against {usual:.1f} ms, {suffered / usual:.2f}x (windows {each}; p50 {medians}); {load.summary(faulty)}"
+
+
+def alternate(cluster, args, strike, mend):
+    """Catching up after the fault is in neither kind of window, and is reported apart."""
+    healthy, faulty, mending = [], [], []
+    with Payments(cluster, args) as load:
+        for _ in range(args.trials):
+            healthy.append(load.during("healthy", args.trial_seconds))
+            struck = load.mark_next_second("fault")
+            strike()
+            sleep_until(load.start + struck + args.trial_seconds)
+            faulty.append((struck, struck + args.trial_seconds))
+            load.mark("mended")
+            mend()
+            time.sleep(1)
+            cluster.until_healthy()
+            mending.append((faulty[-1][1], math.ceil(time.time() - load.start)))
+    yield "", load, f"{compare(load, healthy, faulty)}; mending takes {spread([last - first for first, last in mending])} s, p99 {load.percentile(0.99, mending):.1f}"
 
 
 def healthy(cluster, args):
-    return endure(cluster, args, lambda: None, lambda: None)
+    """No fault: how far this ratio is from 1 shows how far the others can be trusted."""
+    return alternate(cluster, args, lambda: None, lambda: None)
 
 
 def slow_disks(cluster, args):
     """In two zones, so that some groups have both and need all four of their other copies."""
     flags = [Path(cluster.nodes("storage", zone)[0]["data_dir"] + ".slow") for zone in "ab"]
-    return endure(cluster, args, lambda: [flag.touch() for flag in flags], lambda: [flag.unlink() for flag in flags])
+    return alternate(cluster, args, lambda: [flag.touch() for flag in flags], lambda: [flag.unlink() for flag in flags])
 
 
 def zone_dies(cluster, args):
     zone = cluster.nodes("storage", "c")
-    return endure(cluster, args, lambda: cluster.signal(zone, signal.SIGKILL), lambda: cluster.revive(zone))
+    return alternate(cluster, args, lambda: cluster.signal(zone, signal.SIGKILL), lambda: cluster.revive(zone))
 
 
 def zone_silent(cluster, args):
     zone = cluster.nodes("storage", "c")
-    return endure(cluster, args, lambda: cluster.signal(zone, signal.SIGSTOP), lambda: cluster.signal(zone, signal.SIGCONT))
+    return alternate(cluster, args, lambda: cluster.signal(zone, signal.SIGSTOP), lambda: cluster.signal(zone, signal.SIGCONT))
 
 
 def zone_and_node(cluster, args, writer=()):
     """The disks are gone. The single node is replaced between the two runs, and the zone in the second."""
     zone, node = cluster.nodes("storage", "c"), cluster.nodes("storage", "a")[:1]
     with Payments(cluster, args) as load:
-        load.mark("fault")
+        calm = load.during("healthy", args.seconds)
+        struck = load.mark_next_second("fault")
         cluster.signal([*zone, *node, *writer], signal.SIGKILL)
         time.sleep(2)
         until("commits resume", lambda: cluster.status()["writable"])
-        sleep_until(max(load.begins + args.seconds, time.time() + WARMUP))
-    yield "", load, f"commits resumed after {load.stall():.1f} s; {load.summary()}"
+        sleep_until(time.time() + WARMUP)
+    yield "", load, f"commits resumed after {load.stall():.1f} s; {load.summary([(struck, None)])}"
+    before = load.percentile(0.99, [calm])
 
     cluster.lose_disks(zone + node)
     cluster.revive([*node, *writer])
     time.sleep(2)
     until("the single node has its share", lambda: not any("arriving" in it["summary"] for it in cluster.nodes("storage", "a")))
     with Payments(cluster, args) as load:
-        returned = load.mark("zone returns empty")
+        returned = load.mark_next_second("zone returns empty")
         cluster.revive(zone)
         until("every group has six copies", lambda: list(cluster.status()["groups"]["by_copies"]) == ["6"])
         took = load.mark("six copies") - returned
         rebuilt = cluster.nodes("storage", "c")
-    segments, megabytes = sum(it["segments"] for it in rebuilt), metric(rebuilt, 'storage_written_bytes_total{by="copy"}') / 1e6
-    yield "-rebuild", load, f"{segments} segments, {megabytes:.0f} MB in {took:.1f} s, {megabytes / took:.0f} MB/s; {load.summary()}"
+        copied = metric(rebuilt, 'storage_written_bytes_total{by="copy"}') / 1e6
+        cluster.until_healthy()
+        after = load.during("healthy", args.seconds)
+    line = f"{sum(it['segments'] for it in rebuilt)} segments, {copied:.0f} MB in {took:.1f} s, {copied / took:.0f} MB/s"
+    yield "-rebuild", load, f"{line}; {compare(load, [after], [(returned, math.ceil(returned + took))])}; healthy before, p99 {before:.1f}"
 
 
 def zone_node_and_writer(cluster, args):
@@ -292,7 +231,8 @@ def all_die(cluster, args):
 
 
 SCENARIOS = {it.__name__.replace("_", "-"): it for it in (
-    kill, pause, switchover, healthy, slow_disks, zone_dies, zone_silent, zone_and_node, zone_node_and_writer, too_few_copies, all_die)}
+    kill, pause, partition, switchover, kill_with_etcd_leader, lag, healthy, slow_disks, zone_dies, zone_silent,
+    zone_and_node, zone_node_and_writer, too_few_copies, all_die)}
 
 
 def save(folder, name, report):
@@ -331,6 +271,7 @@ def main():
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
     parser.add_argument("--binary", default="target/release/ledgerline")
     parser.add_argument("--up", default="", help="further options for `ledgerline up`")
+    parser.add_argument("--etcd", action="store_true", help="keep metadata in an etcd of three members")
     parser.add_argument("--dir", help="keep the cluster in this folder, and use the one that is there")
     parser.add_argument("--save", metavar="FOLDER", help="keep each run's timeline, as JSON and CSV")
     parser.add_argument("--skip-check", action="store_true", help="leave out check.sql; each run's payments are still compared")
@@ -340,17 +281,29 @@ def main():
     for name, default in numbers.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"default {default}")
     args = parser.parse_args()
+    if "kill-with-etcd-leader" in args.scenarios and not args.etcd:
+        parser.error("kill-with-etcd-leader needs --etcd")
+    switched = "partition" in args.scenarios
+    if args.dir and (switched or args.etcd):
+        parser.error("a cluster with partitions or etcd cannot be kept")
+    if switched and IN_NAMESPACE not in os.environ:
+        as_root = ["--map-root-user"] if os.getuid() else []
+        os.execvpe("unshare", ["unshare", "--net", *as_root, sys.executable, *sys.argv], os.environ | {IN_NAMESPACE: ""})
 
     if args.save:
         os.makedirs(args.save, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="ledgerline-faults-") as scratch:
         output("cc", "-O2", "-shared", "-fPIC", "-o", f"{scratch}/bad_disk.so", ROOT / "scripts/bad_disk.c", "-ldl")
         os.environ["LD_PRELOAD"] = f"{scratch}/bad_disk.so"
-        cluster = Cluster(args, args.dir or f"{scratch}/cluster")
+        switch = Switch() if switched else None
+        etcd = Etcd(Switch.ADDRESS if switch else LOOPBACK, args.port + ETCD_PORT_OFFSET, scratch) if args.etcd else None
+        cluster = Cluster(args, args.dir or f"{scratch}/cluster", switch, etcd)
         try:
             measure(cluster, args)
         finally:
             cluster.stop()
+            for member in list(etcd.processes) if etcd else []:
+                etcd.kill(member)
 
 
 if __name__ == "__main__":

@@ -105,7 +105,8 @@ impl Shipping {
 
     pub fn poll_durable(&mut self, now: Instant, quorum: &mut Quorum) -> Option<Batch> {
         let (lsn, groups) = quorum.poll_durable()?;
-        let InFlight { batch, appended, weight, .. } = self.in_flight.pop_front().expect("it was expected");
+        let InFlight { batch, appended, weight, .. } =
+            self.in_flight.pop_front().expect("it was expected");
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
         (self.sent_weight, self.oversize_since) = (self.sent_weight.saturating_sub(weight), None);
@@ -120,11 +121,17 @@ impl Shipping {
     }
 
     /// The next batches that have never been sent, for every segment whose node `takes` slices.
-    pub fn poll_new(&mut self, now: Instant, layout: &Layout, takes: impl Fn(NodeId) -> bool) -> Option<Parcels> {
+    pub fn poll_new(
+        &mut self,
+        now: Instant,
+        layout: &Layout,
+        takes: impl Fn(NodeId) -> bool,
+    ) -> Option<Parcels> {
         let (mut parcels, mut bytes) = (Parcels::default(), 0);
         for flight in self.in_flight.range_mut(self.in_flight.len() - self.unsent..) {
             let parcel_is_full = bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES;
-            let window_is_full = self.sent_weight > 0 && self.sent_weight + flight.weight > self.window;
+            let window_is_full =
+                self.sent_weight > 0 && self.sent_weight + flight.weight > self.window;
             if parcel_is_full || window_is_full {
                 break;
             }

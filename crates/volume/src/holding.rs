@@ -260,7 +260,9 @@ impl Holding<'_> {
         self.holder.tick(now);
         self.watch_for_isolation();
         if self.holder.has_outgrown_journals(now) {
-            return Flow::Break("a batch does not fit the storage nodes' journals; raise journal_mb");
+            return Flow::Break(
+                "a batch does not fit the storage nodes' journals; raise journal_mb",
+            );
         }
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         if !self.holder.is_open() && waiting > RECORD_TIMEOUT_IN_RECOVERY {

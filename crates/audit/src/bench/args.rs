@@ -79,6 +79,9 @@ pub struct Args {
     /// Write the results, with a timeline by the second, to this file, or `-` for standard output
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    /// Give each second of that timeline all its waits, so that any seconds can be taken together
+    #[arg(long, requires = "json")]
+    pub histograms: bool,
     /// Print no progress
     #[arg(long, short)]
     pub quiet: bool,

@@ -189,7 +189,7 @@ impl Drivers {
                 }
             }
             let tallies = self.collect(at(second));
-            timeline.push(period(&tallies, second, 1));
+            timeline.push(one_second(&tallies, second, args.histograms));
             *live.last_second.lock() = period(&tallies, second, 1);
             live.ticked.notify_one();
             add(&mut window, &tallies);
@@ -268,4 +268,13 @@ fn period(tallies: &Kinds<Tally>, until: u64, seconds: u64) -> Period {
     let figures = |tally: &Option<Tally>| Some(tally.as_ref()?.figures(SECOND * seconds as u32));
     let [payments, lookups, lag] = tallies.each_ref().map(figures);
     Period { until, payments, lookups, lag }
+}
+
+fn one_second(tallies: &Kinds<Tally>, until: u64, with_histograms: bool) -> Period {
+    let mut second = period(tallies, until, 1);
+    let figures = [&mut second.payments, &mut second.lookups, &mut second.lag];
+    for (figures, tally) in figures.into_iter().flatten().zip(tallies.iter().flatten()) {
+        figures.histogram.extend(with_histograms.then(|| tally.histogram()).unwrap_or_default());
+    }
+    second
 }

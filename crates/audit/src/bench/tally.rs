@@ -67,7 +67,12 @@ impl Tally {
             failed: self.failed,
             reconnects: self.reconnects,
             unanswered: self.unanswered,
+            histogram: Vec::new(),
         }
+    }
+
+    pub(super) fn histogram(&self) -> Vec<(u64, u64)> {
+        self.waits.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())).collect()
     }
 }
 
@@ -86,6 +91,9 @@ pub struct Figures {
     pub failed: u64,
     pub reconnects: u64,
     pub unanswered: u64,
+    /// Each wait in microseconds, and how often it was seen. Only if asked for.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub histogram: Vec<(u64, u64)>,
 }
 
 /// The tallies of one kind of request, one for each thread.

@@ -147,7 +147,10 @@ async fn page_reads_are_hedged_past_nodes_that_say_nothing() {
     // It asks these first. Their kernels still take its requests, so only lateness tells.
     let nearest = cluster.storage_in(replica.zone.as_ref().unwrap()).await;
     let counts = async || {
-        (metric(replica, "page_read_hedges_total").await, metric(replica, "cache_misses_total").await)
+        (
+            metric(replica, "page_read_hedges_total").await,
+            metric(replica, "cache_misses_total").await,
+        )
     };
     nearest.iter().for_each(|name| cluster.signal(name, Signal::STOP));
     let before = counts().await;

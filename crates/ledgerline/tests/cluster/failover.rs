@@ -8,7 +8,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::RwLock;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Cluster, Etcd, PATIENCE, Signal, Site, Status, Store, connect, metric, query, until, workload};
+use crate::harness::{
+    Cluster, Etcd, PATIENCE, Signal, Site, Status, Store, connect, metric, query, until, workload,
+};
 
 /// Makes two tests of each of these: one with the embedded store, and one with etcd.
 macro_rules! on_both_stores {

@@ -31,8 +31,8 @@ impl Holder {
 
     pub(super) fn ship_new(&mut self, now: Instant) {
         while let Phase::Open(shipping) = &mut self.phase
-            && let Some(parcels) =
-                shipping.poll_new(now, &self.state.layout, |node| self.roster.takes_slices(now, node))
+            && let Some(parcels) = shipping
+                .poll_new(now, &self.state.layout, |node| self.roster.takes_slices(now, node))
         {
             let frames = self.appends(now, parcels, false);
             self.send_by_relays(frames, Some(now));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_audit::run::network::{Network, Nodes};
+use ledgerline_audit::run::network::{Network, Nodes, between};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -49,7 +49,8 @@ impl Cluster {
 impl Proxies {
     async fn add(&mut self, cluster: &Cluster, target: &str) -> String {
         let (at, port) = (self.tasks.len(), target.rsplit(':').next().unwrap().parse().unwrap());
-        let address = format!("127.0.0.1:{}", cluster.site.spare_port(FIRST_SPARE_PORT + at as u16));
+        let address =
+            format!("127.0.0.1:{}", cluster.site.spare_port(FIRST_SPARE_PORT + at as u16));
         let listener = TcpListener::bind(&address).await.unwrap();
         self.tasks.spawn(self.network.clone().serve(listener, at, port));
         address
@@ -59,8 +60,7 @@ impl Proxies {
     pub fn cut_off(&self, side: &[String]) {
         let (inside, outside): (Nodes, Nodes) = (0..self.tasks.len())
             .partition(|&at| self.names.get(at).is_some_and(|name| side.contains(name)));
-        let pairs = inside.iter().flat_map(|&ours| outside.iter().map(move |&other| (ours, other)));
-        self.network.partition(pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect());
+        self.network.partition(between(&inside, &outside));
     }
 
     pub fn heal(&self) {
