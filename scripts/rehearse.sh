@@ -23,7 +23,7 @@ if (($$ != 1)); then
     fi
     run=$(mktemp -d "$work/run.XXXX")
     cgroup=$(findmnt -nfo TARGET -t cgroup2)$(sed -n 's/^0:://p' /proc/self/cgroup)/${run##*/}
-    trap 'rm -rf "$run"; find /sys/fs/cgroup -depth -type d -path "*/${run##*/}*" -delete' EXIT
+    trap 'sleep 2; rm -rf "$run"; find /sys/fs/cgroup -depth -type d -path "*/${run##*/}*" -delete' EXIT
     # Every process, mount and address ends with these namespaces.
     export run cgroup
     unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$binary"
@@ -77,7 +77,7 @@ boot() {
     within 60 "$name boots" on "$name" 'systemctl is-active multi-user.target'
 }
 
-power_off() { for name; do kill -9 "${leader[$name]}"; done; }
+power_off() { local name; for name; do kill -9 "${leader[$name]}"; done; }
 status() { on desk 'ledgerline status --config /etc/ledgerline/cluster.toml'; }
 shows() { [[ $(status) == *"$1"* ]]; }
 writer() { status | sed -n '1s/.*writer \([^,]*\),.*/\1/p'; }
@@ -161,13 +161,13 @@ expect 'all of zone c' NodeDown ZoneLost
 
 say "So do two nodes of another"
 power_off store-a{1,2}
-expect 'commits wait for 4 of 6' CommitsStalled NodeDown ZoneLost
+expect 'Commits wait for 4 of 6' CommitsStalled NodeDown ZoneLost
 
 say "And then the rest of that zone's storage, and the writer"
 name=$(writer)
 power_off store-a3
 on "$name" "systemctl kill -s KILL ledgerline@$name"
-expect 'recovery waits for 3 of 6' NodeDown RecoveryWaiting ZoneLost
+expect 'Recovery waits for 3 of 6' NodeDown RecoveryWaiting ZoneLost
 
 say "The power returns, and the units start by themselves"
 for name in etcd-c db-3 store-{a,c}{1,2,3}; do boot "$name"; done

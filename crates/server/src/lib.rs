@@ -70,7 +70,6 @@ impl Server {
             has_catalog: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });
-        stats::register(&shared);
         let chores = &shared.loops.chores;
         let listener = {
             let _inside = chores.enter();

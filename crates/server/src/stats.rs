@@ -1,10 +1,7 @@
 //! Counters for metrics. Each event loop has its own, so that no cache line is fought over.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-
-use crate::Shared;
 
 /// Upper bounds of the commit-wait histogram's buckets, in microseconds. One more holds the rest.
 pub const WAIT_BOUNDS_MICROS: [u64; 20] = [
@@ -61,19 +58,4 @@ impl Counters {
             stats.commits += count;
         }
     }
-}
-
-/// Adds the counters to the node's metrics. The engine has its own for commits.
-pub(crate) fn register(shared: &Arc<Shared>) {
-    let sample = |name, help, read: fn(&Stats) -> u64| {
-        let weak = Arc::downgrade(shared);
-        let value = move || weak.upgrade().map_or(0.0, |shared| read(&shared.stats()) as f64);
-        shared.node.engine.host().metrics.sampled(name, help, value);
-    };
-    sample("connections", "Open client connections", |stats| stats.connections);
-    sample("event_loops", "Event loops that the load needs", |stats| stats.loops_in_use);
-    sample("failed_logins", "Logins refused for a wrong password", |stats| stats.failed_logins);
-    sample("statements", "Query strings and portals run", |stats| stats.statements);
-    sample("statement_errors", "Errors sent to clients", |stats| stats.errors);
-    sample("refusals", "Statements turned away for overload or lag", |stats| stats.refusals);
 }

@@ -20,9 +20,9 @@ pub(crate) const OPENINGS: &str = "epochs opened";
 const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
-    "engine_cache_misses",
+    "cache_misses",
     "engine_cache_unpacks",
-    "engine_lock_waits",
+    "lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",
     "storage_bad_layers",

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{Cluster, MAX_GROUPS, MAX_REPLICAS, MIN_CACHE_MB, Node, Role, nearest};
+use super::{Address, Cluster, MAX_GROUPS, MAX_REPLICAS, MIN_CACHE_MB, Node, Role, nearest};
 
 /// Where in the text each key is.
 #[derive(Deserialize)]
@@ -62,7 +62,10 @@ impl Cluster {
     /// Fails with a byte offset, and what is wrong there.
     fn parse(text: &str) -> Result<Self, (usize, String)> {
         let mut cluster: Self = toml::from_str(text).map_err(|error| {
-            (error.span().map_or(0, |span| span.start), with_fix(error.message().trim()))
+            let offset = error.span().map_or(0, |span| span.start);
+            let start = text[..offset].rfind('\n').map_or(0, |end| end + 1);
+            let line = text[start..].lines().next().unwrap_or_default();
+            (offset, with_fix(error.message().trim(), line))
         })?;
         cluster.meta = cluster.with_role(Role::Meta).last().map(|node| node.advertised().clone());
         cluster.storage_nodes = Some(cluster.with_role(Role::Storage).count());
@@ -106,7 +109,10 @@ impl Cluster {
     fn check_node(&self, node: &Node, earlier: &[Node]) -> Result<(), (&'static str, String)> {
         let Node { name, role, .. } = node;
         let same_role = earlier.iter().filter(|other| other.role == *role).count();
-        let (key, text) = if earlier.iter().any(|other| other.name == *name) {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+        let (key, text) = if name.is_empty() || !name.chars().all(is_plain) {
+            ("name", format!("`{name}` cannot name a node; use letters, digits, `-`, `_` and `.`"))
+        } else if earlier.iter().any(|other| other.name == *name) {
             ("name", format!("two nodes are named {name}; rename one"))
         } else if *role != Role::Meta && node.zone.is_none() {
             ("name", format!("{name} has no zone; add one, as in zone = \"a\""))
@@ -120,8 +126,7 @@ impl Cluster {
             ("role", "a cluster has one metadata store; remove this node, or the other".to_owned())
         } else if *role == Role::Db && same_role > MAX_REPLICAS {
             ("role", format!("a volume has at most {MAX_REPLICAS} replicas; remove this node"))
-        } else if let Some(other) = earlier.iter().find(|it| it.advertised() == node.advertised()) {
-            let (address, other) = (node.advertised(), &other.name);
+        } else if let Some((address, other)) = taken_address(node, earlier) {
             ("listen", format!("{address} is already {other}'s address; pick another port"))
         } else {
             return self.check_exposure(node).map_err(|text| ("listen", text));
@@ -148,6 +153,20 @@ impl Cluster {
     }
 }
 
+/// One of the node's addresses, and the earlier node on its machine that has it too.
+fn taken_address<'a>(node: &Node, earlier: &'a [Node]) -> Option<(Address, &'a str)> {
+    let mut neighbours = earlier.iter().filter(|it| it.advertised().host == node.advertised().host);
+    neighbours.find_map(|other| {
+        let shared = match other.advertised() == node.advertised() {
+            true => node.advertised().clone(),
+            // Behind one address, each may have a machine or a container of its own.
+            false if node.advertise.is_some() || other.advertise.is_some() => return None,
+            false => node.addresses().find(|own| other.addresses().any(|it| it == *own))?,
+        };
+        Some((shared, other.name.as_str()))
+    })
+}
+
 impl Mistake {
     fn offset(&self, text: &str) -> Option<usize> {
         let keys: Keys = match self.node {
@@ -160,10 +179,16 @@ impl Mistake {
     }
 }
 
-/// Turns serde's list of every allowed word into the one that was probably meant.
-fn with_fix(message: &str) -> String {
+/// Turns the parser's words about `line` into an operator's.
+fn with_fix(message: &str, line: &str) -> String {
+    let (key, value) = line.split_once('=').unwrap_or((line, ""));
+    let (key, value) = (key.trim(), value.trim());
+    let is_size = key.ends_with("_mb") || key.ends_with("_s");
     let mut quoted = message.split('`').skip(1).step_by(2);
     match quoted.next() {
+        Some(word) if message.starts_with("unknown field") && is_cluster_key(word) => {
+            format!("`{word}` is for the whole cluster; move it above the first [[node]]")
+        }
         Some(word) if message.starts_with("unknown") => match nearest(word, quoted) {
             Some(meant) => format!("`{word}` is not known here; did you mean `{meant}`?"),
             None => message.to_owned(),
@@ -171,8 +196,33 @@ fn with_fix(message: &str) -> String {
         Some(key) if message.starts_with("missing field") => {
             format!("this node has no `{key}`; add a line {key} = \"…\"")
         }
+        _ if message == "duplicate key" && key.starts_with('[') => {
+            "each node begins with [[node]], in double brackets; correct the one above".to_owned()
+        }
+        _ if message == "duplicate key" => {
+            format!("`{key}` is set twice; remove one, or begin a new node with [[node]]")
+        }
+        _ if is_size || message.contains("expected u") => {
+            format!(
+                "`{key}` takes a whole number, with no quotes or unit; {value} is not one in range"
+            )
+        }
+        _ if message.ends_with("expected a sequence") => {
+            format!("`{key}` takes a list; write {key} = [{value}]")
+        }
+        _ if message.ends_with("expected a boolean") => {
+            format!("`{key}` takes true or false, with no quotes")
+        }
+        _ if message.contains("must be quoted") || message.ends_with("expected a string") => {
+            format!("text needs quotes; write {key} = \"{value}\"")
+        }
         _ => message.to_owned(),
     }
+}
+
+fn is_cluster_key(word: &str) -> bool {
+    let unknown = |error: toml::de::Error| error.message().starts_with("unknown field");
+    !toml::from_str::<Cluster>(&format!("{word:?} = 0")).is_err_and(unknown)
 }
 
 #[cfg(test)]
@@ -206,6 +256,14 @@ mod tests {
             ("10.0.1.12:7400", "0.0.0.0:7400", "set advertise"),
             ("\"store-a2\"", "\"store-a1\"", "rename one"),
             ("https://", "http://", "use https"),
+            ("10.0.1.12:7400", "10.0.1.11:7401", "already store-a1's address"),
+            ("\"store-a2\"", "\"store a/2\"", "use letters"),
+            ("groups = 400", "groups = \"400\"", "a whole number"),
+            ("cache_mb = 16384", "cache_mb = 16GB", "no quotes or unit"),
+            ("cache_mb = 16384", "groups = 3", "set twice"),
+            ("zone = \"a\"", "zone = a", "write zone = \"a\""),
+            ("zone = \"a\"", "cache_mb = 5", "move it above"),
+            ("etcd = [", "etcd = \"x\"\nother = [", "write etcd = [\"x\"]"),
         ] {
             let what = complaint(good, bad);
             assert!(what.contains(fix), "{what}");

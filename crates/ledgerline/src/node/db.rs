@@ -136,15 +136,15 @@ impl Db {
             db.server.stats().refusals
         });
         counter("failed_logins", "Logins refused", |db| db.server.stats().failed_logins);
-        counter("cache_misses", "Pages read from storage", |db| db.engine.stats().cache_misses);
-        counter("lock_waits", "Waits for a lock", |db| db.engine.stats().lock_waits);
-        counter("deadlocks", "Deadlocks broken", |db| db.engine.stats().deadlocks);
 
         let gauge = |name, help, read: fn(&Self) -> f64| {
             let db = self.clone();
             metrics.sampled(name, help, move || read(&db));
         };
         gauge("connections", "Open SQL connections", |db| db.server.stats().connections as f64);
+        gauge("event_loops", "Event loops that the load needs", |db| {
+            db.server.stats().loops_in_use as f64
+        });
         gauge("cache_bytes", "Pages in the cache", |db| db.engine.stats().cached_bytes as f64);
         gauge("commits_in_flight", "Commits ordered and not yet durable", |db| {
             db.engine.stats().commits_in_flight as f64

@@ -17,12 +17,21 @@ pub(super) fn problems(
     blockage: Option<&Blockage>,
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
+    if let Err(error) = records
+        && status.nodes.iter().all(|node| node.pid.is_none())
+    {
+        let remedy = "If the cluster is running, check this machine's network and its secrets.";
+        return vec![problem(format!("No node answers. {}", sentence(error)), remedy)];
+    }
     let mut problems = Vec::new();
     if !status.writable {
         problems.push(why_unwritable(status, blockage, records.ok()));
     }
     if let Err(error) = records {
-        let remedy = "Commits and reads go on without it; failover, repair and node starts wait.";
+        let remedy = match status.writable {
+            true => "Commits and reads go on without it; failover, repair and node starts wait.",
+            false => "Restore it: failover, repair and node starts wait for it.",
+        };
         problems.push(problem(sentence(error), remedy));
     }
     problems.extend(short_groups(status));
