@@ -108,7 +108,7 @@ impl Engine {
         let view = View {
             state: State::Starting,
             base: Base::new(cache, nowhere),
-            chunks: Vec::new(),
+            chunks: Vec::new(), unsettled: Arc::default(),
             catalog_version: 0,
             catalog_commit: 0,
         };

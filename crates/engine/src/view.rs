@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::Padded;
 use crate::cache::Base;
-use crate::commit::{Chunk, Overlay, RowKey, Writer, Written};
+use crate::commit::{Chunk, Overlay, RowKey, Unsettled, Writer, Written};
 
 /// Clients are spread over this many reference counts.
 pub(crate) const STRIPES: usize = 32;
@@ -27,6 +27,8 @@ pub(crate) struct View {
     pub state: State,
     pub base: Arc<Base>,
     pub chunks: Vec<Arc<Chunk>>,
+    /// Those of the commits in `base` that a crash might take back.
+    pub unsettled: Arc<Unsettled>,
     pub catalog_version: u64,
     /// The commit that made that version, if it is of this term.
     pub catalog_commit: u64,

@@ -9,6 +9,7 @@ mod overlay;
 mod progress;
 mod reclaim;
 mod ticket;
+mod unsettled;
 mod writer;
 mod writes;
 
@@ -16,5 +17,6 @@ pub(crate) use deletions::{Deletions, RowName};
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub use ticket::Ticket;
+pub(crate) use unsettled::Unsettled;
 pub(crate) use writer::{Handle, Task, Writer};
 pub(crate) use writes::{RowKey, Writes, keys_in};

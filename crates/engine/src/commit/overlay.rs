@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use ledgerline_log::prefetch;
 
-use super::writes::{RowKey, Writes, keys_in};
+use super::writes::{RowKey, Write, Writes, keys_in};
 use crate::tree::{Direction, External, Graft, Hint, KeyRange};
 use crate::{Key, Padded, TreeId};
 
@@ -101,6 +101,15 @@ impl Chunk {
         self.len.load(Acquire)
     }
 
+    /// The number of its last commit so far.
+    pub fn last(&self) -> u64 {
+        self.first + self.len() as u64 - 1
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.buckets.is_empty()
+    }
+
     pub fn capacity(&self) -> usize {
         self.commits.len()
     }
@@ -163,18 +172,41 @@ impl Chunk {
         if self.buckets.is_empty() {
             return self.commit(0).writes.find(row, u32::MAX).map(|write| written(0, write));
         }
-        let bucket = self.bucket(row.hash).load(Acquire);
-        let mut link = if bucket & filter_bit(row.hash) == 0 { 0 } else { bucket as u32 };
-        while let Some(place) = link.checked_sub(1) {
-            let index = place as usize >> 16;
-            let writes = &self.commit(index).writes;
-            let write = &writes.all()[place as usize & 0xffff];
-            if index < count && writes.is_of(write, row) {
-                return Some(written(index, write));
-            }
+        let mut chain = self.chain(row.hash);
+        let found = chain.find(|&(index, writes, write)| index < count && writes.is_of(write, row));
+        found.map(|(index, _, write)| written(index, write))
+    }
+
+    /// At least the writes with this hash, newest first, each with its commit's index and writes.
+    #[inline]
+    fn chain(&self, hash: u64) -> impl Iterator<Item = (usize, &Writes, &Write)> {
+        let bucket = self.bucket(hash).load(Acquire);
+        let mut link = if bucket & filter_bit(hash) == 0 { 0 } else { bucket as u32 };
+        std::iter::from_fn(move || {
+            let place = link.checked_sub(1)? as usize;
+            let writes = &self.commit(place >> 16).writes;
+            let write = &writes.all()[place & 0xffff];
             link = write.next.load(Relaxed);
-        }
-        None
+            Some((place >> 16, writes, write))
+        })
+    }
+
+    /// The last commit that wrote a row with one of these hashes, or in one of these ranges. Only
+    /// for a chunk of small commits that grows no more.
+    pub fn last_write(&self, hashes: &[u64], ranges: &[(TreeId, KeyRange)]) -> Option<u64> {
+        let of_row = |&hash| self.chain(hash).find(|(.., write)| write.hash == hash);
+        let in_range = |&index: &usize| {
+            let writes = &self.commit(index).writes;
+            writes.all().iter().any(|write| {
+                let holds = |(tree, range): &(_, KeyRange)| {
+                    *tree == write.tree && range.contains(writes.key(write))
+                };
+                ranges.iter().any(holds)
+            })
+        };
+        let of_ranges = if ranges.is_empty() { None } else { (0..self.len()).rfind(in_range) };
+        let last = hashes.iter().filter_map(of_row).map(|(index, ..)| index).chain(of_ranges).max();
+        last.map(|index| self.first + index as u64)
     }
 
     #[inline]
@@ -217,7 +249,7 @@ impl<'a> Overlay<'a> {
     /// The keys in `range` that small commits wrote, in order.
     pub fn small_keys(self, tree: TreeId, range: &KeyRange) -> Vec<Key> {
         let mut keys = Vec::new();
-        for (chunk, count) in self.newest_first().filter(|(chunk, _)| !chunk.buckets.is_empty()) {
+        for (chunk, count) in self.newest_first().filter(|(chunk, _)| !chunk.is_large()) {
             for Commit { writes, .. } in chunk.commits(count) {
                 let written = writes.all().iter().filter(|write| write.tree == tree);
                 let written = written.map(|write| writes.key(write));
@@ -238,7 +270,7 @@ impl<'a> Overlay<'a> {
         limit: usize,
         keys: &mut Vec<Key>,
     ) {
-        for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.buckets.is_empty()) {
+        for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.is_large()) {
             for Commit { writes, large, .. } in chunk.commits(count) {
                 let write = |at: u32| &writes.all()[at as usize];
                 let sorted = large.as_ref().map_or(&[][..], |large| &large.sorted);

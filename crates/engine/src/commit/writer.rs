@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::progress::Progress;
-use super::{Chunk, Commit, Seen, Writes, reclaim};
+use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
 use crate::transaction::Sequences;
@@ -56,6 +56,7 @@ struct Order {
     base: Arc<Base>,
     /// The commits that are not in `base`. Never empty; only the last chunk grows.
     chunks: Vec<Arc<Chunk>>,
+    unsettled: Arc<Unsettled>,
     /// In the last chunk.
     writes: usize,
     last_commit: u64,
@@ -129,6 +130,7 @@ impl Writer {
         let order = Order {
             base: cut.base.clone(),
             chunks: vec![Arc::new(chunk)],
+            unsettled: Arc::default(),
             writes: 0,
             last_commit: 0,
             weight: 0,
@@ -317,6 +319,7 @@ impl Writer {
             return;
         }
         let _old = std::mem::replace(&mut order.base, base);
+        order.unsettled = Arc::new(order.unsettled.and(&closed.chunks, self.progress.durable_commit()));
         order.chunks.drain(..closed.chunks.len());
         self.publish(&order);
         drop(order);
@@ -346,6 +349,7 @@ impl Writer {
                 state: State::Writer(self.clone()),
                 base: order.base.clone(),
                 chunks: order.chunks.clone(),
+                unsettled: order.unsettled.clone(),
                 catalog_version: order.catalog_version,
                 catalog_commit: order.catalog_commit,
             });

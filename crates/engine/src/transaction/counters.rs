@@ -12,7 +12,8 @@ use crate::commit::{Commit, Handle, RowKey, Writes};
 use crate::tree::Hint;
 use crate::{Padded, Result, TreeId};
 
-/// A failover skips at most the steps logged ahead. They double with use, between these.
+/// A failover skips at most the steps logged ahead. They double with use, between these. From the
+/// second on, the next stride is logged a whole stride early, so that nobody waits for it.
 const STEPS_AHEAD: [u32; 2] = [32, 1024];
 const SHARDS: usize = 16;
 
@@ -30,11 +31,13 @@ pub(crate) struct Sequences([Padded<Mutex<FxHashMap<u64, Sequence>>>; SHARDS]);
 #[derive(Default)]
 struct Sequence {
     current: Option<Counter>,
-    /// Steps that the last logged value still covers.
+    /// Steps that `commit` still covers.
     covered: u32,
     stride: u32,
-    /// The commit that logged it.
+    /// The commit that covers the current value.
     commit: u64,
+    /// A later commit, and the number of steps that it covers beyond those.
+    further: Option<(u64, u32)>,
 }
 
 impl Sequences {
@@ -65,11 +68,16 @@ impl Transaction {
             shard.entry(id).or_insert(Sequence { current: stored, ..Sequence::default() });
         let next = step(sequence.current);
         if let Some(next) = next {
-            if sequence.covered == 0 {
+            let is_busy = sequence.stride == STEPS_AHEAD[1];
+            if sequence.further.is_none() && (sequence.covered == 0 || is_busy) {
                 let stride = (sequence.stride * 2).clamp(STEPS_AHEAD[0], STEPS_AHEAD[1]);
-                let ahead = (1..stride).fold(next, |at, _| step(Some(at)).unwrap_or(at));
-                sequence.commit = log(&handle, id, ahead)?;
-                (sequence.covered, sequence.stride) = (stride, stride);
+                let steps = 1..sequence.covered + stride;
+                let ahead = steps.fold(next, |at, _| step(Some(at)).unwrap_or(at));
+                sequence.further = Some((log(&handle, id, ahead)?, stride));
+                sequence.stride = stride;
+            }
+            if let Some(further) = sequence.further.take_if(|_| sequence.covered == 0) {
+                (sequence.commit, sequence.covered) = further;
             }
             sequence.covered -= 1;
             sequence.current = Some(next);

@@ -117,7 +117,7 @@ impl Cursor {
         self.position = 0;
         let mut window = rest.clone();
         self.scan.read(&self.snapshot.view.base, &mut window, self.limit, &mut self.rows).await?;
-        transaction.seen.add_lsn(self.scan.lsn);
+        transaction.depend_on_range(self.tree, &window, self.scan.lsn);
 
         let written = self.written_keys(transaction, &mut window);
         if !written.is_empty() {

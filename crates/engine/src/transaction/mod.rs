@@ -3,6 +3,7 @@
 mod conflicts;
 mod counters;
 mod cursor;
+mod dependence;
 mod rows;
 mod trees;
 
@@ -56,6 +57,7 @@ pub struct Transaction {
     /// Whether it began on that writer.
     writable: bool,
     seen: Seen,
+    unsure: dependence::Unsure,
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
     writes: Writes,
@@ -80,6 +82,7 @@ impl Transaction {
             writable: false,
             writer: None,
             seen: Seen::default(),
+            unsure: Default::default(),
             fixed: None,
             writes: Writes::default(),
             deleted: Vec::new(),
@@ -103,6 +106,7 @@ impl Transaction {
             self.writer = self.client.handle(&self.view);
         }
         (self.isolation, self.writable) = (isolation, self.writer.is_some());
+        self.settle_reads_broadly();
         (self.seen, self.fixed, self.rows_since_yield) = (Seen::default(), None, 0);
     }
 
@@ -198,12 +202,13 @@ impl Transaction {
 
     /// Covers all that this transaction has seen so far. Rows and errors wait for it (R2).
     #[inline]
-    pub fn ticket(&self) -> Ticket {
+    pub fn ticket(&mut self) -> Ticket {
+        self.settle_reads();
         Ticket { writer: self.writer.clone(), seen: self.seen, reads: true, commits: false }
     }
 
     /// Returns once ordered, with the locks released. An error means rolled back; its reply waits
-    /// for a `ticket` taken before. Do not drop this future: use `Client::cancel`.
+    /// for a `ticket`. Do not drop this future: use `Client::cancel`.
     pub async fn commit(mut self) -> Result<Ticket> {
         self.commit_in_place().await
     }
@@ -215,17 +220,19 @@ impl Transaction {
         outcome
     }
 
-    pub fn rollback(self) -> Ticket {
+    pub fn rollback(mut self) -> Ticket {
         self.ticket()
     }
 
     /// Like `rollback`, but leaves this idle, holding nothing, until `restart`.
     pub fn rollback_in_place(&mut self) -> Ticket {
+        let ticket = self.ticket();
         self.end();
-        self.ticket()
+        ticket
     }
 
     fn end(&mut self) {
+        self.settle_reads_broadly();
         self.unlock_rows(0);
         if self.row_locks.spilled() {
             self.row_locks.shrink_to_fit();

@@ -95,6 +95,13 @@ impl Transaction {
             return Ok(None);
         }
         let newest = self.read_newest(row, true).await?;
+        match newest.source {
+            // This lock lets others write, so a page that is ahead of the view may have their value.
+            Source::Pages(lsn) if mode == RowLock::KeyShare && lsn > self.view.base.lsn() => {
+                self.seen.add_lsn(lsn);
+            }
+            source => self.depend_on(row, source),
+        }
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest, snapshot)).await?,
             false if self.was_replaced(snapshot, row, &newest)? => None,
@@ -121,6 +128,7 @@ impl Transaction {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
         self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         let newest = self.read_newest(row, true).await?;
+        self.depend_on(row, newest.source);
         if newest.value.is_some() {
             self.unlock_rows(held);
             self.note_duplicate(row, newest.source)?;
@@ -198,8 +206,17 @@ impl Transaction {
             return Ok(written.value.map(Blob::from_slice));
         }
         let found = lookup(&snapshot.view.base, row.tree, row.key, true).await?;
-        self.seen.add_lsn(found.lsn);
+        self.depend_on_row(row, found.lsn);
         Ok(found.value)
+    }
+
+    #[inline]
+    fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
+        match source {
+            Source::Own => {}
+            Source::Commit(commit) => self.seen.add_commit(commit),
+            Source::Pages(lsn) => self.depend_on_row(row, lsn),
+        }
     }
 
     /// False, with no lock, if it would have to wait for a row that is not in `snapshot`.
@@ -263,7 +280,6 @@ impl Transaction {
         self.refresh()?;
         if let Some(written) = self.view.newest_write(row) {
             self.last_read.set(row, Hint::default());
-            self.seen.add_commit(written.commit);
             let value = written.value.filter(|_| whole).map(Blob::from_slice);
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
@@ -273,7 +289,6 @@ impl Transaction {
             None => Box::pin(lookup(base, row.tree, row.key, whole)).await?,
         };
         self.last_read.set(row, found.hint);
-        self.seen.add_lsn(found.lsn);
         Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
     }
 
@@ -281,9 +296,7 @@ impl Transaction {
     async fn write(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<()> {
         if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {
             // The answer goes no further, so no reply need wait for it.
-            let seen = self.seen;
             self.read_newest(row, false).await?;
-            self.seen = seen;
         }
         self.buffer(row, value, self.last_read.hint)
     }

@@ -1,5 +1,7 @@
 //! When replies may go out, and what a change of writer does.
 
+use std::ops::Bound::Included;
+
 use ledgerline_engine::{Error, RowLock, Ticket, Wait};
 use ledgerline_host::Instant;
 use ledgerline_log::port::Compute;
@@ -37,6 +39,43 @@ async fn locks_go_at_once_but_replies_wait_for_what_they_saw() {
     volume.set_stalled(false);
     for ticket in held {
         ticket.wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_read_waits_for_the_rows_and_gaps_that_it_saw_and_not_for_their_neighbours() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &["a", "c", "e", "g"]).await;
+    volume.set_stalled(true);
+    let mut change = begin(&writer);
+    change.put(tree, b"c", b"1").await.unwrap();
+    change.delete(tree, b"e").await.unwrap();
+    change.commit().await.unwrap();
+    // Enough later batches that it is long in the pages, and at last no longer listed.
+    for later in 0..40 {
+        let batches = writer.stats().batches;
+        order_put(&writer, tree, "z").await.unwrap();
+        eventually(|| writer.stats().batches > batches).await;
+        let expect = |mut transaction: Transaction, waits: bool| {
+            let is_held = transaction.ticket().check().is_none();
+            assert!(is_held == waits || (is_held && later > 8));
+        };
+        for (key, waits) in [("a", false), ("b", false), ("c", true), ("e", true)] {
+            let (mut reader, mut inserter) = (begin(&writer), begin(&writer));
+            get(&mut reader, tree, key).await.unwrap();
+            expect(reader, waits);
+            inserter.insert(tree, key.as_bytes(), b"2").await.unwrap();
+            expect(inserter, waits);
+        }
+        for (low, high, waits) in [(b"a", b"b", false), (b"d", b"f", true), (b"f", b"y", false)] {
+            let mut reader = begin(&writer);
+            let (snapshot, low, high) = (reader.statement().unwrap(), &low[..], &high[..]);
+            let mut cursor =
+                reader.scan(&snapshot, tree, Included(low), Included(high), Direction::Forward);
+            while cursor.next(&mut reader).await.unwrap().is_some() {}
+            expect(reader, waits);
+        }
     }
 }
 
@@ -126,7 +165,7 @@ async fn leaves_that_are_logged_ahead_of_their_commits_count_towards_the_bound()
 async fn a_counter_never_repeats_a_value_after_a_failover() {
     let volume = MemoryVolume::new();
     let mut last = 0;
-    for steps in [1, 31, 32, 33, 100, 1] {
+    for steps in [1, 31, 32, 33, 100, 1, 992, 993, 994, 2016, 2017, 5000, 1] {
         let writer = volume.writer();
         let mut transaction = begin(&writer);
         for _ in 0..steps {

@@ -65,7 +65,7 @@ impl Context {
             return Err(error);
         }
         self.end();
-        let (wrote, seen) = (self.txn.has_writes(), self.txn.ticket());
+        let wrote = self.txn.has_writes();
         if wrote {
             self.session.backend.committing.store(true, Relaxed);
         }
@@ -79,7 +79,7 @@ impl Context {
                 Ok(())
             }
             Err(error) => {
-                session.owed.ticket.merge(seen);
+                session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
                 Err(error)
             }

@@ -1,0 +1,45 @@
+//! Commits that are in the pages and may not be durable yet.
+//!
+//! A page's LSN says that *something* on it has changed. These say whether a given row has.
+
+use std::sync::Arc;
+
+use super::Chunk;
+use crate::TreeId;
+use crate::tree::KeyRange;
+
+/// Bounds the search while storage is slow.
+const MAX_CHUNKS: usize = 16;
+
+/// Invariant: every commit in a view's pages is durable, or in `chunks`, or no later than `floor`.
+#[derive(Default)]
+pub(crate) struct Unsettled {
+    /// Of small commits, oldest first.
+    chunks: Vec<Arc<Chunk>>,
+    /// Large commits go here at once, so that an idle writer does not keep one in memory.
+    floor: u64,
+}
+
+impl Unsettled {
+    /// For the pages that have `applied` as well.
+    pub fn and(&self, applied: &[Arc<Chunk>], durable: u64) -> Self {
+        let mut next = Self { chunks: Vec::new(), floor: self.floor };
+        for chunk in self.chunks.iter().chain(applied).rev() {
+            if chunk.len() == 0 || chunk.last() <= durable {
+                continue;
+            } else if chunk.is_large() || next.chunks.len() == MAX_CHUNKS {
+                next.floor = next.floor.max(chunk.last());
+            } else {
+                next.chunks.push(chunk.clone());
+            }
+        }
+        next.chunks.reverse();
+        next
+    }
+
+    /// No commit in the pages that wrote one of these rows is later than both this and `durable`.
+    pub fn last_write(&self, hashes: &[u64], ranges: &[(TreeId, KeyRange)], durable: u64) -> u64 {
+        let mut newest_first = self.chunks.iter().rev().take_while(|chunk| chunk.last() > durable);
+        newest_first.find_map(|chunk| chunk.last_write(hashes, ranges)).unwrap_or(0).max(self.floor)
+    }
+}
