@@ -108,7 +108,8 @@ impl Engine {
         let view = View {
             state: State::Starting,
             base: Base::new(cache, nowhere),
-            chunks: Vec::new(), unsettled: Arc::default(),
+            chunks: Vec::new(),
+            unsettled: Arc::default(),
             catalog_version: 0,
             catalog_commit: 0,
         };

@@ -124,7 +124,14 @@ impl Engine {
     }
 
     fn publish(&self, state: State, base: Arc<Base>, catalog_version: u64) {
-        let view = View { state, base, chunks: Vec::new(), unsettled: Arc::default(), catalog_version, catalog_commit: 0 };
+        let view = View {
+            state,
+            base,
+            chunks: Vec::new(),
+            unsettled: Arc::default(),
+            catalog_version,
+            catalog_commit: 0,
+        };
         self.views.publish(view);
         self.views.release_old();
         self.moved.notify_waiters();

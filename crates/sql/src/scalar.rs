@@ -62,7 +62,7 @@ impl Scalar {
         Scalar { literals: found.literals.unwrap_or_default(), ..Scalar::new(cx, expr, found.uses) }
     }
 
-    fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
+    pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
         Scalar {
             ty: expr.ty.clone(),
             uses,

@@ -319,7 +319,8 @@ impl Writer {
             return;
         }
         let _old = std::mem::replace(&mut order.base, base);
-        order.unsettled = Arc::new(order.unsettled.and(&closed.chunks, self.progress.durable_commit()));
+        order.unsettled =
+            Arc::new(order.unsettled.and(&closed.chunks, self.progress.durable_commit()));
         order.chunks.drain(..closed.chunks.len());
         self.publish(&order);
         drop(order);

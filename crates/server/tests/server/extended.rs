@@ -22,6 +22,17 @@ async fn an_error_skips_to_the_sync_and_undoes_the_pipeline_before_it() {
 }
 
 #[tokio::test]
+async fn a_parameter_inside_an_argument_of_a_call_has_its_type_inferred() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE PROCEDURE p(a int[], b int, OUT c int) LANGUAGE sql AS 'SELECT a[2] * b'")
+        .await;
+    let call = parse("", "CALL p(ARRAY[$1, $2]::int[], $3 + 1, $4)");
+    let messages = [call, bind("", "", &["1", "2", "3", "0"]), execute("", 0), sync()];
+    assert_eq!(raw.exchange(&messages).await, "1, 2, (8), CALL, ready I");
+}
+
+#[tokio::test]
 async fn a_portal_gives_its_rows_in_turns_until_its_transaction_ends() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -34,6 +34,7 @@ const STATEMENTS: &[&str] = &[
     "UPDATE t SET m = ? WHERE id = 1; SELECT m, ? FROM t WHERE id = 1",
     "SELECT ?; SELECT 1::float(?)",
     "CALL twice(?, ?)",
+    "CALL twice(b => (ARRAY[?, 1])[1], a => ?::int)",
 ];
 const VALUES: &[&str] = &[
     "1",

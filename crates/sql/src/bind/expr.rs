@@ -15,6 +15,8 @@ use super::scope::{field_of, fields_of, is_star};
 use super::{Binder, MAX_PARAMETERS, Place, each, inner, naming, required, strings};
 use crate::expr::{Expr, Kind};
 
+const CALL_ARGUMENT: &str = "CALL argument";
+
 /// The row constructor of these values.
 pub(super) fn row_of(values: Vec<Expr>) -> Expr {
     let fields = values.iter().enumerate().map(|(at, value)| Field {
@@ -60,6 +62,11 @@ impl Binder<'_> {
 
     pub(super) fn expr_in(&mut self, place: Place, node: &Node) -> Result<Expr> {
         self.in_place(place, |binder| binder.expr(node))
+    }
+
+    pub fn call_argument(&mut self, node: &Node) -> Result<Expr> {
+        self.forbids_subqueries = Some(CALL_ARGUMENT);
+        self.in_level(|binder| binder.expr_in(Place::hoisting("CALL arguments"), node))
     }
 
     /// The terms of a clause such as `WHERE`; none if it is absent.
@@ -113,7 +120,7 @@ impl Binder<'_> {
         }
     }
 
-    pub fn literal(&self, constant: &AConst) -> Result<Expr> {
+    fn literal(&self, constant: &AConst) -> Result<Expr> {
         Ok(match &constant.val {
             None => Expr::null(Type::Unknown),
             Some(a_const::Val::Ival(number)) => Expr::constant(number.ival, Type::Int4),
@@ -132,8 +139,8 @@ impl Binder<'_> {
     }
 
     fn param(&mut self, number: i32) -> Result<Expr> {
-        let open =
-            self.variables.is_none() && self.forbids_subqueries.is_none() && !self.in_stored_sql;
+        let in_statement = self.forbids_subqueries.is_none_or(|place| place == CALL_ARGUMENT);
+        let open = self.variables.is_none() && in_statement && !self.in_stored_sql;
         let most = if open { MAX_PARAMETERS } else { self.found.params.len() };
         let Some(at) = usize::try_from(number - 1).ok().filter(|at| *at < most) else {
             bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}");

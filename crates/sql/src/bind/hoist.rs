@@ -29,15 +29,6 @@ pub struct Hoisting<'a> {
     pub first_param: usize,
 }
 
-impl Candidate {
-    /// The position of the candidate that the parser, too, has read as `constant` at `location`.
-    pub fn find(candidates: &[Candidate], location: i32, constant: &Expr) -> Option<usize> {
-        let at = candidates.binary_search_by_key(&location, |it| it.location).ok()?;
-        let Candidate { value, ty, .. } = &candidates[at];
-        (constant.ty == *ty && identical(constant.as_constant()?, value)).then_some(at)
-    }
-}
-
 /// Whether an operator is planned better with constants: a pattern's prefix narrows a scan, and a
 /// long list is searched by halves.
 pub(super) fn wants_constants(operation: &AExpr) -> bool {
@@ -60,7 +51,13 @@ impl<'a> Binder<'a> {
     /// A new parameter for the literal, or else the literal.
     pub(super) fn hoist(&mut self, location: i32, constant: Expr) -> Expr {
         let allowed = !self.in_stored_sql && self.levels.last().is_some_and(|it| it.place.hoists);
-        let found = Candidate::find(self.hoisting.candidates, location, &constant);
+        let candidates = self.hoisting.candidates;
+        let found =
+            candidates.binary_search_by_key(&location, |it| it.location).ok().filter(|&at| {
+                // The parser must have read it as the caller did.
+                let Candidate { value, ty, .. } = &candidates[at];
+                constant.ty == *ty && constant.as_constant().is_some_and(|it| identical(it, value))
+            });
         let Some(candidate) = found.filter(|_| allowed) else { return constant };
         self.found.hoisted.push(candidate);
         self.found.params.push(Some(constant.ty.clone()).filter(|ty| *ty != Type::Unknown));

@@ -3,20 +3,16 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Coercion, Field, NO_TYPMOD, Result, Signature, SqlError, Type, Value, bail, error,
-    resolve_function,
+    Coercion, Field, Result, Signature, SqlError, Type, Value, bail, resolve_function,
 };
 use pg_query::NodeEnum;
-use pg_query::protobuf::{CallStmt, Node, ParamRef};
+use pg_query::protobuf::{CallStmt, Node};
 
 use super::{Invocation, invoke};
-use crate::bind::{Binder, Candidate, Hoisting};
+use crate::bind::Binder;
 use crate::catalog::{Function, ParameterMode, Privileges};
 use crate::parse::parse_expression;
 use crate::{Context, Scalar, Variables};
-
-/// The wire protocol counts parameters in 16 bits.
-const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 pub struct ProcedureCall {
     pub procedure: Arc<Function>,
@@ -47,75 +43,46 @@ impl ProcedureCall {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<ProcedureCall> {
+        ProcedureCall::compile_with(cx, statement, &mut Binder::new(cx, params, variables))
+    }
+
+    pub(crate) fn compile_with(
+        cx: &Context,
+        statement: &CallStmt,
+        binder: &mut Binder<'_>,
+    ) -> Result<ProcedureCall> {
         let call =
             statement.funccall.as_deref().ok_or_else(|| SqlError::internal("an empty CALL"))?;
         if call.agg_star || call.agg_distinct || call.func_variadic || !call.agg_order.is_empty() {
             return Err(SqlError::unsupported("this form of CALL"));
         }
         let given: Vec<(Option<&str>, &Node)> = call.args.iter().map(split_name).collect();
-        let scalar = |node: &Node, params: &[Option<Type>]| {
-            Scalar::compile(cx, node, params, variables)?.ok_or_else(|| {
-                error!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument")
-            })
-        };
-        let untyped = |node: &Node| match &node.node {
-            Some(NodeEnum::ParamRef(param)) => (param.number as usize)
-                .checked_sub(1)
-                .filter(|&at| at < MAX_PARAMETERS && params.get(at).is_none_or(Option::is_none)),
-            _ => None,
-        };
-        let type_of = |&(_, node): &(_, &Node)| match untyped(node) {
-            Some(_) => Ok(Type::Unknown),
-            None => scalar(node, params).map(|scalar| scalar.ty),
-        };
-        let types = given.iter().map(type_of).collect::<Result<Vec<_>>>()?;
+        let exprs = given.iter().map(|(_, node)| binder.call_argument(node));
+        let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        let types: Vec<_> = exprs.iter().map(|expr| expr.ty.clone()).collect();
         let (procedure, order) =
             choose(cx, &call.funcname, &given, &types).map_err(|error| error.at(call.location))?;
 
-        let mut param_types = params.to_vec();
-        for (&(_, node), &parameter) in given.iter().zip(&order) {
-            if let Some(at) = untyped(node) {
-                param_types.resize(param_types.len().max(at + 1), None);
-                param_types[at] = Some(procedure.parameters[parameter].ty.clone());
-            }
-        }
         let (mut arguments, mut output_positions) = (Vec::new(), Vec::new());
         for (index, parameter) in procedure.parameters.iter().enumerate() {
             let position = order.iter().position(|&chosen| chosen == index);
+            let is_input = parameter.mode != ParameterMode::Out;
             output_positions.extend((parameter.mode != ParameterMode::In).then_some(position));
             let argument = match (position, &parameter.default) {
-                _ if parameter.mode == ParameterMode::Out => continue,
-                (Some(position), _) => scalar(given[position].1, &param_types)?,
-                (None, Some(default)) => scalar(&parse_expression(&default.sql)?, &[])?,
-                (None, None) => return Err(SqlError::internal("a parameter without an argument")),
+                // An output's argument is not evaluated, but may give a parameter its type.
+                (Some(at), _) if is_input || types[at] == Type::Unknown => exprs[at].clone(),
+                _ if !is_input => continue,
+                (None, Some(default)) => {
+                    Binder::new(cx, &[], None).call_argument(&parse_expression(&default.sql)?)?
+                }
+                _ => return Err(SqlError::internal("a parameter without an argument")),
             };
-            let cast = argument.cast(cx, &parameter.ty, NO_TYPMOD, Coercion::Assignment)?;
-            arguments.push(cast.ok_or_else(|| SqlError::internal("an argument without a cast"))?);
+            let cast = binder.try_coerce(argument, &parameter.ty, Coercion::Assignment)?;
+            let cast = cast.ok_or_else(|| SqlError::internal("an argument without a cast"))?;
+            arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
+        let param_types = binder.found.params.clone();
         Ok(ProcedureCall { procedure, arguments, output_positions, param_types })
-    }
-
-    /// Binds the arguments that are bare literals as further parameters, and says which they are.
-    pub(crate) fn compile_hoisting(
-        cx: &Context,
-        statement: &CallStmt,
-        params: &[Option<Type>],
-        Hoisting { candidates, first_param }: Hoisting<'_>,
-    ) -> Result<(ProcedureCall, Vec<usize>)> {
-        let (mut statement, mut params, mut hoisted) = (statement.clone(), params.to_vec(), vec![]);
-        params.resize(first_param, None);
-        for argument in statement.funccall.iter_mut().flat_map(|call| &mut call.args) {
-            let Some(NodeEnum::AConst(constant)) = &argument.node else { continue };
-            let (literal, location) =
-                (Binder::new(cx, &[], None).literal(constant)?, constant.location);
-            if let Some(candidate) = Candidate::find(candidates, location, &literal) {
-                hoisted.push(candidate);
-                params.push(Some(literal.ty).filter(|ty| *ty != Type::Unknown));
-                let number = params.len() as i32;
-                argument.node = Some(NodeEnum::ParamRef(ParamRef { number, location }));
-            }
-        }
-        Ok((ProcedureCall::compile(cx, &statement, &params, None)?, hoisted))
     }
 
     pub fn output_type(&self) -> Type {

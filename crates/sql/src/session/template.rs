@@ -16,7 +16,7 @@ use super::shape::Shape;
 use super::statement::{Kind, MAX_CACHED_STATEMENT_BYTES, names_the_present};
 use super::{Scope, Statement};
 use crate::Context;
-use crate::bind::{Candidate, Hoisting};
+use crate::bind::{Binder, Candidate, Hoisting};
 use crate::routine::ProcedureCall;
 use crate::statement::compile_hoisting;
 
@@ -160,9 +160,9 @@ impl<'a> Occurrence<'a> {
                 (Kind::Plan(Arc::new(plan)), hoisted, constants)
             }
             (Kind::Call(_, columns), NodeEnum::CallStmt(call)) => {
-                let (call, hoisted) =
-                    ProcedureCall::compile_hoisting(cx, call, &model.declared, hoisting).ok()?;
-                (Kind::Call(Arc::new(call), columns.clone()), hoisted, Vec::new())
+                let mut binder = Binder::new(cx, &model.declared, None).hoisting(hoisting);
+                let call = ProcedureCall::compile_with(cx, call, &mut binder).ok()?;
+                (Kind::Call(Arc::new(call), columns.clone()), binder.found.hoisted, Vec::new())
             }
             _ => return None,
         };
