@@ -2,6 +2,9 @@
 //!
 //! The writer keeps the last few seconds of durable batches and a cursor for each replica. It never
 //! waits for one: a replica whose cursor falls off the end is told to start again at the head.
+//!
+//! Replicas of one zone that keep up share one message, which one of them passes on to the others.
+//! Nothing rests on that: each still probes the writer, and is fed directly once it is found late.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +28,24 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub const FLOOR_LEASE: Duration = Duration::from_secs(10);
 /// Probes waiting for a round, from one replica. An older one is of no use once a newer is answered.
 const MAX_PROBES: usize = 32;
+/// The most that one replica passes the feed on to.
+pub const MAX_NEIGHBOURS: usize = 7;
+/// A replica this far behind, or silent for this long, neither passes the feed on nor gets it so.
+/// Three probes' time, and a small part of the second after which its neighbours would refuse reads.
+const LATE: Duration = Duration::from_millis(150);
+/// It is then fed directly for this long, so that a bad path between replicas is seldom tried.
+const DIRECT_FOR: Duration = Duration::from_secs(5);
+
+/// What a database node is sent at its own address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    Probe(Probe),
+    /// What a neighbour had from the holder of `claim`. Has no answer.
+    PassedOn {
+        claim: u64,
+        batches: Vec<Shipment>,
+    },
+}
 
 /// Subscribes, renews the lease on the floor, and asks for proof of freshness (R10).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,13 +65,24 @@ pub struct Probe {
     pub map: MapVersion,
     /// Something was lost: send again from `applied`.
     pub rewind: bool,
+    /// Where its neighbours reach it, or `None` to be fed directly.
+    pub place: Option<Place>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub zone: String,
+    pub address: String,
 }
 
 /// Sent back on the link that a probe came on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    /// Consecutive durable batches.
-    Batches(Vec<Shipment>),
+    /// Consecutive durable batches, and the addresses of other replicas that are to have them.
+    Batches {
+        batches: Vec<Shipment>,
+        pass_to: Vec<String>,
+    },
     /// The batches up to this durable point are no longer kept; those after it follow.
     Skip(Tails),
     /// The durable point, read after the epoch was confirmed by a round begun after the probe came.
@@ -96,6 +128,11 @@ impl Map {
 struct Subscriber {
     name: String,
     last_resort: bool,
+    place: Option<Place>,
+    /// When it subscribed, or was last found late.
+    prompt_since: Instant,
+    /// Some of what it has been sent since then went by a neighbour.
+    second_hand: bool,
     /// The last batch sent, or `None` if the replica must first be told to skip.
     cursor: Option<Lsn>,
     floor: Lsn,
@@ -146,14 +183,20 @@ impl Feed {
         let subscriber = self.subscribers.entry(probe.reader).or_insert_with(|| Subscriber {
             name: probe.name,
             last_resort: probe.last_resort,
+            place: probe.place,
+            prompt_since: now,
+            second_hand: false,
             cursor: probe.applied,
             floor: self.head,
             lag,
             heard: now,
             probes: VecDeque::new(),
         });
-        if probe.rewind {
-            subscriber.cursor = probe.applied;
+        if probe.rewind || lag > LATE || now.since(subscriber.heard) > LATE {
+            subscriber.prompt_since = now;
+            if std::mem::take(&mut subscriber.second_hand) || probe.rewind {
+                subscriber.cursor = probe.applied;
+            }
         }
         subscriber.floor = probe.floor.unwrap_or(subscriber.floor);
         (subscriber.lag, subscriber.heard) = (lag, now);
@@ -165,18 +208,23 @@ impl Feed {
 
     /// Offers each replica what it lacks. `send` says whether the notice was taken; `durable` must
     /// be the point of the last batch pushed.
-    pub fn publish(&mut self, durable: &Tails, mut send: impl FnMut(u64, &Notice) -> bool) {
+    pub fn publish(
+        &mut self,
+        now: Instant,
+        durable: &Tails,
+        mut send: impl FnMut(u64, &Notice) -> bool,
+    ) {
         assert_eq!(durable.lsn, self.head);
+        for (cursor, readers) in self.neighbourhoods(now) {
+            for readers in readers.chunks(1 + MAX_NEIGHBOURS).filter(|it| it.len() > 1) {
+                self.publish_to_neighbours(cursor, readers, &mut send);
+            }
+        }
         for (&reader, subscriber) in &mut self.subscribers {
             while subscriber.cursor.is_none_or(|cursor| cursor < self.head) {
-                let after = |cursor| {
-                    self.kept.binary_search_by_key(&cursor, |(_, batch)| batch.header.previous).ok()
-                };
-                let (notice, upto) = match subscriber.cursor.and_then(after) {
-                    Some(first) => {
-                        let batches = parcel(self.kept.range(first..).map(|(_, batch)| batch));
-                        let upto = batches.last().expect("a parcel has a batch").header.lsn;
-                        (Notice::Batches(batches), upto)
+                let (notice, upto) = match subscriber.cursor.and_then(|it| parcel(&self.kept, it)) {
+                    Some((batches, upto)) => {
+                        (Notice::Batches { batches, pass_to: Vec::new() }, upto)
                     }
                     None => (Notice::Skip(durable.clone()), self.head),
                 };
@@ -184,6 +232,47 @@ impl Feed {
                     break;
                 }
                 subscriber.cursor = Some(upto);
+            }
+        }
+    }
+
+    /// Prompt replicas that share a zone and lack the same batches. The first, which is to pass them
+    /// on, stays the same while it is well, as a change of route can bring batches out of order.
+    fn neighbourhoods(&self, now: Instant) -> Vec<(Lsn, Vec<u64>)> {
+        let mut found: BTreeMap<(&str, Lsn), Vec<u64>> = BTreeMap::new();
+        for (&reader, it) in &self.subscribers {
+            if let (Some(place), Some(cursor)) = (&it.place, it.cursor)
+                && now.since(it.prompt_since) >= DIRECT_FOR
+                && now.since(it.heard) <= LATE
+            {
+                found.entry((&place.zone, cursor)).or_default().push(reader);
+            }
+        }
+        let rank = |reader: &u64| {
+            let it = &self.subscribers[reader];
+            (it.last_resort, it.prompt_since)
+        };
+        found.values_mut().for_each(|readers| readers.sort_by_key(rank));
+        found.into_iter().map(|((_, cursor), readers)| (cursor, readers)).collect()
+    }
+
+    fn publish_to_neighbours(
+        &mut self,
+        mut cursor: Lsn,
+        readers: &[u64],
+        send: &mut impl FnMut(u64, &Notice) -> bool,
+    ) {
+        while let Some((batches, upto)) = parcel(&self.kept, cursor) {
+            let places = readers[1..].iter().flat_map(|reader| &self.subscribers[reader].place);
+            let pass_to = places.map(|place| place.address.clone()).collect();
+            if !send(readers[0], &Notice::Batches { batches, pass_to }) {
+                return;
+            }
+            cursor = upto;
+            for reader in readers {
+                let subscriber = self.subscribers.get_mut(reader).expect("it is subscribed");
+                subscriber.cursor = Some(upto);
+                subscriber.second_hand |= *reader != readers[0];
             }
         }
     }
@@ -231,12 +320,17 @@ impl Feed {
     }
 }
 
-fn parcel<'a>(batches: impl Iterator<Item = &'a Shipment>) -> Vec<Shipment> {
+/// One message's worth of the batches that follow `cursor`, and the last of them, if any are kept.
+fn parcel(kept: &VecDeque<(Instant, Shipment)>, cursor: Lsn) -> Option<(Vec<Shipment>, Lsn)> {
+    let first = kept.binary_search_by_key(&cursor, |(_, batch)| batch.header.previous).ok()?;
     let mut bytes = 0;
     let fits = |batch: &&Shipment| {
         let first = bytes == 0;
         bytes += batch.slices.len();
         first || bytes <= MESSAGE_BYTES
     };
-    batches.take_while(fits).cloned().collect()
+    let batches: Vec<_> =
+        kept.range(first..).map(|(_, batch)| batch).take_while(fits).cloned().collect();
+    let upto = batches.last()?.header.lsn;
+    Some((batches, upto))
 }

@@ -1,21 +1,22 @@
 //! The replica's role: follow the writer's feed, and take over if the writer is gone.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Instant, Link, MAX_MESSAGE_BYTES};
+use ledgerline_host::{Instant, Link};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Map, Notice, Probe};
+use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::{NodeId, codec};
 use tokio::sync::mpsc;
 
+use crate::FanOut;
 use crate::claim::{self, Claim};
+use crate::feed_inbox::{Delivery, FeedInbox};
 use crate::node::{Desk, Node};
 use crate::replica::Replica;
 
@@ -28,13 +29,11 @@ const HURRY_FOR: Duration = Duration::from_secs(3);
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
 const STALL: Duration = Duration::from_millis(500);
-/// Feed that is waiting to be applied. What does not fit is asked for again.
-const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 enum Input {
-    /// From the link that was dialled for this epoch.
-    Notice(Epoch, Bytes),
+    /// From the holder of this epoch.
+    Notice(Epoch, Delivery),
     Looked(Result<Option<Box<VolumeState>>, meta::Error>),
     Hearing {
         epoch: Epoch,
@@ -50,6 +49,7 @@ struct Leader {
     epoch: Epoch,
     claim: u64,
     link: Link,
+    place: Option<Place>,
     suspicion: Suspicion,
 }
 
@@ -59,7 +59,6 @@ struct Follower<'a> {
     reader: u64,
     leader: Option<Leader>,
     inputs: mpsc::UnboundedSender<Input>,
-    queued_bytes: Arc<AtomicUsize>,
     /// One look at the metadata store, or one claim, runs at a time.
     looking: bool,
     claiming: bool,
@@ -77,7 +76,6 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         reader: node.host.random(),
         leader: None,
         inputs,
-        queued_bytes: Arc::default(),
         looking: false,
         claiming: false,
         uneasy_since: None,
@@ -107,13 +105,10 @@ impl Follower<'_> {
     async fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
         match input {
-            Input::Notice(epoch, frame) => {
-                self.queued_bytes.fetch_sub(frame.len(), Relaxed);
-                match codec::decode(&frame) {
-                    Ok(notice) => self.handle_notice(now, epoch, notice).await,
-                    Err(cause) => self.complain(now, &format!("the writer sent a {cause}")),
-                }
-            }
+            Input::Notice(epoch, delivery) => match delivery.notice {
+                Ok(notice) => self.handle_notice(now, epoch, notice).await,
+                Err(cause) => self.complain(now, &format!("the writer sent a {cause}")),
+            },
             Input::Looked(outcome) => {
                 self.looking = false;
                 match outcome {
@@ -151,7 +146,7 @@ impl Follower<'_> {
             .filter(|leader| leader.epoch == epoch)
             .map(|leader| &mut leader.suspicion);
         match notice {
-            Notice::Batches(batches) => {
+            Notice::Batches { batches, .. } => {
                 if let Err(cause) = batches.iter().try_for_each(|batch| self.replica.follow(batch))
                 {
                     self.complain(now, &format!("the writer sent a {cause}"));
@@ -183,21 +178,33 @@ impl Follower<'_> {
         if self.leader.as_ref().is_some_and(|leader| leader.epoch >= epoch) {
             return;
         }
-        let (inputs, queued_bytes) = (self.inputs.clone(), self.queued_bytes.clone());
-        let inbox = move |_: &Link, frame: Bytes| {
-            if queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
-                queued_bytes.fetch_add(frame.len(), Relaxed);
-                let _ = inputs.send(Input::Notice(epoch, frame));
-            }
-        };
+        let inputs = self.inputs.clone();
+        let deliver = move |delivery| drop(inputs.send(Input::Notice(epoch, delivery)));
+        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), holder.nonce, deliver));
+        *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
+        let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
         let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
-        self.leader = Some(Leader { epoch, claim: holder.nonce, link, suspicion });
+        let place = self.place(&holder.address);
+        self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             self.node.announce(format!("following {} in epoch {}", holder.name, epoch.0));
         }
         self.probe(now);
+    }
+
+    /// Sharing the feed with neighbours spares the writer's network, at the price of a hop. On the
+    /// writer's own machine there is nothing to spare.
+    fn place(&self, writer: &str) -> Option<Place> {
+        let config = &self.node.config;
+        let machine = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+        let shares = match config.fan_out {
+            FanOut::Auto => machine(&config.advertise) != machine(writer),
+            FanOut::Direct => false,
+            FanOut::Relays => true,
+        };
+        shares.then(|| Place { zone: config.zone.clone(), address: config.advertise.clone() })
     }
 
     fn probe(&mut self, now: Instant) {
@@ -213,8 +220,9 @@ impl Follower<'_> {
             floor,
             map: self.node.reader.map_version(),
             rewind: self.replica.freshness.poll_rewind(now),
+            place: leader.place.clone(),
         };
-        leader.link.send(codec::encode(&probe));
+        leader.link.send(codec::encode(&Call::Probe(probe)));
         if leader.link.is_broken() {
             leader.suspicion.handle_absent();
         }

@@ -6,6 +6,7 @@
 
 pub mod admin;
 mod claim;
+mod feed_inbox;
 mod following;
 mod holding;
 mod links;

@@ -1,18 +1,19 @@
 //! What a database node keeps through all its roles.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{Host, Instant, Link};
 use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Notice, Probe};
+use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::status::{Event, NodeStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::feed_inbox::FeedInbox;
 use crate::holding::Input;
 use crate::points::Points;
 use crate::reader::Reader;
@@ -49,6 +50,8 @@ pub struct Node {
     pub reader: Reader,
     pub points: Points,
     pub desk: Mutex<Desk>,
+    /// Alive while this node follows a writer.
+    pub feed_inbox: Mutex<Weak<FeedInbox>>,
     pub bulletin: Mutex<Bulletin>,
 }
 
@@ -62,22 +65,33 @@ impl Node {
             reader,
             points: Points::default(),
             desk: Mutex::default(),
+            feed_inbox: Mutex::default(),
             bulletin: Mutex::default(),
         }
     }
 
     pub fn listen(self: &Arc<Self>) -> io::Result<()> {
         let node = self.clone();
-        let inbox = move |link: &Link, frame: bytes::Bytes| {
-            let Ok(probe) = codec::decode::<Probe>(&frame) else { return };
-            let desk = node.desk.lock().clone();
-            match desk {
-                Desk::Following => drop(link.send(codec::encode(&Notice::NotHolder))),
-                Desk::Claiming => drop(link.send(codec::encode(&Notice::Recovering))),
-                Desk::Holding(inputs) => drop(inputs.try_send(Input::Probe(link.clone(), probe))),
+        let inbox = move |link: &Link, frame: bytes::Bytes| match codec::decode(&frame) {
+            Ok(Call::Probe(probe)) => node.handle_probe(link, probe),
+            Ok(Call::PassedOn { claim, batches }) => {
+                let inbox = node.feed_inbox.lock().upgrade();
+                if let Some(inbox) = inbox {
+                    inbox.receive_from_neighbour(claim, batches, frame.len());
+                }
             }
+            Err(_) => {}
         };
         self.host.network.listen(&self.config.listen, Arc::new(inbox))
+    }
+
+    fn handle_probe(&self, link: &Link, probe: Probe) {
+        let desk = self.desk.lock().clone();
+        match desk {
+            Desk::Following => drop(link.send(codec::encode(&Notice::NotHolder))),
+            Desk::Claiming => drop(link.send(codec::encode(&Notice::Recovering))),
+            Desk::Holding(inputs) => drop(inputs.try_send(Input::Probe(link.clone(), probe))),
+        }
     }
 
     pub async fn register(self: Arc<Self>) {

@@ -152,7 +152,7 @@ impl Task {
     fn publish(&mut self) -> bool {
         // Replicas that keep up all want the same batches, so those are encoded once.
         let mut last: Option<(Notice, Bytes)> = None;
-        self.feed.publish(&self.durable.0, |reader, notice| {
+        self.feed.publish(self.node.host.now(), &self.durable.0, |reader, notice| {
             let ready = |link: &&Link| link.queued_bytes() < MAX_UNREAD_BYTES && !link.is_broken();
             let Some(link) = self.links.get(&reader).filter(ready) else { return false };
             let same = last.take().filter(|(encoded, _)| encoded == notice);

@@ -7,7 +7,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Lsn};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Probe};
+use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Place, Probe};
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::lease::Rounds;
 use ledgerline_protocol::message::Shipment;
@@ -26,12 +26,13 @@ fn probe(millis: u64, applied: u64) -> Probe {
         floor: applied,
         map,
         rewind: false,
+        place: None,
     }
 }
 
 fn published(feed: &mut Feed, head: u64) -> Vec<Notice> {
     let mut notices = Vec::new();
-    feed.publish(&Tails { lsn: Lsn(head), groups: Vec::new() }, |_, notice| {
+    feed.publish(at(0), &Tails { lsn: Lsn(head), groups: Vec::new() }, |_, notice| {
         notices.push(notice.clone());
         true
     });
@@ -47,10 +48,64 @@ fn a_replica_is_sent_the_batches_that_are_kept_and_skips_those_that_are_not() {
     let mut feed = Feed::new(at(0), Lsn(5));
     feed.push(at(0), batch.clone());
     feed.handle_probe(at(0), probe(0, 5), 0);
-    assert_eq!(published(&mut feed, 6), [Notice::Batches(vec![batch])]);
+    assert_eq!(
+        published(&mut feed, 6),
+        [Notice::Batches { batches: vec![batch], pass_to: Vec::new() }]
+    );
     assert_eq!(published(&mut feed, 6), []);
     feed.handle_probe(at(1), Probe { rewind: true, ..probe(1, 4) }, 0);
     assert!(matches!(published(&mut feed, 6)[..], [Notice::Skip(Tails { lsn: Lsn(6), .. })]));
+}
+
+/// A feed whose replicas 1 to 3 are in one zone and 4 in another, and have long kept up.
+fn neighbours() -> Feed {
+    let mut feed = Feed::new(at(0), Lsn(5));
+    for millis in (0..=10_000).step_by(50) {
+        (1..=4).for_each(|reader| probe_as(&mut feed, reader, millis, 5));
+    }
+    feed
+}
+
+fn probe_as(feed: &mut Feed, reader: u64, millis: u64, applied: u64) {
+    let zone = if reader == 4 { "b" } else { "a" }.to_owned();
+    let place = Some(Place { zone, address: reader.to_string() });
+    feed.handle_probe(at(millis), Probe { reader, place, ..probe(millis, applied) }, 0);
+}
+
+/// Publishes one more batch. Says for each message who got it, its first batch, and for whom else.
+fn routes(feed: &mut Feed, millis: u64, lsn: u64, takes: fn(u64) -> bool) -> Vec<String> {
+    let header = BatchHeader { lsn: Lsn(lsn), previous: Lsn(lsn - 1), groups: 1 };
+    feed.push(at(millis), Shipment { header, slices: Bytes::new() });
+    let mut routes = Vec::new();
+    feed.publish(at(millis), &Tails { lsn: Lsn(lsn), groups: Vec::new() }, |reader, notice| {
+        let Notice::Batches { batches, pass_to } = notice else { panic!("{notice:?}") };
+        let route = format!("{reader}<{}>{}", batches[0].header.lsn.0, pass_to.join(","));
+        routes.extend(takes(reader).then_some(route));
+        takes(reader)
+    });
+    routes
+}
+
+#[test]
+fn the_replicas_of_a_zone_share_one_message() {
+    assert_eq!(routes(&mut neighbours(), 10_000, 6, |_| true), ["1<6>2,3", "4<6>"]);
+}
+
+#[test]
+fn a_replica_that_cannot_be_sent_to_holds_up_no_neighbour() {
+    assert_eq!(routes(&mut neighbours(), 10_000, 6, |it| it != 1), ["2<6>", "3<6>", "4<6>"]);
+}
+
+#[test]
+fn what_a_neighbour_did_not_pass_on_is_sent_again_directly() {
+    let mut feed = neighbours();
+    routes(&mut feed, 10_000, 6, |_| true);
+    for millis in [10_100, 10_200] {
+        for (reader, applied) in [(1, 6), (2, 6), (3, 5), (4, 6)] {
+            probe_as(&mut feed, reader, millis, applied);
+        }
+    }
+    assert_eq!(routes(&mut feed, 10_200, 7, |_| true), ["1<7>2", "3<6>", "4<7>"]);
 }
 
 #[test]

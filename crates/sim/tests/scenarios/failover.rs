@@ -9,7 +9,7 @@ use ledgerline_host::Link;
 use ledgerline_log::Epoch;
 use ledgerline_log::port::ReadError;
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Notice, Probe};
+use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::wire::Message;
@@ -313,7 +313,11 @@ fn a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address()
             let (sender, mut notices) = tokio::sync::mpsc::unbounded_channel();
             let inbox = move |_: &Link, frame: Bytes| _ = sender.send(frame);
             let link = stage.bystander_host.network.dial(&holder.address, Arc::new(inbox));
-            link.send(codec::encode(&Probe { claim, reader: claim, ..Probe::default() }));
+            link.send(codec::encode(&Call::Probe(Probe {
+                claim,
+                reader: claim,
+                ..Probe::default()
+            })));
             let first: Notice = codec::decode(&notices.recv().await.unwrap()).unwrap();
             assert_eq!(first != Notice::NotHolder, is_fed);
         }

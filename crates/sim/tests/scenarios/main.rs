@@ -7,6 +7,7 @@ mod bulk;
 mod client;
 mod disks;
 mod failover;
+mod feed;
 mod membership;
 mod planted;
 mod recovery;

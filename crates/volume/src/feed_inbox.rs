@@ -1,0 +1,88 @@
+//! Where the feed comes in, from the writer or from a neighbour. This runs on the network's task,
+//! so that batches are passed on without waiting for those before them to be applied.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use ledgerline_host::{Counter, Host, Link, MAX_MESSAGE_BYTES};
+use ledgerline_log::Malformed;
+use ledgerline_protocol::codec;
+use ledgerline_protocol::feed::{Call, MAX_NEIGHBOURS, Notice};
+use ledgerline_protocol::message::Shipment;
+use parking_lot::Mutex;
+
+/// Feed that is waiting to be applied. What does not fit is asked for again.
+const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
+
+/// A notice, which counts against the bound until it is dropped.
+pub struct Delivery {
+    pub notice: Result<Notice, Malformed>,
+    _room: Room,
+}
+
+struct Room {
+    bytes: usize,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.queued_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// For the feed of one claim's holder.
+pub struct FeedInbox {
+    host: Host,
+    claim: u64,
+    deliver: Box<dyn Fn(Delivery) + Send + Sync>,
+    queued_bytes: Arc<AtomicUsize>,
+    /// Those that the last batches were passed on to, by address.
+    neighbours: Mutex<BTreeMap<String, Link>>,
+    passed_on: Counter,
+}
+
+impl FeedInbox {
+    pub fn new(host: Host, claim: u64, deliver: impl Fn(Delivery) + Send + Sync + 'static) -> Self {
+        let passed_on = host.metrics.counter("feed_passed_on", "Messages sent to other replicas");
+        let (queued_bytes, neighbours) = Default::default();
+        Self { host, claim, deliver: Box::new(deliver), queued_bytes, neighbours, passed_on }
+    }
+
+    pub fn receive_from_writer(&self, frame: &[u8]) {
+        let notice = codec::decode(frame);
+        if let Ok(Notice::Batches { batches, pass_to }) = &notice
+            && !pass_to.is_empty()
+        {
+            self.pass_on(batches, pass_to);
+        }
+        self.queue(notice, frame.len());
+    }
+
+    /// Batches of another claim may be another volume's.
+    pub fn receive_from_neighbour(&self, claim: u64, batches: Vec<Shipment>, bytes: usize) {
+        if claim == self.claim {
+            self.queue(Ok(Notice::Batches { batches, pass_to: Vec::new() }), bytes);
+        }
+    }
+
+    fn queue(&self, notice: Result<Notice, Malformed>, bytes: usize) {
+        if self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
+            self.queued_bytes.fetch_add(bytes, Relaxed);
+            let room = Room { bytes, queued_bytes: self.queued_bytes.clone() };
+            (self.deliver)(Delivery { notice, _room: room });
+        }
+    }
+
+    fn pass_on(&self, batches: &[Shipment], addresses: &[String]) {
+        let frame = codec::encode(&Call::PassedOn { claim: self.claim, batches: batches.to_vec() });
+        let mut neighbours = self.neighbours.lock();
+        neighbours.retain(|address, _| addresses.contains(address));
+        for address in addresses.iter().take(MAX_NEIGHBOURS) {
+            let dial = || self.host.network.dial(address, Arc::new(|_, _| {}));
+            neighbours.entry(address.clone()).or_insert_with(dial).send(frame.clone());
+            self.passed_on.inc();
+        }
+    }
+}
