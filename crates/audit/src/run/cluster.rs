@@ -57,6 +57,7 @@ pub struct Status {
 struct NodeStatus {
     name: String,
     role: String,
+    trouble: Option<String>,
 }
 
 pub struct Cluster {
@@ -119,9 +120,13 @@ impl Cluster {
         output.ok().and_then(|it| serde_json::from_slice(&it.stdout).ok()).unwrap_or_default()
     }
 
-    pub async fn with_role(&self, role: &str) -> Option<usize> {
-        let found = self.status().await.nodes.into_iter().find(|node| node.role == role)?;
-        self.nodes.iter().position(|node| node.name == found.name)
+    pub async fn writer(&self) -> Option<usize> {
+        let writer = self.status().await.nodes.into_iter().find(|node| node.role == "writer")?;
+        self.nodes.iter().position(|node| node.name == writer.name)
+    }
+
+    pub async fn is_recovering(&self) -> bool {
+        self.status().await.nodes.iter().any(|node| node.trouble.as_deref() == Some("recovering"))
     }
 
     pub fn start(&mut self, at: usize) -> io::Result<()> {

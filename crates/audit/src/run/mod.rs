@@ -4,6 +4,7 @@
 mod cluster;
 mod faults;
 pub mod network;
+mod sockets;
 mod traps;
 mod trial;
 mod write_cache;

@@ -13,6 +13,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::task::JoinSet;
 
+use super::sockets;
+
 const CHUNK_BYTES: usize = 64 << 10;
 /// Finding a caller is slow. Left until a partition, it would hold up both sides as they part.
 const IDENTIFY_AFTER: Duration = Duration::from_millis(300);
@@ -38,11 +40,11 @@ pub struct Network {
     /// The partition whose connections were last broken.
     severed: watch::Sender<Cuts>,
     processes: Mutex<HashMap<usize, u32>>,
-    /// Whose each connection was, by its two ports, when last looked up.
+    /// Whose each socket was when last looked up.
     callers: tokio::sync::Mutex<Option<(Instant, Callers)>>,
 }
 
-type Callers = HashMap<(u16, u16), usize>;
+type Callers = HashMap<sockets::Inode, usize>;
 
 struct Connection {
     ports: (u16, u16),
@@ -150,31 +152,16 @@ impl Network {
         }
     }
 
+    /// On loopback every caller has the same address, so the kernel is asked who holds the socket.
     async fn caller(&self, connection: &Connection) -> Option<usize> {
+        let socket = sockets::inode(connection.ports)?;
         let mut callers = self.callers.lock().await;
         if callers.as_ref().is_none_or(|(at, _)| *at < connection.opened) {
             let (now, processes) = (Instant::now(), self.processes.lock().clone());
-            let found = tokio::task::spawn_blocking(move || list_callers(&processes));
-            *callers = Some((now, found.await.ok()?));
+            let held = |(node, process)| sockets::held_by(process).map(move |it| (it, node));
+            let list = move || processes.into_iter().flat_map(held).collect();
+            *callers = Some((now, tokio::task::spawn_blocking(list).await.ok()?));
         }
-        callers.as_ref()?.1.get(&connection.ports).copied()
+        callers.as_ref()?.1.get(&socket).copied()
     }
-}
-
-/// On loopback every caller has the same address, so the kernel is asked who holds each socket.
-fn list_callers(processes: &HashMap<usize, u32>) -> Callers {
-    let mut holders = HashMap::new();
-    for (&node, process) in processes {
-        let files =
-            std::fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
-        let links = files.filter_map(|file| file.path().read_link().ok());
-        holders.extend(links.map(|link| (link.display().to_string(), node)));
-    }
-    let caller = |line: &str| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let port = |at: usize| u16::from_str_radix(fields.get(at)?.split_once(':')?.1, 16).ok();
-        Some(((port(1)?, port(2)?), *holders.get(&format!("socket:[{}]", fields.get(9)?))?))
-    };
-    let table = std::fs::read_to_string("/proc/net/tcp").expect("Linux lists its sockets");
-    table.lines().filter_map(caller).collect()
 }

@@ -51,7 +51,7 @@ impl Trial {
             self.wait(120..180).await;
             self.cut("hold back reports to", &replicas, &from_all | &reports);
             self.wait(150..250).await;
-            if self.cluster.with_role("recovering").await.is_some() {
+            if self.cluster.is_recovering().await {
                 break;
             }
         }

@@ -83,7 +83,7 @@ impl Trial {
     }
 
     pub async fn until_writer(&self) -> io::Result<usize> {
-        self.until("a writer", async || self.cluster.with_role("writer").await).await
+        self.until("a writer", async || self.cluster.writer().await).await
     }
 
     pub async fn until_healthy(&self) -> io::Result<()> {

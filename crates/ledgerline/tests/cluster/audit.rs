@@ -1,6 +1,8 @@
 //! The black-box audit, with each kind of fault once. A failure keeps its record and logs with
 //! `KEEP_CLUSTER=1`.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Stdio;
 
 use crate::harness::{Site, ledgerline};
@@ -27,4 +29,14 @@ async fn promises_hold_while_disks_and_quorums_are_lost() {
     let faults = "lose-zone-and-node,blackout,old-disks,hurt-metadata,interrupt-recovery,\
                   hide-last-commits,damaged-disk,kill-everything";
     audit(&format!("--groups 40 --etcd --fan-out relays --cache-mb 4 --faults {faults}")).await;
+}
+
+/// Where it cannot mount a FUSE file system, as in many containers, its kills keep unsynced writes.
+#[tokio::test]
+async fn promises_hold_where_one_rule_alone_keeps_them() {
+    let faults = "strand-idle-writer,race-the-fence,tear-last-batches,lose-kept-batches,\
+                  starve-newcomers,roll-back-unseen,kill-everything";
+    let is_root = Path::new("/proc/self").metadata().unwrap().uid() == 0;
+    let power_cuts = if is_root && Path::new("/dev/fuse").exists() { "--power-cuts" } else { "" };
+    audit(&format!("--groups 40 --faults {faults} {power_cuts}")).await;
 }
