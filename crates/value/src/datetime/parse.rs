@@ -296,6 +296,9 @@ impl<'a> Parts<'a> {
             (&[month, day, year], None, None) => (year, number(month)?, day),
             (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),
             (&[day, year], Some(month), None) => (year, month, day),
+            (&[month], None, None) if month.len() <= 2 && !(1..=12).contains(&number(month)?) => {
+                return Err(Fault::Range);
+            }
             _ => return Err(Fault::Syntax),
         };
         let year = match number(written_year)? {
