@@ -19,12 +19,38 @@ pub fn for_writing<T>(place: &T) {
     at_address(std::ptr::from_ref(place).addr());
 }
 
+/// Every line of a value, for writing.
+#[inline(always)]
+pub fn whole<T>(value: &T) {
+    let start = std::ptr::from_ref(value).addr();
+    (0..size_of::<T>().div_ceil(LINE_BYTES)).for_each(|line| at_address(start + line * LINE_BYTES));
+    at_address(start + size_of::<T>() - 1);
+}
+
 #[inline(always)]
 fn at_address(_address: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: as above, whatever the address. Processors without this instruction ignore it.
     unsafe {
         std::arch::asm!("prefetchw [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// Where a vector will next be added to, for asking later without its lock.
+#[derive(Clone, Copy, Default)]
+pub struct End(usize);
+
+impl End {
+    #[inline]
+    pub fn of<T>(items: &[T]) -> Self {
+        Self(items.as_ptr_range().end.addr())
+    }
+
+    /// The last item, and so many bytes after it.
+    #[inline]
+    pub fn expect(self, bytes: usize) {
+        at_address(self.0.wrapping_sub(1));
+        at_address(self.0 + bytes.min(LINE_BYTES));
     }
 }
 

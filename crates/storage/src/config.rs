@@ -40,6 +40,8 @@ pub struct Limits {
     pub merge_bytes: u64,
     /// The unit of background reads and writes, and of what is sent to a peer.
     pub step_bytes: usize,
+    /// What a flush or a merge may write, beside what it earns from the node's other work.
+    pub least_background_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
     /// The rest between two passes of the scrubber.
     pub scrub_pause: Duration,
@@ -64,6 +66,7 @@ impl Default for Limits {
             layers: 8,
             merge_bytes: 8 * MIB,
             step_bytes: 256 << 10,
+            least_background_bytes_per_second: 8 * MIB,
             scrub_bytes_per_second: 4 * MIB,
             scrub_pause: Duration::from_secs(10),
             readers: 4,
@@ -86,6 +89,7 @@ impl Limits {
             layers: 3,
             merge_bytes: 8 * KIB,
             step_bytes: 4 << 10,
+            least_background_bytes_per_second: 512 * KIB,
             scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(2),
             readers: 1,

@@ -141,6 +141,10 @@ impl Reader {
             return Err(Refusal::TooOld);
         }
         let rebuilt = self.rebuilder.rebuild(stack.layers(), page, upto, known).await;
+        self.store
+            .metrics
+            .blocks_read
+            .inc_by(std::mem::take(&mut self.rebuilder.scratch.blocks_read));
         let (mut version, older) = rebuilt.map_err(|_| {
             self.store.check_for_damage(&segment);
             Refusal::TryAnother

@@ -5,6 +5,7 @@
 
 use std::iter::successors;
 
+use ledgerline_log::prefetch::{self, End};
 use ledgerline_log::{Lsn, PageId, Record, Records, varint};
 use rustc_hash::FxHashMap;
 
@@ -40,6 +41,22 @@ struct Place {
     previous: u32,
 }
 
+/// Where a tail's next slice will go, unless a flush has moved that.
+#[derive(Clone, Copy, Default)]
+pub struct Ends {
+    bytes: End,
+    slices: End,
+}
+
+impl Ends {
+    /// Asks for the memory that adding `records` will touch.
+    #[inline]
+    pub fn expect(self, records: &[u8]) {
+        self.bytes.expect(records.len());
+        self.slices.expect(0);
+    }
+}
+
 impl Tail {
     pub fn new(base: Lsn) -> Self {
         Self { base, ..Self::default() }
@@ -56,6 +73,11 @@ impl Tail {
 
     pub fn bytes(&self) -> usize {
         self.bytes.len()
+    }
+
+    #[inline]
+    pub fn ends(&self) -> Ends {
+        Ends { bytes: End::of(&self.bytes), slices: End::of(&self.slices) }
     }
 
     #[inline]
@@ -132,7 +154,10 @@ impl Tail {
         let at = |place: u32| places.get(place as usize).copied();
         let chain = successors(newest.get(&page).copied().and_then(at), |place| at(place.previous));
         found.clear();
-        found.extend(chain.take_while(|place| place.lsn > after).filter(|place| place.lsn <= upto));
+        for place in chain.take_while(|place| place.lsn > after).filter(|place| place.lsn <= upto) {
+            prefetch::for_reading(&self.bytes[place.offset as usize]);
+            found.push(place);
+        }
         for place in found.iter().rev() {
             if let Some(record) = records(&self.bytes[place.offset as usize..]).next() {
                 out.push(place.lsn, record.change);

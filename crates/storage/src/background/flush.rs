@@ -15,6 +15,10 @@ use crate::stack::Stack;
 use crate::store::{Store, WRITE_RETRY};
 use crate::tail::{self, Tail};
 
+/// A flush writes this many bytes for each that is journaled meanwhile, so the journal and the tails
+/// grow by no more than that fraction while it runs.
+const BYTES_PER_RECORD_BYTE: u64 = 3;
+
 pub async fn run(store: Arc<Store>) {
     let host = &store.host;
     while !store.is_stopped() {
@@ -39,7 +43,8 @@ async fn flush(store: &Store) -> io::Result<()> {
         return Ok(());
     }
     let crowded = || store.ring.lock().used() > store.identity.journal_bytes / 2;
-    let mut output = Output::new(store, &store.metrics.flush_written, crowded);
+    let mut output = Output::new(store, &store.metrics.flush_written, crowded)
+        .metered(|| store.metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE);
     let drafts = write_layers(store, &mut output, known.durable).await;
     let additions = finish_file(output, drafts).await?;
     if frees_journal || !additions.is_empty() {
@@ -87,7 +92,8 @@ async fn write_layer(
     }
     order.sort_by_key(|&(page, _)| page);
 
-    let mut folder = Folder::new(store, output, stack, stack.layers().len());
+    let mut folder =
+        Folder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
     let mut changes = Changes::default();
     let mut rest = &order[..];
     while let Some(&(page, _)) = rest.first() {

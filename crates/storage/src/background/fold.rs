@@ -26,6 +26,8 @@ pub struct Folder<'a, 's> {
     rebuilder: Rebuilder,
     /// No reader needs a state before this. The inputs are all complete and durable (R4).
     horizon: Lsn,
+    /// A page is folded once its records take this much.
+    fold_bytes: usize,
     folded: Lsn,
     backlog: u64,
 }
@@ -37,6 +39,7 @@ impl<'a, 's> Folder<'a, 's> {
         output: &'a mut Output<'s>,
         stack: &'a Stack,
         below: usize,
+        fold_bytes: usize,
     ) -> Self {
         let (below, replaced) = stack.layers().split_at(below);
         Self {
@@ -46,6 +49,7 @@ impl<'a, 's> Folder<'a, 's> {
             rebuilder: Rebuilder::default(),
             // A peer that we copied from may have been told a higher floor.
             horizon: store.known().floor.max(stack.folded()),
+            fold_bytes,
             folded: replaced.iter().map(|layer| layer.info.folded).max().unwrap_or_default(),
             backlog: 0,
         }
@@ -69,7 +73,7 @@ impl<'a, 's> Folder<'a, 's> {
             (after(base), changes.count_upto(self.horizon), changes.len());
 
         let mut version = None;
-        if changes.stored_bytes(kept..foldable) >= fold_bytes {
+        if changes.stored_bytes(kept..foldable) >= self.fold_bytes {
             version = self.start(page, base, changes, self.horizon).await;
             version = self.add_image(page, version, changes, foldable);
         }

@@ -3,21 +3,21 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_protocol::SegmentId;
 
 use super::finish_file;
 use super::fold::Folder;
-use super::plan::{Merge, plan};
+use super::plan::{Merge, merge_bytes_for, plan};
 use crate::changes::Changes;
 use crate::files;
 use crate::layer::{Cursor, Draft, Output};
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
 
-/// Many segments fall due together. A rest after each file, as long as the file took, spreads them.
-const MAX_REST: Duration = Duration::from_millis(500);
+/// Merges may write this many bytes for each that is journaled. It is more than a segment needs in
+/// its first thousand flushes; one that needs more falls behind, and is then hurried.
+const BYTES_PER_RECORD_BYTE: u64 = 3;
 
 pub async fn run(store: Arc<Store>) {
     let mut predecessors_removed = false;
@@ -70,17 +70,19 @@ async fn remove_other_disks(store: &Store) -> io::Result<()> {
 async fn merge_some(store: &Store) -> io::Result<bool> {
     let segments: Vec<_> = store.segments().values().cloned().collect();
     let merges = plan(&segments, store.known().floor, store.identity.id.0, &store.limits);
-    let Some(deepest) = merges.first() else { return Ok(false) };
-    let behind = deepest.stack.layers().len() > 2 * store.limits.layers;
-    let started = store.host.now();
-    let mut output = Output::new(store, &store.metrics.merge_written, move || behind);
+    let Some(deepest) = merges.first().map(|it| it.segment.clone()) else { return Ok(false) };
+    let (metrics, limits) = (&store.metrics, &store.limits);
+    // One large merge may last for many flushes.
+    let behind = || deepest.stack().layers().len() > 2 * limits.layers;
+    let earned = || {
+        metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE
+            + merge_bytes_for(metrics.blocks_read.get(), limits)
+    };
+    let mut output = Output::new(store, &metrics.merge_written, behind).metered(earned);
     let drafts = write_layers(store, &mut output, merges).await;
     let additions = finish_file(output, drafts).await?;
     if !additions.is_empty() {
         store.install(additions, None).await?;
-    }
-    if !behind {
-        store.host.sleep(store.host.now().since(started).min(MAX_REST)).await;
     }
     Ok(true)
 }
@@ -111,7 +113,7 @@ async fn write_layer(
     let inputs = &merge.stack.layers()[merge.from..];
     let mut cursors: Vec<_> =
         inputs.iter().map(|layer| Cursor::new(layer, store.limits.step_bytes)).collect();
-    let mut folder = Folder::new(store, output, &merge.stack, merge.from);
+    let mut folder = Folder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
     let (mut images, mut changes) = (Vec::new(), Changes::default());
     while let Some(page) = cursors.iter().filter_map(Cursor::page).min() {
         images.clear();

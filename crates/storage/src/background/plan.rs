@@ -13,10 +13,17 @@ use crate::stack::Stack;
 /// Segments grow in step, so each rewrites its bottom layer early by a share of its own.
 const MOST_HASTE_PERCENT: u64 = 40;
 
+/// Merging this fraction of a block costs about what it does to open one for a read, disk included.
+const BLOCK_READS_PER_MERGED_BLOCK: u64 = 12;
+/// Where reads pay for rewriting the images anyway, a page is folded with this fraction of the usual
+/// records.
+const FOLD_SHARE_FOR_READS: usize = 8;
+
 pub struct Merge {
     pub segment: Arc<Segment>,
     pub stack: Arc<Stack>,
     pub from: usize,
+    pub fold_bytes: usize,
 }
 
 /// What is worth merging now, the deepest stacks first. `salt` differs between nodes, so that the
@@ -41,8 +48,13 @@ pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -
             let worthwhile = sizes[at..].iter().sum::<u64>().max(limits.merge_bytes / 8);
             info.upto <= floor && info.backlog > worthwhile
         });
-        if let Some(from) = [for_shape, for_file, for_floor].into_iter().flatten().min() {
-            merges.push(Merge { segment: segment.clone(), stack, from });
+        let paid: Vec<_> = layers.iter().map(|it| merge_bytes_for(it.reads(), limits)).collect();
+        let for_reads = by_reads(&sizes, &paid);
+        if let Some(from) = [for_shape, for_file, for_floor, for_reads].into_iter().flatten().min()
+        {
+            let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
+            let fold_bytes = limits.fold_bytes / share;
+            merges.push(Merge { segment: segment.clone(), stack, from, fold_bytes });
         }
     }
     merges.sort_by_key(|merge| Reverse(merge.stack.layers().len()));
@@ -69,6 +81,19 @@ fn by_size(sizes: &[u64], depth: usize, least_bytes: u64, haste_percent: u64) ->
         (from, taken) = (at, taken + size);
     }
     Some(from)
+}
+
+/// How many bytes can be merged for the cost of reading so many blocks.
+pub fn merge_bytes_for(blocks_read: u64, limits: &Limits) -> u64 {
+    blocks_read * (limits.block_bytes as u64 / BLOCK_READS_PER_MERGED_BLOCK)
+}
+
+/// A read opens a block of every layer. Layers are merged once reads have paid as much for their
+/// being apart as the merge will cost, so neither cost can be much above the other. Of a group's six
+/// copies, those that nobody reads are spared.
+fn by_reads(sizes: &[u64], paid: &[u64]) -> Option<usize> {
+    let sum = |bytes: &[u64]| bytes.iter().sum::<u64>();
+    (0..sizes.len().saturating_sub(1)).find(|&from| sum(&paid[from + 1..]) >= sum(&sizes[from..]))
 }
 
 /// A file is removed only with its last layer. When files hold too much that is dead, the one with
@@ -102,5 +127,27 @@ mod tests {
             assert!(sizes.len() <= 10);
         }
         assert!(written < 6 * 2000, "{written}");
+    }
+
+    #[test]
+    fn a_segment_that_is_read_keeps_fewer_layers_and_rewrites_no_more_than_its_reads_cost() {
+        const PAID_PER_FLUSH: u64 = 4;
+        let (mut sizes, mut paid) = (vec![200], vec![0]);
+        let (mut written, mut all_paid, mut depths) = (0, 0, 0);
+        for _ in 0..1000 {
+            sizes.push(1);
+            paid.push(0);
+            if let Some(from) = by_reads(&sizes, &paid) {
+                let merged = sizes.drain(from..).sum();
+                written += merged;
+                sizes.push(merged);
+                paid.splice(from.., [0]);
+            }
+            paid.iter_mut().for_each(|paid| *paid += PAID_PER_FLUSH);
+            all_paid += PAID_PER_FLUSH * paid.len() as u64;
+            depths += sizes.len();
+        }
+        assert!(depths <= 5 * 1000 && written <= all_paid, "{depths} {written} {all_paid}");
+        assert_eq!(by_reads(&[5, 3, 1], &[0, 0, 0]), None);
     }
 }

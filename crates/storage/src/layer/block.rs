@@ -11,6 +11,8 @@ const LENGTH_BITS: u32 = 27;
 const MAX_BLOCK_BYTES: usize = (1 << LENGTH_BITS) - 1;
 /// LZ4 cannot shrink its input by more than this.
 const MAX_RATIO: usize = 256;
+/// A block is kept compressed if that saves this fraction of it.
+const LEAST_SAVING: usize = 5;
 const BAD_BLOCK: Malformed = Malformed("block");
 const BAD_INDEX: Malformed = Malformed("index");
 
@@ -54,23 +56,30 @@ fn checksum(key: Key, body: &[u8]) -> [u8; 4] {
     crc32c::crc32c_append((mixed ^ mixed >> 32) as u32, body).to_le_bytes()
 }
 
-/// Appends `plain` as a block, compressed if that is smaller.
-pub fn seal(key: Key, plain: &[u8], out: &mut Vec<u8>) {
+/// Appends `plain` as a block. It is compressed if `worth_trying` and that saves enough to pay for
+/// opening it; says whether it was.
+pub fn seal(key: Key, plain: &[u8], worth_trying: bool, out: &mut Vec<u8>) -> bool {
     let start = out.len();
-    out.push(COMPRESSED);
-    varint::put(out, plain.len() as u64);
-    let body = out.len();
-    out.resize(body + lz4_flex::block::get_maximum_output_size(plain.len()), 0);
-    let length = lz4_flex::compress_into(plain, &mut out[body..]).expect("room for any input");
-    if length < plain.len() {
-        out.truncate(body + length);
-    } else {
+    let compressed =
+        worth_trying && compress(plain, out) < plain.len() - plain.len() / LEAST_SAVING;
+    if !compressed {
         out.truncate(start);
         out.push(PLAIN);
         out.extend_from_slice(plain);
     }
     let sum = checksum(key, &out[start..]);
     out.extend(sum);
+    compressed
+}
+
+fn compress(plain: &[u8], out: &mut Vec<u8>) -> usize {
+    out.push(COMPRESSED);
+    varint::put(out, plain.len() as u64);
+    let body = out.len();
+    out.resize(body + lz4_flex::block::get_maximum_output_size(plain.len()), 0);
+    let length = lz4_flex::compress_into(plain, &mut out[body..]).expect("room for any input");
+    out.truncate(body + length);
+    length
 }
 
 /// The block without its checksum, if that holds.
@@ -193,7 +202,7 @@ mod tests {
         #[test]
         fn a_block_opens_only_under_its_own_key(plain in bytes(), page in 1..u64::MAX) {
             let (key, mut stored, mut opened) = (Key::default(), Vec::new(), Vec::new());
-            seal(key, &plain, &mut stored);
+            seal(key, &plain, true, &mut stored);
             prop_assert_eq!(open(key, &stored, &mut opened), Ok(()));
             prop_assert_eq!(&opened, &plain);
             let other = Key { page: PageId(page), ..key };

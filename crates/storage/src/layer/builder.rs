@@ -7,6 +7,23 @@ use ledgerline_log::{Lsn, Page};
 
 use super::{Entry, Index, Key, Layer, LayerFile, LayerInfo, Output, SealedImage, block};
 
+/// After a block that did not compress, so many of its kind are not tried.
+const UNTRIED_BLOCKS: u8 = 15;
+
+/// Seals blocks of one kind, which mostly compress as well or as badly as their neighbours.
+#[derive(Default)]
+struct Sealer {
+    untried: u8,
+}
+
+impl Sealer {
+    fn seal(&mut self, key: Key, plain: &[u8], out: &mut Vec<u8>) {
+        if !block::seal(key, plain, self.untried == 0, out) {
+            self.untried = self.untried.checked_sub(1).unwrap_or(UNTRIED_BLOCKS);
+        }
+    }
+}
+
 pub struct Builder<'o, 's> {
     output: &'o mut Output<'s>,
     start: u64,
@@ -20,6 +37,8 @@ pub struct Builder<'o, 's> {
     waiting: Vec<u8>,
     waiting_blocks: Vec<(Key, usize)>,
     block_bytes: usize,
+    image_sealer: Sealer,
+    record_sealer: Sealer,
 }
 
 /// A layer in a file that is still being written.
@@ -48,20 +67,24 @@ impl<'o, 's> Builder<'o, 's> {
             last: Key::default(),
             waiting: Vec::new(),
             waiting_blocks: Vec::new(),
+            image_sealer: Sealer::default(),
+            record_sealer: Sealer::default(),
         }
     }
 
     pub fn add_image(&mut self, key: Key, page: &Page) {
-        self.place_image(key, |out| block::seal(key, page.as_bytes(), out));
+        let position = self.output.position();
+        page.pack(|packed| self.image_sealer.seal(key, packed, self.output.buffer()));
+        self.note_image(key, position);
     }
 
     pub fn add_sealed(&mut self, image: &SealedImage) {
-        self.place_image(image.key, |out| out.extend_from_slice(&image.stored));
+        let position = self.output.position();
+        self.output.buffer().extend_from_slice(&image.stored);
+        self.note_image(image.key, position);
     }
 
-    fn place_image(&mut self, key: Key, write: impl FnOnce(&mut Vec<u8>)) {
-        let position = self.output.position();
-        write(self.output.buffer());
+    fn note_image(&mut self, key: Key, position: u64) {
         let length = (self.output.position() - position) as usize;
         self.images.push(Entry::new(key, position - self.start, length));
     }
@@ -80,7 +103,7 @@ impl<'o, 's> Builder<'o, 's> {
 
     fn seal_records(&mut self) {
         let before = self.waiting.len();
-        block::seal(self.first, &self.plain, &mut self.waiting);
+        self.record_sealer.seal(self.first, &self.plain, &mut self.waiting);
         self.waiting_blocks.push((self.first, self.waiting.len() - before));
         self.plain.clear();
         if self.waiting.len() >= self.output.limits().step_bytes {

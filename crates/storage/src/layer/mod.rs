@@ -10,7 +10,7 @@ mod cursor;
 mod output;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 pub use block::{Entry, Key};
 pub use builder::{Builder, Draft};
@@ -54,6 +54,8 @@ pub struct Layer {
     pub offset: u64,
     index: Index,
     damaged: AtomicBool,
+    /// How many blocks have been opened to rebuild pages.
+    reads: AtomicU64,
 }
 
 #[derive(Default)]
@@ -71,6 +73,8 @@ pub struct BadBlock;
 pub struct Scratch {
     stored: Vec<u8>,
     plain: Vec<u8>,
+    /// Counts those opened to rebuild pages.
+    pub blocks_read: u64,
 }
 
 impl Index {
@@ -90,7 +94,14 @@ impl Index {
 impl Layer {
     fn new(file: Arc<LayerFile>, offset: u64, info: LayerInfo, index: Option<Index>) -> Self {
         let damaged = AtomicBool::new(index.is_none());
-        Self { info, file, offset, index: index.unwrap_or_default(), damaged }
+        Self {
+            info,
+            file,
+            offset,
+            index: index.unwrap_or_default(),
+            damaged,
+            reads: AtomicU64::new(0),
+        }
     }
 
     /// A layer whose index is bad comes back marked as damaged.
@@ -107,6 +118,10 @@ impl Layer {
     fn bad<E>(&self, _cause: E) -> BadBlock {
         self.damaged.store(true, Relaxed);
         BadBlock
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.reads.load(Relaxed)
     }
 
     pub fn images(&self) -> &[Entry] {
@@ -130,6 +145,11 @@ impl Layer {
         block::open(entry.key, &scratch.stored, &mut scratch.plain).map_err(|error| self.bad(error))
     }
 
+    fn count_read(&self, scratch: &mut Scratch) {
+        self.reads.fetch_add(1, Relaxed);
+        scratch.blocks_read += 1;
+    }
+
     /// The page's newest image that is no later than `upto`.
     pub fn find_image(&self, page: PageId, upto: Lsn) -> Option<Entry> {
         let images = self.images();
@@ -138,8 +158,9 @@ impl Layer {
     }
 
     pub async fn read_image(&self, entry: Entry, scratch: &mut Scratch) -> Result<Page, BadBlock> {
+        self.count_read(scratch);
         self.open_block(entry, scratch).await?;
-        Page::from_bytes(&scratch.plain).map_err(|error| self.bad(error))
+        Page::unpack(&scratch.plain).map_err(|error| self.bad(error))
     }
 
     /// Adds the page's records in `after < lsn <= upto`.
@@ -154,6 +175,7 @@ impl Layer {
         let blocks = &self.index.records;
         let first = blocks.partition_point(|entry| entry.key <= low).saturating_sub(1);
         for &entry in blocks[first..].iter().take_while(|entry| entry.key <= high) {
+            self.count_read(scratch);
             self.open_block(entry, scratch).await?;
             let scanned = scan(entry.key, &scratch.plain, |key, change| {
                 if low < key && key <= high {
@@ -249,6 +271,6 @@ pub struct SealedImage {
 impl SealedImage {
     pub fn open(&self, scratch: &mut Scratch) -> Result<Page, Malformed> {
         block::open(self.key, &self.stored, &mut scratch.plain)?;
-        Page::from_bytes(&scratch.plain)
+        Page::unpack(&scratch.plain)
     }
 }

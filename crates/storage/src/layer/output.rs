@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{Counter, File};
+use ledgerline_host::{Counter, File, Instant};
 
 use super::LayerFile;
 use crate::Limits;
@@ -17,11 +17,23 @@ const STEPS_PER_HURRIED_SYNC: u64 = 32;
 /// After each sync the disk is left to the journal for as long as the sync took, up to this. So the
 /// busier the disk is, the less of it background work takes.
 const MAX_REST: Duration = Duration::from_millis(20);
+/// How soon work that is ahead of its allowance looks again.
+const ALLOWANCE_TICK: Duration = Duration::from_millis(5);
+
+/// Spreads work that could fill the disk's queue over the time that there is for it. Nodes that get
+/// the same load fall due together, and may share a disk.
+struct Allowance<'s> {
+    /// Bytes that may be written for what the node has done since it started.
+    earned: Box<dyn Fn() -> u64 + Send + Sync + 's>,
+    earned_before: u64,
+    since: Instant,
+}
 
 pub struct Output<'s> {
     store: &'s Store,
     written_metric: &'s Counter,
     hurried: Box<dyn Fn() -> bool + Send + Sync + 's>,
+    allowance: Option<Allowance<'s>>,
     number: u64,
     /// Made by the first write.
     file: Option<Arc<dyn File>>,
@@ -40,12 +52,30 @@ impl<'s> Output<'s> {
             store,
             written_metric,
             hurried: Box::new(hurried),
+            allowance: None,
             number: store.new_file_number(),
             file: None,
             buffer: Vec::new(),
             written: 0,
             synced: 0,
         }
+    }
+
+    /// Unless hurried, writes no faster than `earned` rises, plus the least rate.
+    pub fn metered(self, earned: impl Fn() -> u64 + Send + Sync + 's) -> Self {
+        let (earned_before, since) = (earned(), self.store.host.now());
+        Self {
+            allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
+            ..self
+        }
+    }
+
+    fn is_ahead(&self) -> bool {
+        self.allowance.as_ref().is_some_and(|Allowance { earned, earned_before, since }| {
+            let seconds = self.store.host.now().since(*since).as_secs_f64();
+            let least = seconds * self.store.limits.least_background_bytes_per_second as f64;
+            self.written > least as u64 + (earned() - earned_before)
+        })
     }
 
     pub fn limits(&self) -> &Limits {
@@ -66,6 +96,9 @@ impl<'s> Output<'s> {
         let step = self.store.limits.step_bytes;
         if self.buffer.len() < step {
             return Ok(());
+        }
+        while self.is_ahead() && !(self.hurried)() && !self.store.is_stopped() {
+            self.store.host.sleep(ALLOWANCE_TICK).await;
         }
         // Whole steps only, so that no block of the disk is written twice.
         let file = self.write(self.buffer.len() / step * step).await?;

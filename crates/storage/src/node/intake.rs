@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ledgerline_log::{BatchHeader, GroupId, Lsn};
+use ledgerline_log::{BatchHeader, GroupId, Lsn, Slice, prefetch};
 use ledgerline_protocol::History;
 use ledgerline_protocol::message::{Progress, SegmentReport};
 use rustc_hash::FxHashMap;
@@ -42,6 +42,7 @@ struct Slot {
     /// What the complete point will be once the frame is saved.
     linked: Lsn,
     touched: bool,
+    ends: tail::Ends,
     /// Slices behind a hole, in order. They are not journaled until they link.
     held: VecDeque<Held>,
 }
@@ -97,6 +98,7 @@ impl Intake {
                 segment: segment.clone(),
                 linked: segment.complete(),
                 touched: false,
+                ends: tail::Ends::default(),
                 held: VecDeque::new(),
             }));
         }
@@ -110,6 +112,16 @@ impl Intake {
     pub fn measure_room(&mut self) -> usize {
         self.room = self.store.ring.lock().room() as usize;
         self.room.saturating_sub(self.journal.frame.len())
+    }
+
+    /// Asks for the memory that taking the slice will touch. A batch has a few bytes for each of
+    /// hundreds of tails, and each would otherwise be waited for in turn, under its lock.
+    #[inline]
+    pub fn expect(&self, slice: &Slice<'_>) {
+        if let Some(&at) = self.by_group.get(&slice.group) {
+            prefetch::whole(&*self.slots[at].segment);
+            self.slots[at].ends.expect(slice.records);
+        }
     }
 
     /// The slice must not be annulled, and must have its header if it is above the durable point.
@@ -142,6 +154,7 @@ impl Intake {
                 return Taken::Behind;
             }
             contents.tail.push(slice.lsn, slice.records);
+            slot.ends = contents.tail.ends();
             self.tail_too_long |=
                 contents.tail.bytes() as u64 * TAIL_SHARE_OF_FLUSH > self.store.limits.flush_bytes;
             self.journal.frame.add(slot.segment.id, slice);

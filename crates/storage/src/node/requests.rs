@@ -153,7 +153,9 @@ impl Node {
             if lsn.epoch() > self.orders.epoch || self.orders.history.is_annulled(lsn) {
                 continue;
             }
-            for slice in Slices::new(lsn, &batch.slices).map_while(Result::ok) {
+            let slices = || Slices::new(lsn, &batch.slices).map_while(Result::ok);
+            slices().for_each(|slice| self.intake.expect(&slice));
+            for slice in slices() {
                 let linked =
                     Linked { lsn, previous: slice.previous, header, records: slice.records };
                 if self.intake.take(slice.group, &linked) == Taken::Behind {
