@@ -68,7 +68,7 @@ now asks only a sample until some answer comes in time:
 |---|---|---|
 | Seed 538: a copy took more than 90 s | Scheduling stalls of up to 100 ms were never healed, and the copy went in 4 KB steps. It was making progress. | Stalls of over 20 ms end with the last healing. Progress with nodes absent is still demanded under them. |
 | Seeds 5017, 6360, 18098: recovery waited for ever | A disk that was harmed while it held no segment was not counted, and was then given some. So more than a zone and a node were harmed, and no operator could rightly vouch for the rest. | A harmed disk counts for as long as it is its node's present disk. |
-| Seeds 125158, 128522, 134946: a node acknowledged a segment that its disk lacked | In the two that were traced, the acknowledgment was a relay's own, which is seen only as it is passed on. By then the node had stored a later assignment without that segment. | A segment is excused only if the disk's assignment is later than the acknowledgment's, and leaves it out. |
+| Seeds 125158, 128522, 134946: a node acknowledged a segment that its disk lacked | In all three, the acknowledgment was a relay's own, which is seen only as it is passed on. By then the node had stored a later assignment without that segment. The last was traced later, on the code of its time (6dffaf3): the acknowledgment named layout 4, and the disk had layout 5. | A segment is excused only if the disk's assignment is later than the acknowledgment's, and leaves it out. |
 | Seed 327097: a node acknowledged 1/40, and its disk had 1/38 | The same late sighting. By then the node had stored a cut at 1/39, and dropped the slice. | Where a cut that the reply did not know annuls its point, the disk must hold the group's last slice that the cut kept. A first version excused the point altogether, and was rejected as less strict. |
 | A script saw commits acknowledged on full disks | The journal is overwritten in place, which needs no room, so they were truly synced. | The script uses a disk on which overwrites need room too; seeds use both kinds. |
 | A script tore no journal in twelve power cuts | It relied on a cut falling inside a short fsync. Only its own check of coverage failed. | Its fsyncs are slow, so that cuts fall inside them. |

@@ -118,7 +118,7 @@ impl Writer {
             return;
         };
         feed.handle_probe(self.now, probe, self.holder.latest_round());
-        feed.publish(durable, |_, _| true);
+        feed.publish(self.now, durable, |_, _| true);
         feed.replicas(self.now, Duration::from_secs(1));
         self.holder.set_floor(feed.floor(self.now));
     }
