@@ -15,10 +15,11 @@ groups:
         annotations: { summary: "No node has been able to open as the writer" }
 
       - alert: ZoneLost
-        expr: sum(ledgerline_groups{copies=~"[0-4]"}) > 0
+        # Only a writer counts copies, and the alert must not clear because the writer is lost too.
+        expr: sum(ledgerline_groups{copies=~"[0-4]"}) > 0 or count(max by (zone) (up{job="ledgerline"}) == 0)
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $value }} groups have four copies or fewer: one more loss stops commits" }
+        annotations: { summary: "A zone is lost, or as good as lost: one more loss stops commits" }
 
       - alert: DiskFull
         # A trend counts only after an hour, since a new node's first files look like a steep one.

@@ -51,6 +51,13 @@ tests:
       - <<: *firing
         exp_samples: [{ labels: '{alertname="ZoneLost"}', value: 1 }, { labels: '{alertname="NodeDown"}', value: 1 }]
 
+  - name: a zone stays lost when no writer is left to count copies
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerline",zone="c",instance="store-c1"}', values: "0x3" }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="ZoneLost",alertstate="firing"})', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
+
   - name: a disk is reported when it is full, or has been filling for an hour
     interval: 1m
     input_series:

@@ -37,8 +37,6 @@ pub struct NodeStatus {
     pub fleet: Option<FleetStatus>,
     /// On a replica that would take over if it could.
     pub blockage: Option<Blockage>,
-    /// The latest few, oldest first.
-    pub events: Vec<Event>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,12 +44,6 @@ pub struct ReplicaStatus {
     pub name: String,
     /// The age of the oldest durable batch that the replica had not applied when it last probed.
     pub lag: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Event {
-    pub wall_micros: i64,
-    pub text: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

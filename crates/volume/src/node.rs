@@ -9,7 +9,7 @@ use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
-use ledgerline_protocol::status::{Event, NodeStatus, Role};
+use ledgerline_protocol::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -23,7 +23,6 @@ use crate::{Config, HandOverError};
 pub const META_RETRY: Duration = Duration::from_millis(100);
 /// A replica that is further behind refuses reads (P4).
 const STALE_AFTER: Duration = Duration::from_secs(1);
-const EVENTS_KEPT: usize = 100;
 
 /// Who answers when a replica probes this node.
 #[derive(Clone, Default)]
@@ -116,14 +115,9 @@ impl Node {
         status
     }
 
-    /// Tells the operator of something that happened, in the log and in the status.
+    /// Tells the operator of something that happened. `status` shows the last of the log.
     pub fn announce(&self, text: String) {
         tracing::info!("{text}");
-        let events = &mut self.bulletin.lock().status.events;
-        if events.len() == EVENTS_KEPT {
-            events.remove(0);
-        }
-        events.push(Event { wall_micros: self.host.runtime.wall_micros(), text });
     }
 
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {

@@ -101,6 +101,7 @@ fn short_groups(status: &Status) -> Option<Problem> {
         .collect();
     let remedy = match &status.repair {
         Some(repair) => format!("Repairing: {}.", repair.summary),
+        None if status.writer().is_none() => "Repair waits for a node to take over.".to_owned(),
         None if usize::from(fewest) < WRITE_QUORUM => {
             "Those under four are rebuilt first, where their zone has room.".to_owned()
         }
