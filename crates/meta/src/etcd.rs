@@ -142,10 +142,7 @@ impl Client {
                     return Ok(answer);
                 }
                 Ok(Some((index, Err(error)))) => {
-                    let error = error.to_string();
-                    // gRPC appends a debug dump of every layer beneath it.
-                    let gist = error.split(", source:").next().unwrap_or_default();
-                    complaint = format!("{}: {gist}", self.members[index].endpoint);
+                    complaint = format!("{}: {}", self.members[index].endpoint, gist(&error));
                 }
                 Ok(None) => return Err(Unavailable(complaint)),
                 Err(_) => {}
@@ -174,7 +171,7 @@ impl Client {
             None => TxnOp::delete(key, None),
         };
         let response = member.txn(Txn::new().when([unchanged]).and_then([change])).await;
-        let response = response.map_err(|error| Unavailable(error.to_string()))?;
+        let response = response.map_err(|error| Unavailable(gist(&error)))?;
         if !response.succeeded() {
             return Ok(None);
         }
@@ -204,6 +201,14 @@ fn version_of(entry: &KeyValue) -> Version {
 
 fn versioned(entry: &KeyValue) -> Versioned {
     Versioned { value: Bytes::copy_from_slice(entry.value()), version: version_of(entry) }
+}
+
+/// gRPC's own text is a debug dump of every layer beneath it.
+fn gist(error: &etcd_client::Error) -> String {
+    match error {
+        etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
+        other => other.to_string(),
+    }
 }
 
 fn limited<'a, T>(

@@ -5,11 +5,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use ledgerline_sql::catalog::ScramVerifier;
 use ledgerline_sql::session::{Interrupt, Session};
 use ledgerline_value::{Result, SqlError, bail, error};
+use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -32,11 +34,15 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 
+/// Every failed login is counted, but a stranger must not be able to fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
 pub struct Door {
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
     /// Makes up a steady salt for each name that is no role's.
     decoy_key: RandomState,
+    last_warning: Mutex<Option<Instant>>,
 }
 
 /// A client that has not logged in yet.
@@ -62,7 +68,16 @@ impl Door {
             tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
         }
         let tls = tls.map(|tls| TlsAcceptor::from(tls.server.clone()));
-        Door { tls, scram, decoy_key: RandomState::new() }
+        Door { tls, scram, decoy_key: RandomState::new(), last_warning: Mutex::default() }
+    }
+
+    /// The role is left out, since people type passwords in its place.
+    fn warn_of_failure(&self, peer: SocketAddr) {
+        let mut last = self.last_warning.lock();
+        if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!(peer = %peer.ip(), "a login failed");
+        }
     }
 
     /// A role that does not exist fails as late, and in the same way, as a wrong password.
@@ -220,6 +235,7 @@ impl Visitor {
         let secret = shared.door.secret(&startup.user, session.verifier(&startup.user).await?);
         if !self.authenticate(shared.door.scram.clone(), secret).await? {
             home.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
+            shared.door.warn_of_failure(peer);
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
         }
         self.replies.authentication(0, &[]);

@@ -38,7 +38,7 @@ pub enum StartError {
     OldMetadata { what: &'static str, stored: u64, seen: u64 },
     #[error(transparent)]
     Metadata(#[from] meta::Error),
-    #[error("cannot read the data folder: {0}")]
+    #[error("cannot read the data folder")]
     Folder(#[from] LoadError),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },

@@ -100,8 +100,13 @@ pub enum LoadError {
     #[error("{0}")]
     Damaged(String),
     /// The file is sound, and is for another build to read.
-    #[error("{0} is in a format that this build does not read")]
-    Version(String),
+    #[error(
+        "{name} has disk format {found}, and this build reads {DISK_VERSION}; nothing was changed, \
+         so run the build that wrote it"
+    )]
+    Version { name: String, found: u8 },
+    #[error("{0} is encoded in a way that this build does not read; run the build that wrote it")]
+    Encoding(String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -139,9 +144,9 @@ pub async fn read_sealed<T: DeserializeOwned>(file: &dyn File, name: &str) -> Re
     file.read_at(0, &mut bytes).await.map_err(|error| LoadError::of_file(name, error))?;
     match unseal(&bytes) {
         Some((&DISK_VERSION, body)) => {
-            codec::decode(body).map_err(|_| LoadError::Version(name.to_owned()))
+            codec::decode(body).map_err(|_| LoadError::Encoding(name.to_owned()))
         }
-        Some(_) => Err(LoadError::Version(name.to_owned())),
+        Some((&found, _)) => Err(LoadError::Version { name: name.to_owned(), found }),
         None => Err(LoadError::Damaged(format!("{name} fails its checksum"))),
     }
 }

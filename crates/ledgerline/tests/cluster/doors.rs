@@ -88,6 +88,7 @@ async fn sql_needs_the_password_and_the_server_proves_itself() {
             String::from_utf8_lossy(&refused.stderr).contains("password authentication failed")
         );
     }
+    assert!(cluster.log("db-1").contains("a login failed peer=127.0.0.1"));
     assert_eq!(succeed(cluster.command("psql").args(["--", "-XAtc", "SELECT 2"])).await, "2\n");
 }
 

@@ -193,3 +193,22 @@ async fn every_metric_in_the_alert_rules_exists_and_logs_are_quiet() {
         assert!(scraped.contains(&format!("# TYPE {name} ")), "no node has {name}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_of_another_format_is_refused_by_name_and_left_as_it_is() {
+    let cluster = Cluster::up("--replicas 0 --groups 40").await;
+    cluster.kill(&["store-a1"]).await;
+    // A length, the format, the value, and a checksum of those two.
+    let path = cluster.data("store-a1").join("identity");
+    let sound = std::fs::read(&path).unwrap();
+    let body = [&[99], &sound[5..sound.len() - 4]].concat();
+    let foreign = [&sound[..4], &body, &crc32c::crc32c(&body).to_le_bytes()].concat();
+    std::fs::write(&path, &foreign).unwrap();
+
+    let refusal = complaint(&mut cluster.command("start store-a1")).await;
+    assert!(refusal.contains("has disk format 99"), "{refusal}");
+    assert_eq!(std::fs::read(&path).unwrap(), foreign);
+    std::fs::write(&path, sound).unwrap();
+    cluster.start(&["store-a1"]).await;
+    cluster.until_healthy().await;
+}
