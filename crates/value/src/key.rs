@@ -190,8 +190,9 @@ fn take_int(input: &mut &[u8], first: u8, mask: u8) -> Result<i64> {
 
 fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
     out.push(STRING);
+    out.reserve(bytes.len() + 1);
     let mut rest = bytes;
-    while let Some(at) = rest.iter().position(|&byte| byte <= ESCAPE) {
+    while let Some(at) = memchr::memchr2(END, ESCAPE, rest) {
         out.extend_from_slice(&rest[..at]);
         out.extend_from_slice(&[ESCAPE, rest[at] + 1]);
         rest = &rest[at + 1..];
@@ -201,7 +202,7 @@ fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 fn take_string<'a>(input: &mut &'a [u8], mask: u8) -> Result<&'a [u8]> {
-    let length = input.iter().position(|byte| byte ^ mask == END).ok_or_else(damaged)?;
+    let length = memchr::memchr(END ^ mask, input).ok_or_else(damaged)?;
     let string = &input[..length];
     *input = &input[length + 1..];
     Ok(string)

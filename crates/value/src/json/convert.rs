@@ -78,6 +78,8 @@ pub(crate) fn from_value(context: &Context, value: &Value) -> Result<Jsonb> {
         Value::Jsonb(json) => Jsonb::clone(json),
         Value::Int(number) => Jsonb::Number((*number).into()),
         Value::Text(text) => Jsonb::String(text.clone()),
+        Value::Null => Jsonb::Null,
+        Value::Numeric(number) if number.is_finite() => Jsonb::Number(number.clone()),
         _ => {
             let mut text = String::new();
             write_value(context, value, &mut text)?;

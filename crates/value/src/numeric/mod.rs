@@ -22,6 +22,9 @@ const SIGNIFICANT_DIGITS: i32 = 16;
 const MAX_CHOSEN_SCALE: i32 = 1000;
 /// Any two small numbers can be brought to one scale within an `i128`.
 const MAX_SMALL_SCALE: u8 = 18;
+/// Within these, rounding fits an `i128`.
+const MAX_WIDE_BITS: u64 = 126;
+const MAX_DROPPED_DIGITS: u32 = 37;
 
 #[derive(Clone, Debug)]
 pub struct Numeric(Repr);
@@ -93,6 +96,13 @@ impl Numeric {
     /// The power of 10,000 and the value of the first group of four digits, as PostgreSQL stores
     /// a finite number. Its choices of scale depend on these.
     fn leading_group(&self) -> (i32, u16) {
+        if let Some((units, scale)) = self.as_small() {
+            let Some(log) = units.unsigned_abs().checked_ilog10() else { return (0, 0) };
+            let weight = (log as i32 - i32::from(scale)).div_euclid(4);
+            let (units, below) = (u128::from(units.unsigned_abs()), 4 * weight + i32::from(scale));
+            let factor = 10u128.pow(below.unsigned_abs());
+            return (weight, if below < 0 { units * factor } else { units / factor } as u16);
+        }
         let digits = self.digits().filter(|digits| !digits.significant.is_empty());
         digits.map_or((0, 0), |digits| (digits.weight(), digits.group(digits.weight())))
     }
@@ -223,7 +233,19 @@ impl Numeric {
         }
         let (a, b) = (self.leading_group(), other.leading_group());
         let scale = Numeric::scale_for(4 * (a.0 - b.0 - i32::from(a.1 <= b.1)), &[self, other]);
-        self.to_large().div(&other.to_large(), scale + 1).round(scale).bounded()
+        match self.div_small(other, scale) {
+            Some(quotient) => Ok(quotient),
+            None => self.to_large().div(&other.to_large(), scale + 1).round(scale).bounded(),
+        }
+    }
+
+    /// Rounded to `scale`, if that can be done in an `i128`.
+    fn div_small(&self, other: &Numeric, scale: i32) -> Option<Numeric> {
+        let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);
+        let shift = u32::try_from(scale + 1 + i32::from(b_scale) - i32::from(a_scale)).ok()?;
+        let tenths = i128::from(a).checked_mul(10i128.checked_pow(shift)?)? / i128::from(b);
+        let units = tenths.checked_add(5 * tenths.signum())? / 10;
+        Some(Numeric::scaled(units, u8::try_from(scale).ok()?))
     }
 
     /// The quotient, cut to a whole number.
@@ -265,6 +287,16 @@ impl Numeric {
             let half = if round { units.signum() * (factor / 2) } else { 0 };
             let units = if to >= from { units * factor } else { (units + half) / factor };
             return Ok(Numeric::scaled(units, to));
+        }
+        // A quotient of amounts is often just too long to be small.
+        if let (Repr::Large(number), Ok(to @ ..=MAX_SMALL_SCALE)) = (&self.0, u8::try_from(to))
+            && let Ok(dropped @ 1..=MAX_DROPPED_DIGITS) = u32::try_from(number.scale - i32::from(to))
+            && number.units.bits() < MAX_WIDE_BITS
+            && let Ok(units) = i128::try_from(&number.units)
+        {
+            let factor = 10i128.pow(dropped);
+            let half = if round { units.signum() * (factor / 2) } else { 0 };
+            return Ok(Numeric::scaled((units + half) / factor, to));
         }
         match self.digits() {
             Some(digits) => {
