@@ -13,31 +13,38 @@ use crate::plan::{Node, RowLocks};
 use crate::table::lock_newest;
 use crate::{EngineResult, Rows};
 
+pub struct Locker<'p> {
+    pub targets: &'p [RowLocks],
+    pub recheck: Option<&'p Expr>,
+}
+
 pub(super) struct Locking<'p> {
     input: Source<'p>,
-    targets: &'p [RowLocks],
-    recheck: Option<&'p Expr>,
+    locker: Locker<'p>,
     key: Vec<u8>,
     newest: Vec<Value>,
 }
 
 impl<'p> Locking<'p> {
     pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: Option<&'p Expr>) -> Self {
-        Locking {
-            input: Source::open(input),
-            targets,
-            recheck,
-            key: Vec::new(),
-            newest: Vec::new(),
-        }
+        let (input, locker) = (Source::open(input), Locker { targets, recheck });
+        Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
+}
 
-    /// False if the row is to be left out.
-    async fn lock(&mut self, run: &mut Run<'_>, row: &mut [Value]) -> Result<bool> {
+impl Locker<'_> {
+    /// False if the row is to be left out. `key` and `newest` are buffers.
+    pub async fn lock(
+        &self,
+        run: &mut Run<'_>,
+        row: &mut [Value],
+        key: &mut Vec<u8>,
+        newest: &mut Vec<Value>,
+    ) -> Result<bool> {
         let mut changed = false;
         for target in self.targets {
             let Value::Bytea(seen) = &row[target.key] else { continue };
-            let (tree, key) = (target.layout.tree, &mut self.key);
+            let tree = target.layout.tree;
             seen[..].clone_into(key);
             if run.cx.txn.wrote_since(run.snapshot(), tree, key) {
                 return Ok(false);
@@ -54,11 +61,11 @@ impl<'p> Locking<'p> {
                 other => other.sql()?,
             };
             let Some(value) = value else { return Ok(false) };
-            self.newest.resize(target.layout.width, Value::Null);
-            target.layout.decode(key, &value, &mut self.newest)?;
+            newest.resize(target.layout.width, Value::Null);
+            target.layout.decode(key, &value, newest)?;
             for &(column, at) in &target.columns {
-                if !identical(&row[at], &self.newest[column]) {
-                    row[at] = run.cx.env.holdings.admit(self.newest[column].clone())?;
+                if !identical(&row[at], &newest[column]) {
+                    row[at] = run.cx.env.holdings.admit(newest[column].clone())?;
                     changed = true;
                 }
             }
@@ -72,7 +79,7 @@ impl Operator for Locking<'_> {
         while out.is_empty() && self.input.pull(run, out, want).await? {
             let mut kept = 0;
             for at in 0..out.len() {
-                if self.lock(run, out.row_mut(at)).await? {
+                if self.locker.lock(run, out.row_mut(at), &mut self.key, &mut self.newest).await? {
                     out.move_row(at, kept);
                     kept += 1;
                 }

@@ -37,6 +37,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use ledgerline_engine::Snapshot;
 use ledgerline_value::{Result, Value};
+pub use lock::Locker;
 use rustc_hash::FxHashMap;
 pub use scan::read_one;
 pub use sorter::Sorter;

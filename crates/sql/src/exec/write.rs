@@ -22,7 +22,7 @@ use crate::{EngineResult, Rows, engine_error};
 pub struct Scratch {
     pub writing: Writing,
     /// The row as it is, followed by the columns of `FROM`, `USING` or `excluded`.
-    old: Vec<Value>,
+    pub old: Vec<Value>,
     new: Vec<Value>,
     pub rows: Rows,
 }
@@ -67,7 +67,8 @@ struct Writer<'a> {
 }
 
 impl WritePlan {
-    /// Writes the rows, and counts them. [`WritePlan::finish`] must follow.
+    /// Writes the rows, and counts them. [`WritePlan::finish`] must follow. The last row of
+    /// `RETURNING` is also left in `scratch.rows`.
     pub async fn run(
         &self,
         run: &mut Run<'_>,
@@ -333,7 +334,7 @@ impl Writer<'_> {
             target.confirm_untouched(run, writing)?;
         }
         target.update(run, writing, &old[..width], new).await?;
-        if self.returned.is_some() {
+        if self.plan.returning.is_some() {
             old[..width].swap_with_slice(new);
         }
         self.wrote(run, false).await
@@ -343,11 +344,11 @@ impl Writer<'_> {
     #[inline]
     async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
-        if let (Some(exprs), Some(returned)) = (&self.plan.returning, &mut self.returned) {
+        if let Some(exprs) = &self.plan.returning {
             let Scratch { old, new, rows, .. } = self.scratch;
             rows.clear();
             run.project(exprs, if inserted { new } else { old }, rows).await?;
-            returned.push(rows.last())?;
+            self.returned.as_mut().map_or(Ok(()), |returned| returned.push(rows.last()))?;
         }
         Ok(())
     }

@@ -22,6 +22,12 @@ pub struct WritePlan {
 }
 
 impl WritePlan {
+    /// Whether it writes at most one row.
+    pub fn is_single(&self) -> bool {
+        let has_several = matches!(&self.action, WriteAction::Insert(it) if it.rows.len() > 1);
+        !self.reads_in_bulk() && !has_several
+    }
+
     /// Whether it scans, rather than only reading single keys.
     pub fn reads_in_bulk(&self) -> bool {
         match &self.action {

@@ -54,17 +54,16 @@ pub fn call_set<'a>(
 /// Rows are by column id. Gives the row to go on with, or `None` to skip it.
 pub async fn fire_trigger(
     cx: &mut Context,
-    table: &Relation,
+    (table, row_type): (&Relation, &Type),
     trigger: &Trigger,
     event: Command,
     old: Option<&[Value]>,
     new: Option<&[Value]>,
 ) -> Result<Option<Vec<Value>>> {
-    let (Some(function), Type::Composite(shape)) =
-        (cx.catalog.function(trigger.function).cloned(), table.row_type())
-    else {
+    let Some(function) = cx.catalog.function(trigger.function).cloned() else {
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
     };
+    let Type::Composite(shape) = row_type else { unreachable!("a row type is composite") };
     let record = |row: Option<&[Value]>| match row {
         Some(row) => {
             let values = table.live_columns().map(|(id, _)| row[id].clone());

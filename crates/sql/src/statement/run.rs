@@ -1,7 +1,7 @@
 //! Running a compiled statement.
 //!
-//! A write with no `RETURNING`, a `SELECT` without `FROM` and a read of one key are run in place, in
-//! pooled buffers. Only other queries build a tree of operators.
+//! A write that returns at most one row, a `SELECT` without `FROM` and a read of one key are run in
+//! place, in pooled buffers. Only other queries build a tree of operators.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Body, Plan};
-use crate::exec::{self, BATCH_ROWS, Run, RunState, Scratch, Source, Spool, SpoolReader};
+use crate::exec::{self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader};
 use crate::plan::{Node, Op, WritePlan};
 use crate::{Context, EngineResult, Rows};
 
@@ -39,10 +39,12 @@ pub async fn execute(
     if plan.writes.is_empty() && plan.explain.is_none() {
         let run = &mut Run::new(cx, params, &mut state);
         match &plan.body {
-            Body::Write(write) if write.returning.is_none() => {
-                return write_in_place(run, write).await.map(Outcome::Done);
+            Body::Write(write)
+                if write.returning.is_none() || max_rows > 0 && write.is_single() =>
+            {
+                return write_in_place(run, write, out).await.map(Outcome::Done);
             }
-            Body::Query(node) if max_rows > 1 && read_in_place(run, node, out).await? => {
+            Body::Query(node) if max_rows > 0 && read_in_place(run, node, out).await? => {
                 return Ok(Outcome::Done(out.len() as u64));
             }
             _ => {}
@@ -157,13 +159,16 @@ impl Plan {
     }
 }
 
-async fn write_in_place(run: &mut Run<'_>, write: &WritePlan) -> Result<u64> {
+async fn write_in_place(run: &mut Run<'_>, write: &WritePlan, out: &mut Rows) -> Result<u64> {
     if write.reads_in_bulk() {
         run.state.open = Some(run.cx.exec.open_statement());
     }
     let mut scratch = Scratch::take();
     let count = write.run(run, &mut scratch, None).await?;
     write.finish(run, &mut scratch).await?;
+    if !scratch.rows.is_empty() {
+        out.push(scratch.rows.take_row(0));
+    }
     scratch.put_back();
     Ok(count)
 }
@@ -174,15 +179,28 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
         Op::Project(input, outputs) => (&input.op, Some(outputs)),
         op => (op, None),
     };
-    match (op, outputs) {
-        (Op::Values(rows), None) if rows.len() == 1 => run.project(&rows[0], &[], out).await?,
-        (Op::Scan(scan), _) if scan.is_one_key() => {
+    let (op, locking) = match op {
+        Op::Lock { input, targets, recheck } => (&input.op, Some((targets, recheck))),
+        op => (op, None),
+    };
+    match (op, outputs, locking) {
+        (Op::Values(rows), None, None) if rows.len() == 1 => {
+            run.project(&rows[0], &[], out).await?
+        }
+        (Op::Scan(scan), ..) if scan.is_one_key() => {
             let mut scratch = Scratch::take();
-            let (key, found) = (&mut scratch.writing.key, &mut scratch.rows);
-            exec::read_one(run, scan, key, if outputs.is_some() { &mut *found } else { &mut *out })
-                .await?;
-            if let Some(outputs) = outputs.filter(|_| !found.is_empty()) {
-                run.project(outputs, found.last(), out).await?;
+            let Scratch { writing, old, rows: found, .. } = &mut *scratch;
+            exec::read_one(run, scan, &mut writing.key, found).await?;
+            if let Some((targets, recheck)) = locking.filter(|_| !found.is_empty()) {
+                let locker = Locker { targets, recheck: recheck.as_ref() };
+                if !locker.lock(run, found.row_mut(0), &mut writing.key, old).await? {
+                    found.clear();
+                }
+            }
+            match outputs {
+                _ if found.is_empty() => {}
+                Some(outputs) => run.project(outputs, found.last(), out).await?,
+                None => out.push(found.take_row(0)),
             }
             scratch.put_back();
         }

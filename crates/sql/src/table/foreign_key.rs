@@ -46,6 +46,8 @@ pub struct ForeignKeys {
     plans: FxHashMap<String, Arc<Plan>>,
 }
 
+/// Spares most keys growing as they are encoded.
+const USUAL_KEY_BYTES: usize = 48;
 /// More cached statements than this are left over from tables that no longer exist.
 const MAX_PLANS: usize = 256;
 
@@ -129,7 +131,7 @@ pub fn locate_parent(
 ) -> Result<(ledgerline_engine::TreeId, Vec<u8>)> {
     let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
     let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(USUAL_KEY_BYTES);
     for part in &index.keys {
         let at = key.parent_columns.iter().position(|&id| Some(id) == part.column());
         let at = at.ok_or_else(broken)?;

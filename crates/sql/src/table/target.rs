@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::{RowLock, TreeId};
 use ledgerline_value::key::Order;
-use ledgerline_value::{Result, Volatility};
+use ledgerline_value::{Result, Type, Volatility};
 
 use super::Layout;
 use crate::bind::{bind_index, bind_stored, bind_trigger_condition};
@@ -17,6 +17,8 @@ use crate::{Command, Context};
 /// foreign keys of the others. Expressions are over the table's row.
 pub struct Target {
     pub relation: Arc<Relation>,
+    /// For triggers.
+    pub row_type: Type,
     pub layout: Layout,
     pub event: Command,
     pub generated: Vec<(ColumnId, Expr)>,
@@ -128,6 +130,7 @@ impl Target {
         }
         Ok(Target {
             relation: relation.clone(),
+            row_type: relation.row_type(),
             layout,
             event,
             generated,

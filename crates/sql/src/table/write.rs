@@ -341,7 +341,14 @@ impl Target {
         old: Option<&'a [Value]>,
         new: Option<&'a [Value]>,
     ) -> BoxFuture<'a, Result<Option<Vec<Value>>>> {
-        Box::pin(routine::fire_trigger(run.cx, &self.relation, &rule.trigger, self.event, old, new))
+        Box::pin(routine::fire_trigger(
+            run.cx,
+            (&self.relation, &self.row_type),
+            &rule.trigger,
+            self.event,
+            old,
+            new,
+        ))
     }
 
     pub async fn fire_for_statement(&self, run: &mut Run<'_>, before: bool) -> Result<()> {

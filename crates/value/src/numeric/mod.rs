@@ -290,7 +290,8 @@ impl Numeric {
         }
         // A quotient of amounts is often just too long to be small.
         if let (Repr::Large(number), Ok(to @ ..=MAX_SMALL_SCALE)) = (&self.0, u8::try_from(to))
-            && let Ok(dropped @ 1..=MAX_DROPPED_DIGITS) = u32::try_from(number.scale - i32::from(to))
+            && let Ok(dropped @ 1..=MAX_DROPPED_DIGITS) =
+                u32::try_from(number.scale - i32::from(to))
             && number.units.bits() < MAX_WIDE_BITS
             && let Ok(units) = i128::try_from(&number.units)
         {
