@@ -153,11 +153,15 @@ impl Recorder {
     /// Stops the clients, and reads what the database holds in the end. If no writer will say, the
     /// record has no end, which fails its check.
     pub async fn finish(self) -> Result<(), Error> {
+        self.finish_within(FINAL_PATIENCE).await
+    }
+
+    pub async fn finish_within(self, patience: Duration) -> Result<(), Error> {
         let Self { shared, clients } = self;
         let stopped = shared.tape.now();
         shared.stopped.store(true, Relaxed);
         clients.join_all().await;
-        let deadline = Instant::now() + FINAL_PATIENCE;
+        let deadline = Instant::now() + patience;
         let mut node = shared.writer.load(Relaxed);
         while Instant::now() < deadline {
             let link = Link::to_each_node(&shared, 4 * LONG_PATIENCE).swap_remove(node);

@@ -12,7 +12,7 @@ mod write_cache;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum, value_parser};
 use rand::SeedableRng;
@@ -28,6 +28,9 @@ use crate::history::{Event, Tape};
 use crate::record::Recorder;
 use cluster::Cluster;
 use trial::{PATIENCE, POLL_INTERVAL, Trial};
+
+/// A run that got stuck has failed already, and its final state could only add to the reasons.
+const LAST_LOOK: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -102,12 +105,13 @@ pub async fn run(args: &Args) -> Result<(), Error> {
     let suffer = async {
         // Payers that are still connecting take a fault for a mistake in the set-up.
         tokio::time::timeout(PATIENCE, live.next_second()).await.ok();
-        if let Err(why) = trial.suffer(&faults).await {
+        let outcome = trial.suffer(&faults).await;
+        if let Err(why) = &outcome {
             tape.write(Event::Stuck { at: tape.now(), why: why.to_string() });
             trial.heal()?;
         }
         live.stop();
-        io::Result::Ok(())
+        io::Result::Ok(outcome.is_err())
     };
     let pay = async {
         match bench::run(&load, &live).await {
@@ -119,9 +123,12 @@ pub async fn run(args: &Args) -> Result<(), Error> {
         }
         Ok(())
     };
-    tokio::try_join!(suffer, pay)?;
+    let (is_stuck, ()) = tokio::try_join!(suffer, pay)?;
     let Trial { mut cluster, recorder, .. } = trial;
-    recorder.finish().await?;
+    match is_stuck {
+        true => recorder.finish_within(LAST_LOOK).await?,
+        false => recorder.finish().await?,
+    }
     Ok(cluster.stop(&cluster.select(|_| true), Signal::KILL).await?)
 }
 
