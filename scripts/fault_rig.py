@@ -158,6 +158,18 @@ class Cluster(Ledgerline):
             last = int(self.sql("SELECT id FROM ballast ORDER BY id DESC LIMIT 1") or 0)
             self.sql(f"INSERT INTO ballast SELECT g, {BALLAST_ROW} FROM generate_series({last} + 1::bigint, {last + BALLAST_ROWS}) g")
 
+    def until_quiet(self):
+        """Filling leaves storage a backlog of merges, which would count against the first windows."""
+        def merged():
+            return metric(self.nodes("storage"), 'storage_written_bytes_total{by="merge"}')
+
+        def has_stopped():
+            before = merged()
+            time.sleep(3)
+            return merged() == before
+
+        until("merging has stopped", has_stopped)
+
     def warm(self):
         """As in a cluster that has run for a while, every database node has the pages that payments change."""
         self.until_healthy()
@@ -187,7 +199,7 @@ class Payments:
 
     def __init__(self, cluster, args, watch_replicas=True):
         self.start = int(time.time()) + 3
-        self.begins, self.marks = self.start + WARMUP, {}
+        self.begins, self.marks = self.start + WARMUP, []
         options = f"--start-at {self.start} --warmup {WARMUP} --seconds 3600 --clients {args.clients} --pipeline {args.pipeline}"
         options += f" --rate {args.rate}" if args.rate else ""
         options += f" --lag --lookup-rate {args.lookups} --lookup-clients 30" if watch_replicas else ""
@@ -208,8 +220,8 @@ class Payments:
         self.report = json.loads(text) | {"marks": self.marks}
 
     def mark(self, name):
-        self.marks[name] = round(time.time() - self.start, 2)
-        return self.marks[name]
+        self.marks.append((name, round(time.time() - self.start, 2)))
+        return self.marks[-1][1]
 
     def mark_next_second(self, name):
         """So that the timeline's seconds count from the fault."""

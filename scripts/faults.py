@@ -239,13 +239,14 @@ def save(folder, name, report):
     Path(folder, f"{name}.json").write_text(json.dumps(report))
     rows = ["second,payments,p99_ms,event"]
     for second in report["timeline"]:
-        events = " ".join(event for event, at in report["marks"].items() if int(at) + 1 == second["until"])
+        events = " ".join(event for event, at in report["marks"] if int(at) + 1 == second["until"])
         rows.append("{},{done},{p99_ms:.1f},{}".format(second["until"], events, **second["payments"]))
     Path(folder, f"{name}.csv").write_text("\n".join(rows) + "\n")
 
 
 def measure(cluster, args):
     cluster.fill(args.riders, args.volume_mb)
+    cluster.until_quiet()
     if not args.rate:
         cluster.warm()
         with Payments(cluster, args) as load:
