@@ -13,6 +13,7 @@ mod files;
 mod inspect;
 mod journal;
 mod layer;
+mod listing;
 mod load;
 mod metrics;
 mod node;

@@ -1,19 +1,18 @@
-//! Page reads (R6), and the list of pages that a stretch of the log changed.
+//! Page reads (R6).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::Link;
-use ledgerline_log::{GroupId, Lsn, PageId};
+use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::message::{Answer, ListChanges, ReadPage, Refusal};
 use parking_lot::Mutex;
 
 use crate::changes::{Changes, Version};
-use crate::segment::Segment;
+use crate::listing;
 use crate::stack::Rebuilder;
 use crate::store::Store;
-use crate::tail;
 
 /// More than this would wait longer than it takes to ask another copy.
 const MAX_QUERIES: usize = 4096;
@@ -24,9 +23,6 @@ const MAX_RUN_TIME: Duration = Duration::from_micros(200);
 /// read of a page which changes in every batch starts from there.
 const COSTLY_FOLDS: usize = 2;
 const REMEMBERED_PAGES: usize = 509;
-/// Bound the work and the reply of one [`ListChanges`].
-const MAX_LISTING_BYTES: u64 = 256 << 20;
-const MAX_LISTED_PAGES: usize = 1 << 20;
 
 pub enum Query {
     Page(Link, ReadPage),
@@ -84,7 +80,7 @@ pub async fn serve(store: Arc<Store>, remembered: Arc<Remembered>) {
                 next
             }
             Query::Changes(link, list) => {
-                let groups = reader.list(&list).await;
+                let groups = listing::answer(&store, &mut reader.rebuilder.scratch, &list).await;
                 store.reply(&link, Answer::Changes { id: list.id, groups });
                 None
             }
@@ -156,58 +152,5 @@ impl Reader {
             *self.remembered.slot(page).lock() = Some((page, version));
         }
         Ok(bytes)
-    }
-
-    async fn list(&mut self, list: &ListChanges) -> Vec<(GroupId, Option<Vec<PageId>>)> {
-        let (mut bytes_left, mut pages_left) = (MAX_LISTING_BYTES, MAX_LISTED_PAGES);
-        let mut groups = Vec::new();
-        for &(group, upto) in &list.groups {
-            let pages = match self.store.segment(group).filter(|_| pages_left > 0) {
-                Some(segment) => self.changed(&segment, list.after, upto, &mut bytes_left).await,
-                None => None,
-            };
-            let count = pages.as_ref().map_or(0, Vec::len);
-            groups.push((group, pages.filter(|_| count <= pages_left)));
-            pages_left = pages_left.saturating_sub(count);
-        }
-        groups
-    }
-
-    async fn changed(
-        &mut self,
-        segment: &Segment,
-        after: Lsn,
-        upto: Lsn,
-        bytes_left: &mut u64,
-    ) -> Option<Vec<PageId>> {
-        let mut pages = Vec::new();
-        let stack = {
-            let contents = segment.contents.lock();
-            if contents.tail.end() < upto || contents.stack.folded() > upto {
-                return None;
-            }
-            for (_, records) in contents.tail.between(after, upto) {
-                *bytes_left = bytes_left.checked_sub(records.len() as u64)?;
-                pages.extend(tail::records(records).map(|record| record.page));
-            }
-            contents.stack.clone()
-        };
-        // An image bears the LSN of the last record that was folded into it.
-        for layer in stack.layers().iter().filter(|it| it.info.upto > after && it.info.after < upto)
-        {
-            *bytes_left = bytes_left.checked_sub(layer.record_bytes())?;
-            let read = layer.read_keys(&mut self.rebuilder.scratch, |key| {
-                if after < key.lsn && key.lsn <= upto && pages.last() != Some(&key.page) {
-                    pages.push(key.page);
-                }
-            });
-            if read.await.is_err() || layer.is_damaged() {
-                self.store.check_for_damage(segment);
-                return None;
-            }
-        }
-        pages.sort_unstable();
-        pages.dedup();
-        Some(pages)
     }
 }

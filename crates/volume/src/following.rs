@@ -189,7 +189,7 @@ impl Follower<'_> {
         self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
-            self.node.announce(format!("following {} in epoch {}", holder.name, epoch.0));
+            tracing::info!("following {} in epoch {}", holder.name, epoch.0);
         }
         self.probe(now);
     }

@@ -4,6 +4,7 @@
 //! [`Appender::append`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
 
 mod gauges;
+mod news;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use self::gauges::Gauges;
+use self::news::News;
 use crate::claim::{Claim, Registrations};
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
@@ -113,6 +115,7 @@ struct Holding<'a> {
     unconfirmed_for: Duration,
     handing_over: bool,
     gauges: Gauges,
+    news: News,
 }
 
 /// Holds the claimed epoch until it is lost or given up.
@@ -124,7 +127,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     let replies = inputs.clone();
     let inbox = move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame)));
 
-    node.announce(format!("{} claimed epoch {}", config.name, epoch.0));
+    tracing::info!("{} claimed epoch {}", config.name, epoch.0);
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
     let mut holding = Holding {
@@ -150,10 +153,11 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         unconfirmed_for: Duration::ZERO,
         handing_over: false,
         gauges: Gauges::new(&host.metrics),
+        news: News::default(),
     };
     let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
     holding.step_down();
-    node.announce(format!("{} left epoch {}: {why}", config.name, epoch.0));
+    tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
 }
 
 /// Breaks with the reason why the epoch is over.
@@ -279,7 +283,7 @@ impl Holding<'_> {
         let was_cut_off = std::mem::replace(&mut self.node.bulletin.lock().cut_off, cut_off);
         if cut_off && !was_cut_off {
             let name = &self.node.config.name;
-            self.node.announce(format!("{name} reaches neither storage nor the metadata store"));
+            tracing::info!("{name} reaches neither storage nor the metadata store");
         }
     }
 
@@ -357,10 +361,12 @@ impl Holding<'_> {
         let point = self.replica.promote();
         assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
         let state = self.holder.state();
-        self.node.announce(format!(
+        tracing::info!(
             "{} is the writer of epoch {}, from {}",
-            state.holder.name, state.epoch.0, cut.lsn
-        ));
+            state.holder.name,
+            state.epoch.0,
+            cut.lsn
+        );
         let appender = Appender {
             node: self.node.clone(),
             geometry: state.layout.geometry,
@@ -405,8 +411,9 @@ impl Holding<'_> {
         let replicas =
             self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());
         let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
-        for news in self.gauges.report(now, epoch, &fleet, &replicas) {
-            self.node.announce(news);
+        self.gauges.report(epoch, &fleet, &replicas);
+        for news in self.news.since_last(now, &fleet) {
+            tracing::info!("{news}");
         }
         let status = &mut self.node.bulletin.lock().status;
         status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };

@@ -10,6 +10,7 @@ mod feed_inbox;
 mod following;
 mod holding;
 mod links;
+mod listing;
 mod node;
 mod points;
 mod publisher;

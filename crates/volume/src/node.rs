@@ -115,11 +115,6 @@ impl Node {
         status
     }
 
-    /// Tells the operator of something that happened. `status` shows the last of the log.
-    pub fn announce(&self, text: String) {
-        tracing::info!("{text}");
-    }
-
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
         let Desk::Holding(inputs) = self.desk.lock().clone() else {
             return Err(HandOverError::NotWriter);

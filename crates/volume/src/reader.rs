@@ -3,16 +3,15 @@
 //! No quorum is needed. The request names the group's last slice at the read point, and a segment
 //! that is complete up to there has exactly the page that is wanted.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{BoxFuture, Counter, Histogram, Host, Instant, Link};
-use ledgerline_log::port::{Pages, ReadError, Tails};
+use ledgerline_log::port::{Pages, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::{Map, MapVersion};
-use ledgerline_protocol::message::{Answer, Ask, ListChanges, ReadPage, Refusal, Reply, Request};
+use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal, Reply, Request};
 use ledgerline_protocol::placement::scramble;
 use ledgerline_protocol::{NodeId, codec};
 use parking_lot::Mutex;
@@ -31,10 +30,6 @@ const MOST_HEDGE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A node that let a read down is asked last for this long, and then given another chance.
 const DISFAVOUR: Duration = Duration::from_millis(500);
-/// How long each zone in turn is given to list changed pages. Late answers still count, so the last
-/// wait is for a fleet that is merely busy: refilling a cache costs far more than that.
-const CHANGES_PATIENCE: [Duration; 3] =
-    [Duration::from_millis(50), Duration::from_millis(100), Duration::from_millis(700)];
 /// Answers to one question: one for each node asked, and some that the network repeats.
 const MAX_ANSWERS: usize = 4096;
 
@@ -149,7 +144,7 @@ impl Reader {
 
     /// The group's voters, best first. Among equals the choice goes by group, so that each
     /// segment's files are warm in one node's memory rather than in two.
-    fn candidates(&self, map: &Map, group: GroupId) -> Vec<NodeId> {
+    pub fn candidates(&self, map: &Map, group: GroupId) -> Vec<NodeId> {
         let seats = map.layout.groups.get(group.index()).into_iter().flatten();
         let mut nodes: Vec<NodeId> = seats.map(|seat| seat.voter.node).collect();
         let (now, state) = (self.0.host.now(), self.0.state.lock());
@@ -234,46 +229,6 @@ impl Reader {
             }
         }
         too_old.then_some(Err(ReadError::TooOld))
-    }
-
-    /// The pages that differ between two durable points, if storage can say so quickly.
-    pub async fn changes(&self, from: &Tails, to: &Tails) -> Option<Vec<PageId>> {
-        let map = self.map()?;
-        let groups = (0..to.groups.len() as u32).map(GroupId);
-        let mut wanted: BTreeMap<GroupId, Vec<NodeId>> = groups
-            .filter(|&group| to.of(group) > from.lsn)
-            .map(|group| (group, self.candidates(&map, group)))
-            .collect();
-        let (mut question, mut pages) = (self.question(), Vec::new());
-        let mut awaited = 0;
-        for (attempt, patience) in CHANGES_PATIENCE.into_iter().enumerate() {
-            let mut asks: BTreeMap<NodeId, Vec<(GroupId, Lsn)>> = BTreeMap::new();
-            for (&group, nodes) in &wanted {
-                for &node in nodes.iter().skip(2 * attempt).take(2) {
-                    asks.entry(node).or_default().push((group, to.of(group)));
-                }
-            }
-            let list =
-                |groups| Ask::ListChanges(ListChanges { id: question.id, after: from.lsn, groups });
-            awaited += asks
-                .into_iter()
-                .map(|(node, groups)| self.ask(&map, node, list(groups)))
-                .filter(|&sent| sent)
-                .count();
-            while awaited > 0
-                && !wanted.is_empty()
-                && let Some((_, Answer::Changes { groups, .. })) =
-                    self.0.host.timeout(patience, question.answers.recv()).await.flatten()
-            {
-                awaited -= 1;
-                for (group, changed) in groups {
-                    pages.extend(
-                        changed.filter(|_| wanted.remove(&group).is_some()).into_iter().flatten(),
-                    );
-                }
-            }
-        }
-        wanted.is_empty().then_some(pages)
     }
 }
 

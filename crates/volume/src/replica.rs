@@ -8,6 +8,7 @@ use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::message::Shipment;
 
+use crate::listing;
 use crate::node::Node;
 
 pub struct Replica {
@@ -63,8 +64,8 @@ impl Replica {
     /// The pages that `to` changes, for [`Self::skip`]. It borrows nothing, so it can run beside
     /// other work; the read point must not move meanwhile.
     pub fn changes_until(&self, to: Tails) -> impl Future<Output = Option<Vec<PageId>>> + use<> {
-        let (reader, from) = (self.node.reader.clone(), self.point.clone());
-        async move { reader.changes(&from?.0, &to).await }
+        let (node, from) = (self.node.clone(), self.point.clone());
+        async move { listing::changed_pages(&node.host, &node.reader, &from?.0, &to).await }
     }
 
     /// Moves to a durable point without the batches before it, if that is a step forward.

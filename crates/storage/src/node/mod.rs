@@ -23,7 +23,6 @@ use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Req
 use ledgerline_protocol::roster::SLOW_FSYNC;
 
 use crate::door;
-
 use crate::journal::{Journal, NotSaved, Stamp};
 use crate::orders::{Orders, OrdersFiles};
 use crate::peer::copy::CopyError;
@@ -57,7 +56,7 @@ pub struct Node {
     condemned: bool,
     intake: Intake,
     holes: Holes,
-    holder: Holder,
+    holder: OwedToHolder,
     heard: Instant,
     /// A flush is asked for when the journal holds this much. It is drawn again for each flush, so
     /// that nodes which get the same load do not all flush together.
@@ -67,9 +66,9 @@ pub struct Node {
     last_save: Instant,
 }
 
-/// What is owed to the holder of the node's epoch. A new epoch starts afresh.
+/// A new epoch starts afresh.
 #[derive(Default)]
-struct Holder {
+struct OwedToHolder {
     /// The one that its latest message came on.
     link: Option<Link>,
     round: u64,
@@ -99,7 +98,7 @@ impl Node {
             condemned: false,
             intake: Intake::new(store.clone(), journal, headers),
             holes: Holes::new(store.clone(), door::peer_inbox(&store)),
-            holder: Holder::default(),
+            holder: OwedToHolder::default(),
             heard: store.host.now(),
             flush_at: draw_flush_size(&store),
             flush_asked: false,

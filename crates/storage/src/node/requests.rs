@@ -11,7 +11,7 @@ use ledgerline_protocol::History;
 use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
 
 use super::intake::Taken;
-use super::{Holder, Node};
+use super::{Node, OwedToHolder};
 
 use crate::journal::Linked;
 use crate::orders::Orders;
@@ -101,7 +101,7 @@ impl Node {
             return false;
         }
         if rises {
-            (self.holder, self.heard) = (Holder::default(), self.store.host.now());
+            (self.holder, self.heard) = (OwedToHolder::default(), self.store.host.now());
         }
         if let Some(history) = longer {
             self.intake.annul(history);

@@ -1,18 +1,10 @@
-//! The holder's metrics, and the changes in the fleet that an operator should hear of.
+//! The holder's metrics.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use ledgerline_host::{Counter, Gauge, Histogram, Instant, Metrics};
+use ledgerline_host::{Counter, Gauge, Histogram, Metrics};
 use ledgerline_log::Epoch;
-use ledgerline_protocol::NodeId;
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::layout::COPIES;
-use ledgerline_protocol::status::{FleetStatus, ReplicaStatus, StorageState, StorageStatus};
-
-/// An ordinary recovery is over sooner, and says nothing of what it waited for.
-const QUIET_FOR: Duration = Duration::from_secs(1);
-const REPEAT_EVERY: Duration = Duration::from_secs(10);
+use ledgerline_protocol::status::{FleetStatus, ReplicaStatus};
 
 pub struct Gauges {
     batches: Counter,
@@ -26,14 +18,6 @@ pub struct Gauges {
     newcomers: Gauge,
     blocked_groups: Gauge,
     replica_lag: Gauge,
-    /// What was last said of each node.
-    conditions: BTreeMap<NodeId, &'static str>,
-    blocked: Option<Blocked>,
-}
-
-struct Blocked {
-    next_word: Instant,
-    announced: bool,
 }
 
 impl Gauges {
@@ -62,8 +46,6 @@ impl Gauges {
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
             replica_lag: metrics
                 .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
-            conditions: BTreeMap::new(),
-            blocked: None,
         }
     }
 
@@ -77,15 +59,7 @@ impl Gauges {
         self.sent_bytes.inc_by(bytes as u64);
     }
 
-    /// Sets the gauges, and returns the news.
-    pub fn report(
-        &mut self,
-        now: Instant,
-        epoch: Epoch,
-        fleet: &FleetStatus,
-        replicas: &[ReplicaStatus],
-    ) -> Vec<String> {
-        let mut news = self.node_news(fleet);
+    pub fn report(&self, epoch: Epoch, fleet: &FleetStatus, replicas: &[ReplicaStatus]) {
         self.epoch.set(epoch.0.into());
         for (copies, gauge) in (0..).zip(&self.groups_by_copies) {
             gauge.set(fleet.copies.iter().filter(|&&count| count == copies).count() as i64);
@@ -94,51 +68,7 @@ impl Gauges {
             .set(replicas.iter().map(|replica| replica.lag.as_millis() as i64).max().unwrap_or(0));
         self.blocked_groups
             .set(fleet.blockage.as_ref().map_or(0, |blockage| blockage.groups.len() as i64));
-
-        let newcomers = fleet.storage.iter().map(|node| i64::from(node.newcomers)).sum();
-        match (self.newcomers.set(newcomers), newcomers) {
-            (0, 1..) => news.push(format!("building {newcomers} new segments")),
-            (1.., 0) => news.push("no more segments are being built".to_owned()),
-            _ => {}
-        }
-        if let Some(blockage) = &fleet.blockage {
-            let blocked = self
-                .blocked
-                .get_or_insert(Blocked { next_word: now + QUIET_FOR, announced: false });
-            if now >= blocked.next_word {
-                *blocked = Blocked { next_word: now + REPEAT_EVERY, announced: true };
-                news.push(blockage.to_string());
-            }
-        } else if self.blocked.take().is_some_and(|blocked| blocked.announced) {
-            news.push("every group has copies enough again".to_owned());
-        }
-        news
-    }
-
-    /// One line for each kind of change, however many nodes it befell.
-    fn node_news(&mut self, fleet: &FleetStatus) -> Vec<String> {
-        const WELL: &str = "well again";
-        let condition = |node: &StorageStatus| match node.state {
-            StorageState::Away { silent_for } if silent_for >= QUIET_FOR => "not answering",
-            StorageState::DiskFull => "out of disk space",
-            StorageState::DiskLost => "disk lost",
-            _ if node.draining => "being drained",
-            _ if node.slow => "slow to fsync",
-            _ => WELL,
-        };
-        let mut changes: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
-        let before = std::mem::take(&mut self.conditions);
-        for node in &fleet.storage {
-            if before.get(&node.id).copied().unwrap_or(WELL) != condition(node) {
-                changes.entry(condition(node)).or_default().push(&node.name);
-            }
-            self.conditions.insert(node.id, condition(node));
-        }
-        let line = |(condition, names): (&str, Vec<&str>)| match names.len() {
-            ..=6 => format!("{}: {condition}", names.join(", ")),
-            many => format!("{} and {} more nodes: {condition}", names[0], many - 1),
-        };
-        changes.into_iter().map(line).collect()
+        self.newcomers.set(fleet.storage.iter().map(|node| i64::from(node.newcomers)).sum());
     }
 
     pub fn clear(&self) {

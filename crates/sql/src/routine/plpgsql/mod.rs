@@ -1,6 +1,7 @@
 //! PL/pgSQL's grammar. The SQL inside it is left to PostgreSQL's parser.
 
 mod compile;
+mod loops;
 mod statements;
 mod tokens;
 mod types;
