@@ -274,7 +274,9 @@ fn one_second(tallies: &Kinds<Tally>, until: u64, with_histograms: bool) -> Peri
     let mut second = period(tallies, until, 1);
     let figures = [&mut second.payments, &mut second.lookups, &mut second.lag];
     for (figures, tally) in figures.into_iter().flatten().zip(tallies.iter().flatten()) {
-        figures.histogram.extend(with_histograms.then(|| tally.histogram()).unwrap_or_default());
+        if with_histograms {
+            figures.histogram.extend(tally.histogram());
+        }
     }
     second
 }
