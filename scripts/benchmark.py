@@ -5,6 +5,7 @@ Starts it, loads the riders, runs each scenario in turn with new keys, checks th
 one line for each. docs/performance.md was made with this.
 
     scripts/benchmark.py --replicas 15 --seconds 600 steady
+    scripts/benchmark.py --clients 2000 small-cache@4
     scripts/benchmark.py --peer pgbench hot-one hot-none statements one-client
 """
 
@@ -13,10 +14,14 @@ import json
 import os
 import re
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -29,6 +34,7 @@ SCENARIOS = {
     "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "open": "--rate {rate}",
     "overload": "--rate {rate} --pipeline 1024 --give-up",
+    "crowd": "--rate {rate} --clients 5000 --lookup-rate {lookups} --lookup-clients 5000",
     "flat": "",
     "pipelined": "--pipeline 8 --clients 256",
     "hot-one": "--hot one",
@@ -40,6 +46,21 @@ SCENARIOS = {
     "pgbench": None,
     "tpcb": None,
     "sysbench": None,
+    "small-cache": None,
+    "beside-load": None,
+    "beside-index": None,
+    "beside-report": None,
+    "disk": None,
+}
+
+# What runs again and again beside the payments, after what prepares for it.
+BALLAST = "DROP TABLE IF EXISTS ballast; CREATE TABLE ballast (id bigint PRIMARY KEY, kind text, amount bigint)"
+BALLAST_ROWS = """INSERT INTO ballast SELECT last + g, 'ballast', g * 7919 % 1000003
+                  FROM (SELECT coalesce(max(id), 0) AS last FROM ballast) l, generate_series(1, 1000000::bigint) g"""
+SIDE_JOBS = {
+    "beside-load": ([BALLAST], ["-c", BALLAST_ROWS]),
+    "beside-index": ([BALLAST] + [BALLAST_ROWS] * 4, ["-c", "CREATE INDEX by_amount ON ballast (amount)", "-c", "DROP INDEX by_amount"]),
+    "beside-report": ([], ["-f", FAREPATH / "check.sql"]),
 }
 
 
@@ -59,6 +80,21 @@ class Ledgerline:
 
     def status(self):
         return json.loads(output(self.binary, "status", "--dir", self.folder, "--json"))
+
+    def restart(self, cache_mb):
+        self.stop()
+        output(self.binary, "up", "--dir", self.folder, "--detach", "--cache-mb", cache_mb)
+
+    def writer_metric(self, name):
+        writer = next(node for node in self.status()["nodes"] if node["role"] == "writer")
+        text = urllib.request.urlopen(writer["http"] + "metrics").read().decode()
+        return float(re.search(rf"^ledgerline_{name} (\S+)", text, re.M)[1])
+
+    def data_mb(self):
+        """The writer that loaded the data has every page, unless it has run out of room."""
+        if self.writer_metric("cache_misses_total") > 100 or self.writer_metric("cache_unpacks_total"):
+            sys.exit("the data's size is known only while the first writer has all of it cached")
+        return int(self.writer_metric("cache_bytes")) >> 20
 
     def processes(self):
         return [(node["role"], node["pid"]) for node in self.status()["nodes"] if node["pid"] and node["role"] != "meta"]
@@ -130,6 +166,67 @@ def run_bench(args, target, dsn, name):
     return line, overall["payments"]["per_second"], costs
 
 
+def run_small_cache(args, target, dsn, name):
+    """Flat out with all cached, and then with a cache of the data's size over the number after the @."""
+    _, cached, _ = run_bench(args, target, dsn, "flat")
+    data_mb = target.data_mb()
+    cache_mb = data_mb // int(name.partition("@")[2] or 4)
+    target.restart(cache_mb)
+    line, rate, costs = run_bench(args, target, dsn, "flat")
+    commits = target.writer_metric("engine_commits_total")
+    misses, unpacks = (target.writer_metric(f"cache_{kind}_total") / commits for kind in ("misses", "unpacks"))
+    return (f"{line}; {rate / cached:.0%} of {cached:.0f}/s with {cache_mb} MB for {data_mb}; "
+            f"{misses:.2f} misses and {unpacks:.2f} unpacks a payment"), rate, costs
+
+
+def run_beside(args, target, dsn, name):
+    """The open loop alone, and then with a job on the writer that starts again whenever it ends."""
+    scenario, at, rate = name.partition("@")
+    preparation, job = SIDE_JOBS[scenario]
+    psql = ["psql", dsn, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", "SET client_min_messages = warning"]
+    for statement in preparation:
+        output(*psql, "-c", statement)
+    alone, _, _ = run_bench(args, target, dsn, f"open{at}{rate}")
+    done, durations = threading.Event(), []
+
+    def repeat():
+        while not done.is_set():
+            began = time.time()
+            output(*psql, *job)
+            durations.append(time.time() - began)
+
+    with ThreadPoolExecutor() as pool:
+        repeating = pool.submit(repeat)
+        try:
+            line, rate, costs = run_bench(args, target, dsn, f"open{at}{rate}")
+        finally:
+            done.set()
+        repeating.result()
+    p99, alone_p99 = (float(re.search(r"p99 (\S+)", text)[1]) for text in (line, alone))
+    return f"{line}; {p99 / alone_p99:.1f} times the {alone_p99} alone; the job took {statistics.median(durations):.1f} s", rate, costs
+
+
+def run_disk(args, target, dsn, name):
+    """Changes balances and adds no row, so that the data keeps its size while the log goes on."""
+    def copy_mb():
+        return sum(node.get("stored_bytes") or 0 for node in target.status()["nodes"]) // 6 >> 20
+
+    churn = f"""\\set rider 100000000 + random(1, {args.riders - 100})
+               \\set fare random(1, 6000)
+               UPDATE accounts SET balance = balance + (CASE id % 2 WHEN 0 THEN 1 ELSE -1 END) * :fare WHERE id BETWEEN :rider AND :rider + 99;"""
+    script = Path(target.folder, "churn.pgbench")
+    script.write_text(churn)
+    load = subprocess.Popen(["pgbench", "-n", "-M", "prepared", "-c", "32", "-j", "4", "-T", str(args.seconds), "-f", script, dsn], stdout=subprocess.PIPE, text=True)
+    sizes = []
+    while load.poll() is None:
+        sizes.append(copy_mb())
+        time.sleep(1)
+    rows = int(re.search(r"actually processed: (\d+)", load.stdout.read())[1]) * 100
+    args.skip_check, half = True, sizes[len(sizes) // 2:]
+    return (f"{rows} changes of {target.data_mb()} MB; a copy with its share of the journals took "
+            f"{min(half)} to {max(half)} MB in the second half"), rows / args.seconds, {}
+
+
 def run_pgbench(args, target, dsn):
     """Stock pgbench on the workload's own script. Every 50th call is a retry, and is not counted."""
     def payments():
@@ -196,7 +293,9 @@ def main():
         print(f"load: {args.riders} riders in {time.time() - began:.0f} s", flush=True)
         for name in args.scenarios:
             tool = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}.get(name)
-            line, rate, costs = tool(args, target, dsn) if tool else run_bench(args, target, dsn, name)
+            scenario = name.partition("@")[0]
+            run = {"small-cache": run_small_cache, "disk": run_disk}.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
+            line, rate, costs = tool(args, target, dsn) if tool else run(args, target, dsn, name)
             for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
                 line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"
                 line += f" {disk / max(rate, 1):.0f} B" if role == "storage" else ""

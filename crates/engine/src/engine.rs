@@ -73,8 +73,7 @@ impl Counters {
             batches: metrics.counter("engine_batches", "Batches handed to the log"),
             log_bytes: metrics.counter("engine_log_bytes", "Bytes of page changes in batches"),
             cache_misses: metrics.counter("cache_misses", "Pages read from storage"),
-            cache_unpacks: metrics
-                .counter("engine_cache_unpacks", "Cached pages that were unpacked"),
+            cache_unpacks: metrics.counter("cache_unpacks", "Cached pages that were unpacked"),
             lock_waits: metrics.counter("lock_waits", "Lock requests that had to queue"),
             deadlocks: metrics.counter("deadlocks", "Lock requests failed by a deadlock"),
             refused_commits: metrics

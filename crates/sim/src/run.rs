@@ -21,7 +21,7 @@ const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
     "cache_misses",
-    "engine_cache_unpacks",
+    "cache_unpacks",
     "lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",

@@ -7,23 +7,28 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
-use ledgerline_log::PAGE_SIZE;
+use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::packed::Packed;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
 const UNASKED_BYTES: usize = 2 << 30;
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
-const SWEEP_BUCKETS: usize = 16;
+pub(super) const SWEEP_BUCKETS: usize = u16::BITS as usize;
 /// Sweeps that are tried for each page of room that is wanted.
 const SWEEPS_PER_PAGE: usize = 64;
 /// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
 /// if it takes less. About what a read from storage costs, in packings and unpackings.
-const STORAGE_PASSES: usize = 24;
-/// Frames keep this fraction of the cache, so that a leaf lasts from its write to the applier's round.
-const LEAST_FRAMES_SHARE: usize = 8;
-/// When they are down to that, a pass counts as this many.
-const HURRIED_PASSES: u8 = 8;
+const STORAGE_PASSES: usize = 48;
+/// Passes for which a leaf waits for the applier, which would otherwise unpack every leaf of every
+/// commit on its own, and so fall further behind.
+const WRITE_PASSES: u8 = 16;
+/// The applier leaves this fraction of the bound to readers, who make room for their own misses.
+const READERS_SHARE: usize = 32;
+/// Frames keep this fraction of the cache.
+const LEAST_FRAMES_SHARE: usize = 12;
+/// Packed pages are looked at in one pass of so many, or in each once frames are down to their share.
+const PACKED_STRIDE: usize = 8;
 
 impl Frame {
     /// What a use of the page earns it.
@@ -35,12 +40,29 @@ impl Frame {
             (false, _) => 8,
         }
     }
+
+    /// The write that it was held for has been applied.
+    #[inline]
+    pub(super) fn release(&mut self) {
+        if !self.dense && self.page.level() == 0 {
+            *self.credit.get_mut() = 0;
+        }
+    }
 }
 
 impl Cache {
     /// Pages over the bound.
     pub fn excess(&self) -> usize {
         self.cached_bytes().saturating_sub(self.capacity).div_ceil(PAGE_SIZE)
+    }
+
+    /// A transaction has written to this leaf, so the applier will soon want it.
+    pub fn hold(&self, leaf: PageId) {
+        self.peek(leaf, |frame| {
+            if frame.credit.load(Relaxed) < WRITE_PASSES {
+                frame.credit.store(WRITE_PASSES, Relaxed);
+            }
+        });
     }
 
     /// Whether a page could be added without evicting another.
@@ -60,12 +82,18 @@ impl Cache {
         self.evictions.load(Relaxed) * 2 / frames as u64
     }
 
-    /// Makes about so many pages of room, or less if that brings the cache within its bound.
-    pub fn trim(&self, pages: usize) {
+    /// Brings the cache within its bound.
+    pub fn trim(&self) {
+        self.make_room(self.excess());
+    }
+
+    /// For so many pages, unless there is enough.
+    pub(super) fn make_room(&self, pages: usize) {
+        let bound = self.capacity - self.capacity / READERS_SHARE;
         // Twice as much, so that any excess shrinks.
         let mut wanted = 2 * pages * PAGE_SIZE;
         for _ in 0..pages * SWEEPS_PER_PAGE {
-            if wanted == 0 || self.excess() == 0 {
+            if wanted == 0 || self.cached_bytes() <= bound {
                 return;
             }
             wanted = wanted.saturating_sub(self.sweep());
@@ -74,23 +102,39 @@ impl Cache {
 
     /// Says how many bytes that freed.
     fn sweep(&self) -> usize {
-        let first = self.tally.hand.fetch_add(SWEEP_BUCKETS, Relaxed) & (self.buckets - 1);
+        let hand = self.tally.hand.fetch_add(SWEEP_BUCKETS, Relaxed);
+        let (passes, first) = (hand / self.buckets, hand & (self.buckets - 1));
         let Some(shelf) = self.shelves[first / SHELF_BUCKETS].get() else { return 0 };
         let frames = self.tally.frames.load(Relaxed);
-        let hurried = frames * PAGE_SIZE * LEAST_FRAMES_SHARE <= self.capacity;
+        let ages_frames = frames * PAGE_SIZE * LEAST_FRAMES_SHARE > self.capacity;
+        let ages_packed =
+            !ages_frames || (passes + first / SWEEP_BUCKETS).is_multiple_of(PACKED_STRIDE);
+
+        let framed = &shelf.framed[first % SHELF_BUCKETS / SWEEP_BUCKETS];
+        let marked = framed.load(Relaxed);
+        let buckets = &shelf.buckets[first % SHELF_BUCKETS..][..SWEEP_BUCKETS];
+        let due = || (0..SWEEP_BUCKETS).filter(move |at| ages_packed || marked >> at & 1 == 1);
+        due().for_each(|at| prefetch::for_writing(&buckets[at]));
         let mut freed = 0;
-        for bucket in &shelf[first % SHELF_BUCKETS..][..SWEEP_BUCKETS] {
-            let Some(mut bucket) = bucket.try_write() else { continue };
-            bucket.retain(|entry| self.pass(entry, hurried, &mut freed));
+        for at in due() {
+            let Some(mut bucket) = buckets[at].try_write() else { continue };
+            bucket.retain(|entry| match entry.state {
+                State::Ready(_) if ages_frames => self.age(entry, &mut freed),
+                State::Packed(_) if ages_packed => self.age(entry, &mut freed),
+                _ => true,
+            });
+            if marked >> at & 1 == 1 && !bucket.iter().any(|it| matches!(it.state, State::Ready(_)))
+            {
+                framed.fetch_and(!(1 << at), Relaxed);
+            }
         }
         freed
     }
 
-    /// Ages the entry, and says whether it stays.
-    fn pass(&self, entry: &mut Entry, hurried: bool, freed: &mut usize) -> bool {
+    /// Says whether the entry stays.
+    fn age(&self, entry: &mut Entry, freed: &mut usize) -> bool {
         match &mut entry.state {
             State::Loading(_) => true,
-            State::Ready(_) if hurried => true,
             State::Ready(frame) => {
                 let credit = frame.credit.get_mut();
                 if *credit > 0 {
@@ -110,8 +154,8 @@ impl Cache {
                 }
                 match Packed::new(frame) {
                     Some(mut packed) => {
-                        let passes = STORAGE_PASSES * PAGE_SIZE / packed.size();
-                        packed.credit = passes.try_into().unwrap_or(u8::MAX);
+                        let looks = STORAGE_PASSES * PAGE_SIZE / packed.size() / PACKED_STRIDE;
+                        packed.credit = looks.try_into().unwrap_or(u8::MAX);
                         *freed += self.count_eviction(packed.size());
                         entry.state = State::Packed(packed);
                     }
@@ -124,8 +168,7 @@ impl Cache {
             }
             State::Packed(packed) => {
                 if packed.credit > 0 || packed.lsn() > self.durable() {
-                    let passes = if hurried { HURRIED_PASSES } else { 1 };
-                    packed.credit = packed.credit.saturating_sub(passes);
+                    packed.credit = packed.credit.saturating_sub(1);
                     return true;
                 }
                 self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed);
@@ -133,6 +176,13 @@ impl Cache {
                 false
             }
         }
+    }
+
+    /// The page has been given a frame, under its bucket's latch.
+    pub(super) fn count_frame(&self, id: PageId) {
+        self.tally.frames.fetch_add(1, Relaxed);
+        let (shelf, index) = self.shelf(id);
+        shelf.framed[index / SWEEP_BUCKETS].fetch_or(1 << (index % SWEEP_BUCKETS), Relaxed);
     }
 
     /// A frame has gone, and left so many bytes behind. Says how many that freed.

@@ -117,7 +117,7 @@ impl Cache {
                 return;
             }
             let page = cache.fetch(id, point).await;
-            cache.trim(1);
+            cache.make_room(1);
             cache.finish_load(id, &identity, page);
         });
     }
@@ -137,7 +137,7 @@ impl Cache {
         match frame {
             Ok(frame) => {
                 bucket.push(Entry { id, state: State::Ready(frame) });
-                self.tally.frames.fetch_add(1, Relaxed);
+                self.count_frame(id);
                 drop(bucket);
             }
             Err(error) => load.waiters.into_iter().for_each(|waiter| _ = waiter.send(error)),

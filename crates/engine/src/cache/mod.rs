@@ -9,10 +9,11 @@ mod packed;
 mod undo;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use base::{Ahead, Base};
+use evict::SWEEP_BUCKETS;
 use ledgerline_host::{Host, Instant};
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
@@ -40,6 +41,12 @@ const APPLY_STRIDE: usize = 16;
 
 /// Page ids are dense, so a bucket seldom has two pages, and its lock serves as the page's latch.
 type Bucket = Padded<RwLock<SmallVec<[Entry; 1]>>>;
+
+struct Shelf {
+    buckets: [Bucket; SHELF_BUCKETS],
+    /// A bit for each bucket that may have a frame. The clock comes to the others less often.
+    framed: [AtomicU16; SHELF_BUCKETS / SWEEP_BUCKETS],
+}
 
 struct Entry {
     id: PageId,
@@ -76,7 +83,7 @@ impl Frame {
     #[inline]
     fn touch(&self) {
         let credit = self.full_credit();
-        if self.credit.load(Relaxed) != credit {
+        if self.credit.load(Relaxed) < credit {
             self.credit.store(credit, Relaxed);
         }
     }
@@ -86,7 +93,7 @@ pub(crate) struct Cache {
     host: Host,
     pages: Arc<dyn Pages>,
     counters: Arc<Counters>,
-    shelves: Box<[OnceLock<Box<[Bucket; SHELF_BUCKETS]>>]>,
+    shelves: Box<[OnceLock<Box<Shelf>>]>,
     /// A power of two.
     buckets: usize,
     /// In bytes.
@@ -268,6 +275,7 @@ impl Cache {
         {
             self.apply_to(frame, (lsn, turn), record.change)
                 .expect("a record fits the page it was planned for");
+            frame.release();
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
@@ -284,7 +292,7 @@ impl Cache {
         let mut page = Page::zeroed();
         page.apply(lsn, record.change)?;
         bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
-        self.tally.frames.fetch_add(1, Relaxed);
+        self.count_frame(record.page);
         Ok(())
     }
 
@@ -318,7 +326,8 @@ impl Cache {
 
     pub fn close(&self) {
         self.closed.store(true, Release);
-        for bucket in self.shelves.iter().filter_map(OnceLock::get).flat_map(|shelf| shelf.iter()) {
+        for bucket in self.shelves.iter().filter_map(OnceLock::get).flat_map(|shelf| &shelf.buckets)
+        {
             bucket.write().clear();
         }
         // Idle clients may keep this cache alive, and must not hold storage's floor down.
@@ -365,13 +374,22 @@ impl Cache {
 
     #[inline]
     fn bucket(&self, id: PageId) -> &Bucket {
+        let (shelf, index) = self.shelf(id);
+        &shelf.buckets[index]
+    }
+
+    /// With the place of the page's bucket on it.
+    #[inline]
+    fn shelf(&self, id: PageId) -> (&Shelf, usize) {
         let index = id.0 as usize & (self.buckets - 1);
-        let shelf = self.shelves[index / SHELF_BUCKETS].get_or_init(new_shelf);
-        &shelf[index % SHELF_BUCKETS]
+        (self.shelves[index / SHELF_BUCKETS].get_or_init(new_shelf), index % SHELF_BUCKETS)
     }
 }
 
 #[cold]
-fn new_shelf() -> Box<[Bucket; SHELF_BUCKETS]> {
-    Box::new(std::array::from_fn(|_| Bucket::default()))
+fn new_shelf() -> Box<Shelf> {
+    Box::new(Shelf {
+        buckets: std::array::from_fn(|_| Bucket::default()),
+        framed: Default::default(),
+    })
 }

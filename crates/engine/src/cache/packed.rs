@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, varint};
+use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, prefetch, varint};
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
@@ -23,7 +23,7 @@ pub(super) struct Packed {
     bytes: Box<[u8]>,
     page_end: u16,
     records_end: u16,
-    /// How many more passes of the clock it survives.
+    /// How many more looks of the clock it survives.
     pub credit: u8,
 }
 
@@ -90,7 +90,7 @@ impl Cache {
     #[cold]
     pub(super) fn unpack<'a>(&'a self, id: PageId, latch: Latch<'a>) -> Latch<'a> {
         drop(latch);
-        self.trim(1);
+        self.make_room(1);
         let mut bucket = self.bucket(id).write();
         if let Some(Entry { state, .. }) = bucket.iter_mut().find(|entry| entry.id == id)
             && let State::Packed(packed) = state
@@ -99,7 +99,7 @@ impl Cache {
             match self.frame_of(packed) {
                 Ok(frame) => {
                     self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed);
-                    self.tally.frames.fetch_add(1, Relaxed);
+                    self.count_frame(id);
                     *state = State::Ready(frame);
                 }
                 Err(error) => self.remove_misfit(&mut bucket, id, error),
@@ -109,6 +109,7 @@ impl Cache {
     }
 
     fn frame_of(&self, packed: &Packed) -> Result<Frame, Malformed> {
+        prefetch::start_of(&packed.bytes, PAGE_SIZE);
         let page = Page::unpack(&packed.bytes[HEADER_BYTES..packed.page_end.into()])?;
         let (reshaped, undo) = (Lsn(packed.header(1)), Link(packed.header(2)));
         let mut frame = Frame { reshaped, undo, ..Frame::new(page, 0) };

@@ -81,7 +81,7 @@ impl Applier {
 
     pub async fn run(mut self) {
         while !self.writer.progress.is_deposed() {
-            self.cache.trim(self.cache.excess());
+            self.cache.trim();
             if self.writer.is_idle() {
                 self.writer.work.notified().await;
                 continue;
@@ -247,7 +247,7 @@ impl Applier {
             if in_flight.len() == PRELUDES_IN_FLIGHT {
                 let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
                 progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
-                self.cache.trim(self.cache.excess());
+                self.cache.trim();
             }
         }
         Ok(())

@@ -321,6 +321,9 @@ impl Transaction {
         if self.writes.is_empty() {
             self.turnover = self.view.base.cache.turnover();
         }
+        if let Some(leaf) = hint.leaf().filter(|_| self.turnover > 0) {
+            self.view.base.cache.hold(leaf);
+        }
         if let Some(trees) = &mut self.trees {
             trees.count_write(row.tree, row.key.len() + value_bytes);
         }
