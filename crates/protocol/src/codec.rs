@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_log::Malformed;
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -9,7 +10,11 @@ use serde::de::DeserializeOwned;
 pub const FORMAT_VERSION: u8 = 1;
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("a vector always has room").into()
+    // Measuring first costs less than growing: a large fleet is sent a frame for each node.
+    let size = postcard::serialize_with_flavor(value, Size::default()).expect("sizes are known");
+    let mut bytes = vec![FORMAT_VERSION; 1 + size];
+    postcard::to_slice(value, &mut bytes[1..]).expect("it was measured");
+    bytes.into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
