@@ -1,7 +1,6 @@
 //! The one binary: every role of a node, and every operator's tool.
 
 mod admin;
-mod allocator;
 mod audit;
 mod cli;
 mod clients;
@@ -12,6 +11,7 @@ mod demo;
 mod http;
 mod local;
 mod logging;
+mod memory;
 mod metadata;
 mod node;
 mod offline;
@@ -23,7 +23,8 @@ use std::process::{ExitCode, exit};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
-    allocator::keep_memory();
+    memory::keep_freed_memory();
+    memory::map_code_in_huge_pages();
     // A writer has a socket for each client and two for each storage node.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
