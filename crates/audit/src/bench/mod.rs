@@ -34,6 +34,9 @@ use workload::{KEYS_PER_RUN, Mix, Payer, REPEAT_EVERY, Reader, Workload};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WINDOW_SECONDS: u64 = 10;
+/// A second. That keeps a thread about half busy; more threads would wake for fewer calls each, and
+/// take a quarter more of a machine that they may share with the database.
+const CALLS_PER_THREAD: f64 = 22_000.0;
 /// Lets every thread hear of the start before it comes.
 const START_DELAY: Duration = Duration::from_millis(20);
 
@@ -112,8 +115,10 @@ impl Drivers {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let most_threads = args.threads.map_or(cores.div_ceil(4), |threads| threads as usize);
         let (span, (ready, mut readiness)) = (watch::Sender::new(None), mpsc::unbounded_channel());
-        let crowd = |route, clients: u32, pipeline: u32, rate| {
-            let threads = most_threads.min(clients as usize);
+        let crowd = |route, clients: u32, pipeline: u32, rate: Option<f64>| {
+            let needed = rate.filter(|_| args.threads.is_none()).map(|it| it / CALLS_PER_THREAD);
+            let needed = needed.map_or(most_threads, |threads| (threads.ceil() as usize).max(1));
+            let threads = most_threads.min(needed).min(clients as usize);
             Arc::new(Crowd {
                 target: database.target.clone(),
                 route,
