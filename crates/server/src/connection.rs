@@ -261,6 +261,7 @@ impl Connection<'_> {
         replies.ready(self.session.block());
         self.queue_replies();
         self.client.requests_this_turn += 1;
+        self.home.note_request(self.session.in_transaction());
         self.odometer.advance();
     }
 

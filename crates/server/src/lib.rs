@@ -8,6 +8,7 @@ mod connection;
 mod listener;
 mod login;
 mod loops;
+mod naps;
 mod outbox;
 mod overload;
 mod replies;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::naps::Naps;
 use crate::seating::{Seat, Seating};
 use crate::stats::Counters;
 
@@ -44,6 +45,7 @@ impl SlowLane {
 pub struct Loop {
     pub handle: Handle,
     pub counters: Counters,
+    pub naps: Arc<Naps>,
 }
 
 /// Counts a connection's finished requests, for whoever polls it.
@@ -53,20 +55,26 @@ pub struct Odometer(AtomicU32);
 pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
     let mut threads = Threads(Vec::new());
     // Unlike the single-threaded runtime, this one takes no system call to wake while it is busy.
-    let mut spawn = |name: &str| -> io::Result<Handle> {
+    let mut spawn = |name: &str, naps: Option<&Arc<Naps>>| -> io::Result<Handle> {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
+        if let Some([start, park, unpark]) = naps.map(|naps| [naps; 3].map(Arc::clone)) {
+            builder.on_thread_start(move || start.start());
+            builder.on_thread_park(move || park.take()).on_thread_unpark(move || unpark.wake());
+        }
         let runtime = builder.build()?;
         let handle = runtime.handle().clone();
         threads.0.push(runtime);
         Ok(handle)
     };
-    let chores = spawn("sql-door")?;
-    let slow_lane = SlowLane((0..count).map(|_| spawn("sql-slow")).collect::<io::Result<_>>()?);
+    let chores = spawn("sql-door", None)?;
+    let slow_lane =
+        SlowLane((0..count).map(|_| spawn("sql-slow", None)).collect::<io::Result<_>>()?);
     let mut each = Vec::new();
     for _ in 0..count {
-        let handle = spawn("sql")?;
-        each.push(Loop { handle, counters: Counters::default() });
+        let naps = Arc::default();
+        let handle = spawn("sql", Some(&naps))?;
+        each.push(Loop { handle, counters: Counters::default(), naps });
     }
     let seating = Seating::new(each);
     chores.spawn(seating.clone().govern());

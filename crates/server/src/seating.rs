@@ -15,12 +15,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::loops::Loop;
+use crate::naps::{self, Account};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(40);
-/// More loops are used once those in use are this busy, on average.
-const CROWDED: f64 = 0.6;
-/// Fewer are used if they would have been no busier than this...
-const COMFORTABLE: f64 = 0.35;
+/// More loops are used once those in use run for this much of the time, on average.
+const CROWDED: f64 = 0.7;
+/// Or once they hardly sleep. Short of that, waiting for a core is no reason for more threads.
+const BREATHLESS: f64 = 0.95;
+/// Fewer are used if they would have run for no more than this...
+const COMFORTABLE: f64 = 0.5;
 /// ...over this many reviews. Every change moves every active connection.
 const CALM_REVIEWS: u32 = 25;
 
@@ -31,6 +34,8 @@ pub struct Seating {
     /// Rises when the width changes. A connection then takes a new seat the next time that it runs,
     /// so the active ones are spread evenly however many are idle.
     plan: AtomicU32,
+    /// Counts reviews.
+    review: AtomicU32,
     turn: AtomicUsize,
     connections: AtomicUsize,
 }
@@ -40,19 +45,22 @@ pub struct Seat {
     seating: Arc<Seating>,
     index: AtomicUsize,
     plan: AtomicU32,
+    /// The review in whose time it last made a request.
+    review: AtomicU32,
 }
 
 impl Seating {
     pub fn new(loops: Vec<Loop>) -> Arc<Self> {
         let (width, plan) = (AtomicUsize::new(1), AtomicU32::new(1));
-        let (turn, connections) = Default::default();
-        Arc::new(Self { loops, width, plan, turn, connections })
+        let (review, turn, connections) = Default::default();
+        Arc::new(Self { loops, width, plan, review, turn, connections })
     }
 
     /// Logins are costly and come in crowds, so they are spread over all the loops.
     pub fn seat_for_login(self: &Arc<Self>) -> Arc<Seat> {
         let index = self.connections.fetch_add(1, Relaxed) % self.loops.len();
-        Arc::new(Seat { seating: self.clone(), index: index.into(), plan: AtomicU32::new(0) })
+        let (plan, review) = Default::default();
+        Arc::new(Seat { seating: self.clone(), index: index.into(), plan, review })
     }
 
     pub fn connections(&self) -> usize {
@@ -63,21 +71,36 @@ impl Seating {
         self.width.load(Relaxed)
     }
 
-    /// Keeps the width in line with the load.
+    /// Keeps the width, and the loops' naps, in line with the load.
     pub async fn govern(self: Arc<Self>) {
-        let busy = || -> Duration {
-            self.loops.iter().map(|it| it.handle.metrics().worker_total_busy_duration(0)).sum()
-        };
-        let mut governor = Governor::new(self.loops.len());
+        let (mut governor, mut nap) = (Governor::new(self.loops.len()), Duration::ZERO);
         loop {
-            let (started, before) = (Instant::now(), busy());
+            let in_use = &self.loops[..self.width()];
+            let (started, before) = (Instant::now(), account_of(in_use));
             tokio::time::sleep(REVIEW_EVERY).await;
-            let width = governor.review((busy() - before).div_duration_f64(started.elapsed()));
+            let (interval, after) = (started.elapsed(), account_of(in_use));
+            let (ran, waited) =
+                (after.ran.saturating_sub(before.ran), after.waited.saturating_sub(before.waited));
+
+            nap = naps::adjust(nap, Account { ran, waited });
+            self.loops.iter().for_each(|it| it.naps.review(nap, interval));
+            self.review.fetch_add(1, Relaxed);
+            let [ran, waited] = [ran, waited].map(|time| time.div_duration_f64(interval));
+            let width = governor.review(ran, waited);
             if self.width.swap(width, Relaxed) != width {
                 self.plan.fetch_add(1, Relaxed);
             }
         }
     }
+}
+
+fn account_of(loops: &[Loop]) -> Account {
+    loops.iter().fold(Account::default(), |sum, it| {
+        let busy = || it.handle.metrics().worker_total_busy_duration(0);
+        let own =
+            it.naps.account().unwrap_or_else(|| Account { ran: busy(), ..Account::default() });
+        Account { ran: sum.ran + own.ran, waited: sum.waited + own.waited }
+    })
 }
 
 struct Governor {
@@ -93,12 +116,14 @@ impl Governor {
         Self { most, width: 1, reviews: 0, loads: 0.0 }
     }
 
-    /// Takes how many loops' worth of work there has just been, and gives the width.
-    fn review(&mut self, load: f64) -> usize {
+    /// Takes how many loops have just been running, and waiting for a core. Gives the width.
+    fn review(&mut self, load: f64, waiting: f64) -> usize {
         let enough = |load: f64| ((load / COMFORTABLE).ceil() as usize).clamp(1, self.most);
         (self.reviews, self.loads) = (self.reviews + 1, self.loads + load);
         if load > CROWDED * self.width as f64 {
             self.width = enough(load);
+        } else if load + waiting > BREATHLESS * self.width as f64 {
+            self.width = self.most.min(self.width + 1);
         } else if self.reviews == CALM_REVIEWS {
             self.width = self.width.min(enough(self.loads / f64::from(self.reviews)));
         } else {
@@ -120,6 +145,16 @@ impl Seat {
         self.plan.store(plan, Relaxed);
         let index = self.seating.turn.fetch_add(1, Relaxed) % self.seating.width();
         self.index.swap(index, Relaxed) != index
+    }
+
+    #[inline]
+    pub fn note_request(&self, left_transaction_open: bool) {
+        let review = self.seating.review.load(Relaxed);
+        if self.review.load(Relaxed) != review {
+            self.review.store(review, Relaxed);
+            self.naps.note_visitor();
+        }
+        self.naps.note_request(left_transaction_open);
     }
 }
 
@@ -214,7 +249,7 @@ mod tests {
 
     /// The widths chosen while `demand` loops' worth of work is offered.
     fn widths(governor: &mut Governor, demand: f64, reviews: u32) -> Vec<usize> {
-        let review = |_| governor.review(demand.min(governor.width as f64));
+        let review = |_| governor.review(demand.min(governor.width as f64), 0.0);
         let mut widths: Vec<_> = (0..reviews).map(review).collect();
         widths.dedup();
         widths
@@ -224,9 +259,9 @@ mod tests {
     fn the_width_rises_at_once_falls_at_leisure_and_holds_under_a_steady_load() {
         let mut governor = Governor::new(16);
         assert_eq!(widths(&mut governor, 0.3, 100), [1]);
-        assert_eq!(widths(&mut governor, 12.0, 3), [3, 9, 16]);
+        assert_eq!(widths(&mut governor, 12.0, 4), [2, 4, 8, 16]);
         assert_eq!(widths(&mut governor, 1.0, CALM_REVIEWS - 1), [16]);
-        assert_eq!(widths(&mut governor, 1.0, 100), [3]);
-        assert_eq!(widths(&mut governor, 1.5, 100), [3]);
+        assert_eq!(widths(&mut governor, 1.0, 100), [2]);
+        assert_eq!(widths(&mut governor, 1.3, 100), [2]);
     }
 }

@@ -1,0 +1,145 @@
+//! Letting requests gather, on a machine that is short of cores.
+//!
+//! Each wake-up of a loop interrupts some core, and on a crowded machine then waits in its queue; a
+//! request's tail is the sum of such waits. So a loop that finds itself waiting for a core wakes less
+//! often, as a network card coalesces its interrupts, but only as far as its clients hardly notice.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const LONGEST: Duration = Duration::from_micros(600);
+/// A sleep is no more exact than this.
+const SHORTEST: Duration = Duration::from_micros(60);
+/// A nap is at most this fraction of the time from one of a connection's requests to its next.
+const TURNAROUND_SHARE: u32 = 8;
+/// Naps grow while loops wait for a core this long for each second that they run...
+const CROWDED: f64 = 0.15;
+/// ...and shrink below this.
+const ROOMY: f64 = 0.04;
+const GROWTH: Duration = Duration::from_micros(100);
+const DECAY: Duration = Duration::from_micros(20);
+
+thread_local! {
+    static WOKE: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// One loop's.
+#[derive(Default)]
+pub struct Naps {
+    /// From one wake-up to the next, at least.
+    micros: AtomicU32,
+    /// The kernel's account of the thread, if it keeps one.
+    account: OnceLock<File>,
+    /// Since the last review: the connections that ran, and their requests.
+    visitors: AtomicU32,
+    requests: AtomicU32,
+    /// A transaction that is waiting for its client may hold locks, which a nap would prolong.
+    left_transaction_open: AtomicBool,
+}
+
+/// A thread's time on a core, and in the queue for one.
+#[derive(Clone, Copy, Default)]
+pub struct Account {
+    pub ran: Duration,
+    pub waited: Duration,
+}
+
+impl Naps {
+    /// On the loop's thread, as are the next two.
+    pub fn start(&self) {
+        File::open("/proc/thread-self/schedstat").map(|file| self.account.set(file)).ok();
+    }
+
+    pub fn wake(&self) {
+        if self.micros.load(Relaxed) > 0 {
+            WOKE.set(Instant::now());
+        }
+    }
+
+    pub fn take(&self) {
+        let period = Duration::from_micros(self.micros.load(Relaxed).into());
+        if period > SHORTEST
+            && let Some(left) = (period - SHORTEST).checked_sub(WOKE.get().elapsed())
+        {
+            std::thread::sleep(left);
+        }
+    }
+
+    #[inline]
+    pub fn note_visitor(&self) {
+        self.visitors.fetch_add(1, Relaxed);
+    }
+
+    #[inline]
+    pub fn note_request(&self, left_transaction_open: bool) {
+        self.requests.fetch_add(1, Relaxed);
+        if left_transaction_open {
+            self.left_transaction_open.store(true, Relaxed);
+            self.micros.store(0, Relaxed);
+        }
+    }
+
+    pub fn account(&self) -> Option<Account> {
+        let mut text = [0; 64];
+        let length = self.account.get()?.read_at(&mut text, 0).ok()?;
+        let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(str::parse);
+        let mut next = || times.next()?.ok().map(Duration::from_nanos);
+        Some(Account { ran: next()?, waited: next()? })
+    }
+
+    /// Grants as much of `wanted` as the clients of the last `interval` can bear.
+    pub fn review(&self, wanted: Duration, interval: Duration) {
+        let (visitors, requests) = (self.visitors.swap(0, Relaxed), self.requests.swap(0, Relaxed));
+        let bearable = match self.left_transaction_open.swap(false, Relaxed) {
+            true => Duration::ZERO,
+            false => interval * visitors / requests.max(1) / TURNAROUND_SHARE,
+        };
+        self.micros.store(wanted.min(bearable).as_micros() as u32, Relaxed);
+    }
+}
+
+/// How long naps should be next, given what the loops have just had of the machine.
+pub fn adjust(wanted: Duration, Account { ran, waited }: Account) -> Duration {
+    match waited.div_duration_f64(ran) {
+        ratio if ratio > CROWDED => LONGEST.min(wanted + GROWTH),
+        ratio if ratio > ROOMY => wanted,
+        _ => wanted.saturating_sub(DECAY),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(40);
+
+    fn granted(visitors: u32, requests: u32, in_transaction: bool) -> Duration {
+        let naps = Naps::default();
+        (0..visitors).for_each(|_| naps.note_visitor());
+        (0..requests).for_each(|_| naps.note_request(in_transaction));
+        naps.review(LONGEST, INTERVAL);
+        Duration::from_micros(naps.micros.load(Relaxed).into())
+    }
+
+    #[test]
+    fn only_clients_that_pause_between_transactions_are_made_to_wait() {
+        assert_eq!(granted(100, 200, false), LONGEST);
+        assert!(granted(1, 400, false) < SHORTEST);
+        assert_eq!(granted(100, 200, true), Duration::ZERO);
+    }
+
+    #[test]
+    fn naps_come_with_a_crowded_machine_and_go_with_it() {
+        let after = |wanted, waited_ms| {
+            let account = Account { ran: INTERVAL, waited: Duration::from_millis(waited_ms) };
+            (0..50).fold(wanted, |wanted, _| adjust(wanted, account))
+        };
+        assert_eq!(after(Duration::ZERO, 0), Duration::ZERO);
+        assert_eq!(after(Duration::ZERO, 20), LONGEST);
+        assert_eq!(after(LONGEST, 0), Duration::ZERO);
+    }
+}
