@@ -1,6 +1,7 @@
 //! Pages as of one batch. In order of cost: the cached page, if it has not changed since; a copy of
 //! it with later changes undone; a read from storage.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
@@ -36,9 +37,34 @@ impl Ahead {
     }
 }
 
+impl Cache {
+    /// No snapshot is older. That only saves keeping undo, which a snapshot can do without.
+    #[inline]
+    pub(super) fn oldest_base(&self) -> Lsn {
+        Lsn(self.oldest_base.load(Relaxed))
+    }
+
+    fn count_base(&self, lsn: Lsn, is_new: bool) {
+        let mut bases = self.bases.lock();
+        match bases.binary_search(&lsn) {
+            Ok(at) | Err(at) if is_new && lsn > Lsn::ZERO => bases.insert(at, lsn),
+            Ok(at) if !is_new => _ = bases.remove(at),
+            _ => {}
+        }
+        self.oldest_base.store(bases.first().map_or(0, |oldest| oldest.0), Relaxed);
+    }
+}
+
+impl Drop for Base {
+    fn drop(&mut self) {
+        self.cache.count_base(self.lsn(), false);
+    }
+}
+
 impl Base {
     pub fn new(cache: Arc<Cache>, point: ReadPoint) -> Arc<Self> {
         let tops = [const { OnceLock::new() }; TOP_SLOTS];
+        cache.count_base(point.lsn(), true);
         Arc::new(Self { cache, point, kept: Mutex::default(), tops })
     }
 

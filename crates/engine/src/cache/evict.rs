@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
+use super::behind::Behind;
 use super::packed::Packed;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
-const UNASKED_BYTES: usize = 2 << 30;
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
 pub(super) const SWEEP_BUCKETS: usize = u16::BITS as usize;
 /// Sweeps that are tried for each page of room that is wanted.
@@ -70,12 +70,6 @@ impl Cache {
         self.cached_bytes() < self.capacity - self.capacity / 16
     }
 
-    /// Whether a replica should take a page that no reader has asked for. It pays for each such page
-    /// with every later record, so a large cache is only partly filled that way.
-    pub fn has_room_for_unasked(&self) -> bool {
-        self.has_room() && self.cached_bytes() < UNASKED_BYTES.max(self.capacity / 4)
-    }
-
     /// Rises by one each time half of the frames may have been replaced.
     pub fn turnover(&self) -> u64 {
         let frames = self.capacity / PAGE_SIZE / LEAST_FRAMES_SHARE;
@@ -119,12 +113,12 @@ impl Cache {
         for at in due() {
             let Some(mut bucket) = buckets[at].try_write() else { continue };
             bucket.retain(|entry| match entry.state {
-                State::Ready(_) if ages_frames => self.age(entry, &mut freed),
+                State::Ready(_) | State::Behind(_) if ages_frames => self.age(entry, &mut freed),
                 State::Packed(_) if ages_packed => self.age(entry, &mut freed),
                 _ => true,
             });
-            if marked >> at & 1 == 1 && !bucket.iter().any(|it| matches!(it.state, State::Ready(_)))
-            {
+            let has_frame = |it: &Entry| matches!(it.state, State::Ready(_) | State::Behind(_));
+            if marked >> at & 1 == 1 && !bucket.iter().any(has_frame) {
                 framed.fetch_and(!(1 << at), Relaxed);
             }
         }
@@ -135,6 +129,20 @@ impl Cache {
     fn age(&self, entry: &mut Entry, freed: &mut usize) -> bool {
         match &mut entry.state {
             State::Loading(_) => true,
+            State::Behind(behind) => {
+                let credit = behind.frame().credit.get_mut();
+                if *credit > 0 {
+                    *credit -= 1;
+                    return true;
+                }
+                // A record that does not fit leaves the page of no use.
+                if self.bring_up(entry).is_err() {
+                    self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+                    *freed += self.count_eviction(0);
+                    return false;
+                }
+                self.age(entry, freed)
+            }
             State::Ready(frame) => {
                 let credit = frame.credit.get_mut();
                 if *credit > 0 {
@@ -171,7 +179,7 @@ impl Cache {
                     packed.credit = packed.credit.saturating_sub(1);
                     return true;
                 }
-                self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed);
+                self.tally.other_bytes.fetch_sub(packed.size(), Relaxed);
                 *freed += packed.size();
                 false
             }
@@ -187,7 +195,7 @@ impl Cache {
 
     /// A frame has gone, and left so many bytes behind. Says how many that freed.
     fn count_eviction(&self, packed_bytes: usize) -> usize {
-        self.tally.packed_bytes.fetch_add(packed_bytes, Relaxed);
+        self.tally.other_bytes.fetch_add(packed_bytes, Relaxed);
         self.tally.frames.fetch_sub(1, Relaxed);
         self.evictions.fetch_add(1, Relaxed);
         PAGE_SIZE - packed_bytes

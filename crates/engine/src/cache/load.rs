@@ -63,7 +63,7 @@ impl Cache {
     /// Fills a replica's free room with pages that the writer is changing. Otherwise one that has
     /// few readers, or has been restarted or deposed, would take over with a cold cache.
     pub(super) fn warm(self: &Arc<Self>, changed: &[PageId]) {
-        if changed.is_empty() || !self.has_room_for_unasked() {
+        if changed.is_empty() || !self.has_room() {
             return;
         }
         let (now, mut next) = (self.host.now(), self.next_warming.lock());

@@ -3,7 +3,9 @@
 //! [`Base`] reads pages as they were at some earlier point.
 
 mod base;
+mod behind;
 mod evict;
+mod follow;
 mod load;
 mod packed;
 mod undo;
@@ -13,14 +15,15 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, A
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use base::{Ahead, Base};
+use behind::Behind;
 use evict::SWEEP_BUCKETS;
 use ledgerline_host::{Host, Instant};
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
-use load::{Load, WARMING_PAGES};
+use load::Load;
 use packed::Packed;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
@@ -42,6 +45,9 @@ const APPLY_STRIDE: usize = 16;
 /// Page ids are dense, so a bucket seldom has two pages, and its lock serves as the page's latch.
 type Bucket = Padded<RwLock<SmallVec<[Entry; 1]>>>;
 
+type Latch<'a> = RwLockReadGuard<'a, SmallVec<[Entry; 1]>>;
+pub(crate) type Latched<'a> = MappedRwLockReadGuard<'a, Frame>;
+
 struct Shelf {
     buckets: [Bucket; SHELF_BUCKETS],
     /// A bit for each bucket that may have a frame. The clock comes to the others less often.
@@ -56,6 +62,7 @@ struct Entry {
 enum State {
     Loading(Box<Load>),
     Ready(Frame),
+    Behind(Behind),
     Packed(Packed),
 }
 
@@ -81,7 +88,7 @@ impl Frame {
     }
 
     #[inline]
-    fn touch(&self) {
+    pub fn touch(&self) {
         let credit = self.full_credit();
         if self.credit.load(Relaxed) < credit {
             self.credit.store(credit, Relaxed);
@@ -113,13 +120,17 @@ pub(crate) struct Cache {
     /// How many frames have been packed or dropped.
     evictions: Padded<AtomicU64>,
     next_warming: Mutex<Instant>,
+    /// The LSN of each [`Base`] over this cache, and the lowest of them.
+    bases: Mutex<Vec<Lsn>>,
+    oldest_base: AtomicU64,
 }
 
 /// What each miss changes.
 #[derive(Default)]
 struct Tally {
     frames: AtomicUsize,
-    packed_bytes: AtomicUsize,
+    /// Packed pages, and records that wait.
+    other_bytes: AtomicUsize,
     /// The clock's next bucket.
     hand: AtomicUsize,
 }
@@ -151,11 +162,13 @@ impl Cache {
             tally: Padded::default(),
             evictions: Padded::default(),
             next_warming: Mutex::default(),
+            bases: Mutex::default(),
+            oldest_base: AtomicU64::new(0),
         })
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.tally.frames.load(Relaxed) * PAGE_SIZE + self.tally.packed_bytes.load(Relaxed)
+        self.tally.frames.load(Relaxed) * PAGE_SIZE + self.tally.other_bytes.load(Relaxed)
     }
 
     pub fn durable(&self) -> Lsn {
@@ -170,7 +183,7 @@ impl Cache {
         self.progress.notify_waiters();
     }
 
-    /// Calls `read` under the page's latch, if the page is cached. A packed one is unpacked.
+    /// Calls `read` under the page's latch, if the page is cached. It is first made ready.
     #[inline]
     pub fn peek<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
         let mut bucket = self.bucket(id).read();
@@ -178,7 +191,7 @@ impl Cache {
             match &bucket.iter().find(|entry| entry.id == id)?.state {
                 State::Ready(frame) => break frame,
                 State::Loading(_) => return None,
-                State::Packed(_) => bucket = self.unpack(id, bucket),
+                State::Behind(_) | State::Packed(_) => bucket = self.make_ready(id, bucket),
             }
         };
         if self.is_closed() {
@@ -194,8 +207,22 @@ impl Cache {
         match &self.bucket(id).read().iter().find(|entry| entry.id == id)?.state {
             State::Loading(_) => None,
             State::Ready(frame) => Some(frame.page.lsn()),
+            State::Behind(behind) => Some(behind.lsn),
             State::Packed(packed) => Some(packed.lsn()),
         }
+    }
+
+    /// The page under its latch, if that takes no wait of any kind.
+    #[inline]
+    pub fn try_latch(&self, id: PageId) -> Option<Latched<'_>> {
+        let bucket = self.bucket(id).try_read().filter(|_| !self.is_closed())?;
+        let frame = RwLockReadGuard::try_map(bucket, |bucket| {
+            match &bucket.iter().find(|entry| entry.id == id)?.state {
+                State::Ready(frame) => Some(frame),
+                _ => None,
+            }
+        });
+        frame.ok()
     }
 
     /// Asks for the page's bucket.
@@ -228,40 +255,22 @@ impl Cache {
         self.round.fetch_add(1, Release);
     }
 
-    /// Applies a batch on the writer, where each page is pinned or else starts afresh.
+    /// Applies a batch on the writer, where each page is pinned or else starts afresh. Each record's
+    /// bucket, page and cell are asked for in turn, some records ahead.
     pub fn apply(&self, lsn: Lsn, records: &[Record<'_>]) {
-        self.pipeline(records, |turn, record| self.apply_own(lsn, turn, record));
-    }
-
-    /// Applies a batch on a replica, to the pages that are cached or on their way.
-    pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
-        let mut absent = SmallVec::<[PageId; WARMING_PAGES]>::new();
-        self.pipeline(records, |turn, record| {
-            if !self.follow_record(lsn, turn, record) && absent.len() < WARMING_PAGES {
-                absent.push(record.page);
-            }
-        });
-        self.warm(&absent);
-    }
-
-    /// Asks for each record's bucket, page and cell in turn, some records ahead of applying it.
-    #[inline]
-    fn pipeline(&self, records: &[Record<'_>], mut apply: impl FnMut(Turn, Record<'_>)) {
         let mut wishes = prefetch::Wishes::default();
         for records in records.chunks(APPLY_STRIDE) {
             records.iter().for_each(|record| self.expect(record.page));
-            let mut cached = [false; APPLY_STRIDE];
-            for (record, cached) in records.iter().zip(&mut cached) {
-                *cached =
-                    self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
+            for record in records {
+                self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
             }
             wishes.ask();
-            for (record, _) in records.iter().zip(cached).filter(|(_, cached)| *cached) {
+            for record in records {
                 self.glance(record.page, |page| page.expect_cell(record.change, &mut wishes));
             }
             wishes.ask();
             let turn = self.undo.take_turn();
-            records.iter().for_each(|&record| apply(turn, record));
+            records.iter().for_each(|&record| self.apply_own(lsn, turn, record));
         }
     }
 
@@ -294,30 +303,6 @@ impl Cache {
         bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
         self.count_frame(record.page);
         Ok(())
-    }
-
-    /// False if the page is neither cached nor on its way.
-    #[inline]
-    fn follow_record(&self, lsn: Lsn, turn: Turn, record: Record<'_>) -> bool {
-        let mut bucket = self.bucket(record.page).write();
-        let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
-            // Free room is better used to be warm for readers, and for taking over.
-            let wanted =
-                starts_afresh(record.change) && self.has_room_for_unasked() && !self.is_closed();
-            return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
-        };
-        let applied = match &mut entry.state {
-            State::Loading(load) => {
-                load.missed.push((lsn, record.change.to_vec()));
-                Ok(())
-            }
-            State::Ready(frame) => self.apply_to(frame, (lsn, turn), record.change),
-            State::Packed(packed) => self.add_to_packed(packed, lsn, record.change),
-        };
-        if let Err(error) = applied {
-            self.remove_misfit(&mut bucket, record.page, error);
-        }
-        true
     }
 
     pub fn forget(&self, id: PageId) {
@@ -357,12 +342,55 @@ impl Cache {
         Ok(())
     }
 
+    /// Like `apply_to`, for a record that has waited. No snapshot may be left that would undo it.
+    #[inline]
+    fn catch_up(&self, frame: &mut Frame, lsn: Lsn, change: &[u8]) -> Result<(), Malformed> {
+        if lsn > self.oldest_base() || frame.page.lsn() >= lsn {
+            return self.apply_to(frame, (lsn, self.undo.take_turn()), change);
+        }
+        (frame.reshaped, frame.undo) = (lsn, Link::NONE);
+        frame.page.apply(lsn, change)
+    }
+
+    /// Gives the bucket's latch back with the page neither packed nor behind.
+    #[inline(never)]
+    fn make_ready<'a>(&'a self, id: PageId, latch: Latch<'a>) -> Latch<'a> {
+        drop(latch);
+        self.make_room(1);
+        let mut bucket = self.bucket(id).write();
+        let entry = bucket.iter_mut().find(|entry| entry.id == id);
+        if let Some(Err(error)) = entry.map(|entry| self.bring_up(entry)) {
+            self.remove_misfit(&mut bucket, id, error);
+        }
+        RwLockWriteGuard::downgrade(bucket)
+    }
+
+    fn bring_up(&self, Entry { id, state }: &mut Entry) -> Result<(), Malformed> {
+        match state {
+            State::Loading(_) | State::Ready(_) => {}
+            State::Packed(packed) => *state = State::Ready(self.unpack(*id, packed)?),
+            State::Behind(behind) => {
+                self.settle(behind)?;
+                self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+                replace_with::replace_with_or_abort(state, |state| match state {
+                    State::Behind(behind) => State::Ready(behind.into_frame()),
+                    state => state,
+                });
+            }
+        }
+        Ok(())
+    }
+
     fn remove(&self, bucket: &mut SmallVec<[Entry; 1]>, id: PageId) {
         let Some(index) = bucket.iter().position(|entry| entry.id == id) else { return };
         match bucket.swap_remove(index).state {
             State::Loading(_) => {}
             State::Ready(_) => _ = self.tally.frames.fetch_sub(1, Relaxed),
-            State::Packed(packed) => _ = self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed),
+            State::Behind(_) => {
+                self.tally.frames.fetch_sub(1, Relaxed);
+                self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+            }
+            State::Packed(packed) => _ = self.tally.other_bytes.fetch_sub(packed.size(), Relaxed),
         }
     }
 

@@ -4,11 +4,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, prefetch, varint};
-use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
-use smallvec::SmallVec;
 
 use super::undo::Link;
-use super::{Cache, Entry, Frame, State};
+use super::{Cache, Frame};
 
 /// A page that packs to more than this is not worth the trouble.
 const MAX_PACKED_BYTES: usize = PAGE_SIZE * 3 / 4;
@@ -48,6 +46,13 @@ impl Packed {
         Lsn(self.header(0))
     }
 
+    /// Asks for the memory that another waiting record will touch.
+    #[inline]
+    pub fn expect(&self, wishes: &mut prefetch::Wishes) {
+        let places = [0, self.records_end.into()].into_iter().filter_map(|at| self.bytes.get(at));
+        places.for_each(|place| wishes.add(place));
+    }
+
     fn header(&self, index: usize) -> u64 {
         u64::from_le_bytes(self.bytes.as_chunks().0[index])
     }
@@ -83,29 +88,14 @@ fn fill(mut bytes: Vec<u8>) -> Box<[u8]> {
     bytes.into()
 }
 
-type Latch<'a> = RwLockReadGuard<'a, SmallVec<[Entry; 1]>>;
-
 impl Cache {
-    /// Gives the bucket's latch back with the page no longer packed.
-    #[cold]
-    pub(super) fn unpack<'a>(&'a self, id: PageId, latch: Latch<'a>) -> Latch<'a> {
-        drop(latch);
-        self.make_room(1);
-        let mut bucket = self.bucket(id).write();
-        if let Some(Entry { state, .. }) = bucket.iter_mut().find(|entry| entry.id == id)
-            && let State::Packed(packed) = state
-        {
-            self.counters.cache_unpacks.inc();
-            match self.frame_of(packed) {
-                Ok(frame) => {
-                    self.tally.packed_bytes.fetch_sub(packed.size(), Relaxed);
-                    self.count_frame(id);
-                    *state = State::Ready(frame);
-                }
-                Err(error) => self.remove_misfit(&mut bucket, id, error),
-            }
-        }
-        RwLockWriteGuard::downgrade(bucket)
+    /// The frame that is to take the packed page's place.
+    pub(super) fn unpack(&self, id: PageId, packed: &Packed) -> Result<Frame, Malformed> {
+        self.counters.cache_unpacks.inc();
+        let frame = self.frame_of(packed)?;
+        self.tally.other_bytes.fetch_sub(packed.size(), Relaxed);
+        self.count_frame(id);
+        Ok(frame)
     }
 
     fn frame_of(&self, packed: &Packed) -> Result<Frame, Malformed> {
@@ -116,7 +106,7 @@ impl Cache {
         let mut waiting = packed.waiting();
         while !waiting.is_empty() {
             let (lsn, change) = (varint::take(&mut waiting)?, varint::take_bytes(&mut waiting)?);
-            self.apply_to(&mut frame, (Lsn(lsn), self.undo.take_turn()), change)?;
+            self.catch_up(&mut frame, Lsn(lsn), change)?;
         }
         Ok(frame)
     }
@@ -141,7 +131,7 @@ impl Cache {
             *packed = Packed { credit: packed.credit, ..Packed::of(&frame) };
         }
         if packed.size() != before {
-            self.tally.packed_bytes.fetch_add(packed.size().wrapping_sub(before), Relaxed);
+            self.tally.other_bytes.fetch_add(packed.size().wrapping_sub(before), Relaxed);
         }
         Ok(())
     }

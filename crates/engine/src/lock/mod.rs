@@ -135,6 +135,12 @@ impl Locks {
         self.owners.lock().remove(&owner.id);
     }
 
+    /// Asks for the memory that locking the row with this [`HeldRow::key`] will touch.
+    #[inline]
+    pub fn expect_row(&self, key: u64) {
+        self.table.expect(key);
+    }
+
     /// Says whether the lock is new to its owner. `None` if it must be waited for.
     #[inline]
     pub fn try_lock_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Option<bool> {

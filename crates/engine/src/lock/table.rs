@@ -217,6 +217,11 @@ impl Table {
         woken.iter().for_each(|owner| owner.wake.notify_one());
     }
 
+    #[inline]
+    pub fn expect(&self, key: u64) {
+        ledgerline_log::prefetch::for_writing(self.guarded(key));
+    }
+
     pub fn has_waiters(&self, key: u64) -> bool {
         matches!(self.shard(key).lock().get(key), Some(Lock::Shared(it)) if !it.waiters.is_empty())
     }

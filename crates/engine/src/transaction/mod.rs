@@ -20,7 +20,7 @@ use trees::Trees;
 use crate::commit::{Commit, Handle, RowName, Seen, Writes};
 use crate::lock::HeldRow;
 use crate::view::{Local, State};
-use crate::{Client, Error, LockMode, LockName, Result, Snapshot, Ticket, Wait};
+use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
 
 /// Bounds the leaves that one commit pins in the cache.
 const MAX_CHANGED_LEAVES: usize = 256 << 10;
@@ -65,6 +65,7 @@ pub struct Transaction {
     deleted: Vec<(u32, RowName)>,
     row_locks: SmallVec<[HeldRow; 8]>,
     last_read: rows::LastRead,
+    foresight: Option<Box<Foresight>>,
     /// The cache's turnover at the first write.
     turnover: u64,
     rows_since_yield: u32,
@@ -88,6 +89,7 @@ impl Transaction {
             deleted: Vec::new(),
             row_locks: SmallVec::new(),
             last_read: Default::default(),
+            foresight: None,
             turnover: 0,
             rows_since_yield: 0,
             trees: None,
@@ -108,6 +110,7 @@ impl Transaction {
         (self.isolation, self.writable) = (isolation, self.writer.is_some());
         self.settle_reads_broadly();
         (self.seen, self.fixed, self.rows_since_yield) = (Seen::default(), None, 0);
+        self.foresight = None;
     }
 
     #[inline]
@@ -242,7 +245,7 @@ impl Transaction {
             trees.into_suspects().for_each(|tree| writer.suspect(tree));
         }
         (self.writes, self.deleted, self.last_read, self.fixed) = Default::default();
-        self.view = self.blank.clone();
+        (self.foresight, self.view) = (None, self.blank.clone());
     }
 
     #[inline]

@@ -4,7 +4,9 @@ use super::{Isolation, Transaction};
 use crate::commit::{RowKey, RowName};
 use crate::lock::HeldRow;
 use crate::tree::{Hint, lookup, lookup_locked};
-use crate::{Blob, Error, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait};
+use crate::{
+    Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
+};
 
 /// Bounds the memory of one transaction's buffered writes.
 const MAX_WRITE_BYTES: usize = 1 << 30;
@@ -40,6 +42,22 @@ pub(super) enum Source {
 }
 
 impl Transaction {
+    /// Starts on keys that will probably be wanted soon, all at once. It waits for nothing, and
+    /// changes no answer.
+    pub fn expect(&mut self, mut foresight: Box<Foresight>) {
+        if self.refresh().is_err() {
+            return;
+        }
+        foresight.descend(&self.view.base);
+        let Some(writer) = &self.writer else { return };
+        for (tree, key) in foresight.keys() {
+            let hash = RowKey::new(tree, key).hash;
+            self.client.engine().locks.expect_row(hash ^ writer.term);
+            self.view.chunks.iter().for_each(|chunk| chunk.expect(hash));
+        }
+        self.foresight = Some(foresight);
+    }
+
     pub async fn get(
         &mut self,
         snapshot: &Snapshot,
@@ -284,7 +302,8 @@ impl Transaction {
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
         let base = &self.view.base;
-        let found = match lookup_locked(base, row.tree, row.key) {
+        let foreseen = self.foresight.as_ref().and_then(|it| it.resume(base, row.tree, row.key));
+        let found = match foreseen.or_else(|| lookup_locked(base, row.tree, row.key)) {
             Some(found) => found,
             None => Box::pin(lookup(base, row.tree, row.key, whole)).await?,
         };

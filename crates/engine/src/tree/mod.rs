@@ -5,6 +5,7 @@
 //! leaf touches only the page and its parent.
 
 mod external;
+mod foresight;
 mod graft;
 mod lookup;
 mod merge;
@@ -15,6 +16,7 @@ mod split;
 mod survey;
 
 pub(crate) use external::External;
+pub use foresight::Foresight;
 pub(crate) use graft::{Anchored, Graft, Reservation};
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
@@ -122,6 +124,11 @@ impl Hint {
             offset,
             present: place.is_ok(),
         }
+    }
+
+    #[inline]
+    fn place(self) -> Result<usize, usize> {
+        if self.present { Ok(self.slot.into()) } else { Err(self.slot.into()) }
     }
 
     #[inline]

@@ -108,12 +108,12 @@ impl Dice {
     }
 }
 
-async fn run(seed: u64) {
+async fn run(seed: u64, replica_cache: ledgerline_engine::Config) {
     let (keys, padding) = [(3_000, 0), (500, 900), (120, 2_600), (1_500, 40)][seed as usize % 4];
     let mut dice = Dice { rng: StdRng::seed_from_u64(seed), keys, padding };
     let volume = MemoryVolume::new();
     let mut writer = if seed.is_multiple_of(3) { volume.writer() } else { tiny_writer(&volume) };
-    let mut replica = volume.replica_with(TINY_CACHE);
+    let mut replica = volume.replica_with(replica_cache);
     let tree = tree_with(&writer, &[]).await;
     let mut committed = Model::new();
     let mut old_readers: Vec<(Transaction, Snapshot, Model)> = Vec::new();
@@ -171,8 +171,52 @@ async fn run(seed: u64) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_snapshot_on_every_node_agrees_with_a_map() {
     let seeds = std::env::var("ENGINE_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
-    let mut runs: tokio::task::JoinSet<_> = (0..seeds).map(run).collect();
+    let mut runs: tokio::task::JoinSet<_> = (0..seeds).map(|seed| run(seed, TINY_CACHE)).collect();
     while let Some(run) = runs.join_next().await {
         run.unwrap();
+    }
+}
+
+/// Its pages then stay behind their records for long, and are seldom read.
+#[tokio::test]
+async fn a_replica_that_evicts_nothing_agrees_with_a_map() {
+    for seed in 100..108 {
+        run(seed, ledgerline_engine::Config { cache_bytes: 256 << 20 }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_was_expected_is_found_whatever_has_become_of_its_leaf() {
+    for seed in 0..8 {
+        let (keys, padding) = [(3_000, 0), (500, 900), (120, 2_600), (1_500, 40)][seed % 4];
+        let mut dice = Dice { rng: StdRng::seed_from_u64(seed as u64), keys, padding };
+        let volume = MemoryVolume::new();
+        let writer = if seed < 4 { volume.writer() } else { tiny_writer(&volume) };
+        let (tree, mut model) = (tree_with(&writer, &[]).await, Model::new());
+        for _ in 0..100 {
+            let (mut early, mut foresight) =
+                (begin(&writer), Box::<ledgerline_engine::Foresight>::default());
+            let expected: Vec<_> = (0..10).map(|_| dice.key()).collect();
+            expected.iter().for_each(|key| foresight.add(tree, key));
+            early.expect(foresight);
+
+            for _ in 0..dice.rng.random_range(0..3) {
+                let mut other = begin(&writer);
+                dice.write(&mut other, tree, &mut model).await;
+                other.commit().await.unwrap();
+                writer.connect(0).position().await.unwrap();
+            }
+            for key in expected {
+                let found = early.lock_row(tree, &key, RowLock::Update, Wait::No).await.unwrap();
+                assert_eq!(found.as_deref(), model.get(&key).map(|value| &value[..]));
+                let value = dice.value();
+                early.put(tree, &key, &value).await.unwrap();
+                model.insert(key, value.into());
+            }
+            early.commit().await.unwrap();
+        }
+        writer.connect(0).position().await.unwrap();
+        let stored = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+        assert!(stored.iter().map(|(k, v)| (k, v)).eq(model.iter().map(|(k, v)| (k, &**v))));
     }
 }

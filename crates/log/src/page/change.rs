@@ -17,7 +17,7 @@ use std::ops::Range;
 use super::edit::{MISFIT, slot_at};
 use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES};
 use crate::prefetch::Wishes;
-use crate::{Lsn, Malformed, varint};
+use crate::{Lsn, Malformed, prefetch, varint};
 
 const FORMAT: usize = 0;
 const INSERT_ONE: usize = 1;
@@ -127,11 +127,28 @@ impl Page {
 
     /// Asks for the part of the heap that `change` starts at. Best some time after `expect_record`.
     #[inline]
-    pub fn expect_cell(&self, mut change: &[u8], wishes: &mut Wishes) {
-        let head = number(&mut change).unwrap_or(0);
+    pub fn expect_cell(&self, change: &[u8], wishes: &mut Wishes) {
+        self.visit_cell(self.heap_offset(self.old_slot(change)), |byte| wishes.add(byte));
+    }
+
+    /// The same for changes that follow one another.
+    #[inline]
+    pub fn expect_cells<'a>(&self, changes: impl Iterator<Item = &'a [u8]>) {
+        let mut added = 0;
+        for change in changes {
+            let old = self.old_slot(change);
+            let offset = self.heap_offset(old).saturating_sub(old.map_or(added, |_| 0));
+            self.visit_cell(offset, prefetch::for_writing);
+            added += old.map_or(change.len(), |_| 0);
+        }
+    }
+
+    /// The cell that `change` starts at, unless that is a new one.
+    #[inline]
+    fn old_slot(&self, mut change: &[u8]) -> Option<usize> {
+        let head = number(&mut change).ok()?;
         let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
-        let old = kind >= REMOVE && slot < self.len();
-        self.visit_cell(self.heap_offset(old.then_some(slot)), |byte| wishes.add(byte));
+        (kind >= REMOVE && slot < self.len()).then_some(slot)
     }
 
     /// Applies one record of the batch `lsn`. After an error the page is of no use.

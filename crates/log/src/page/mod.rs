@@ -10,6 +10,7 @@
 mod change;
 mod edit;
 mod packed;
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 pub use change::{Change, sample_change, starts_afresh};
+pub use search::Search;
 
 use crate::{Lsn, Malformed, prefetch};
 
@@ -133,28 +135,15 @@ impl Page {
         (self.offset(slot) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
     }
 
-    /// Searches the slots from `first` on, answering as [`slice::binary_search`] does. Each round
-    /// asks for several cells at once, so a cold page costs three waits for memory instead of eight.
+    /// Searches the slots from `first` on, answering as [`slice::binary_search`] does.
     pub fn search(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
-        const WAYS: usize = 8;
-        let (mut low, mut high) = (first, self.len());
-        while low < high {
-            let (start, step) = (low, (high - low).div_ceil(WAYS + 1));
-            let pivot = |index: usize| start + index * step + step - 1;
-            let (mut left, mut right) = (0, ((high - low) / step).min(WAYS));
-            (0..right)
-                .for_each(|index| prefetch::for_reading(self.byte(self.offset(pivot(index)))));
-            while left < right {
-                let middle = (left + right) / 2;
-                let slot = pivot(middle);
-                match compare_keys(self.key(slot), key) {
-                    Ordering::Less => (left, low) = (middle + 1, slot + 1),
-                    Ordering::Equal => return Ok(slot),
-                    Ordering::Greater => (right, high) = (middle, slot),
-                }
+        let mut search = Search::new(self, first);
+        loop {
+            search.expect(self);
+            if let Some(place) = search.narrow(self, key) {
+                return place;
             }
         }
-        Err(low)
     }
 
     /// Asks for the header and the slots that most pages have.

@@ -203,3 +203,13 @@ pub(super) fn padded(id: u64, padding: usize) -> Vec<u8> {
     bytes.truncate(8 + padding);
     bytes
 }
+
+/// Announces keys, as a routine does when it is called.
+pub fn expect<K: AsRef<[u8]>>(
+    transaction: &mut Transaction,
+    keys: impl IntoIterator<Item = (TreeId, K)>,
+) {
+    let mut foresight = Box::<ledgerline_engine::Foresight>::default();
+    keys.into_iter().for_each(|(tree, key)| foresight.add(tree, key.as_ref()));
+    transaction.expect(foresight);
+}

@@ -10,7 +10,7 @@ use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
 
 use super::Workload;
-use super::session::{Session, Verdict, find_tree, number, open_tree, padded, scan};
+use super::session::{Session, Verdict, expect, find_tree, number, open_tree, padded, scan};
 
 const ACCOUNTS: &str = "accounts";
 const PAYMENTS: &str = "payments";
@@ -82,6 +82,11 @@ impl Transfers {
         let payments = open_tree(&mut transaction, PAYMENTS).await?;
         let accounts = open_tree(&mut transaction, ACCOUNTS).await?;
         let id = self.record.lock().next_request(&mut session.rng);
+        if id.is_multiple_of(2) {
+            let rows = self.postings(id).map(|(account, _)| (accounts, account));
+            let rows = rows.into_iter().chain([(payments, id)]);
+            expect(&mut transaction, rows.map(|(tree, key)| (tree, key.to_be_bytes())));
+        }
         if transaction
             .insert(payments, &id.to_be_bytes(), &padded(id, self.padding))
             .await?

@@ -7,6 +7,7 @@ use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
 use rustc_hash::FxHashMap;
 
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
+use super::habits::Habits;
 use super::plpgsql::{self, Returning};
 use super::program::{Op, Program, Query, Step};
 use crate::Context;
@@ -42,6 +43,7 @@ pub struct Routine {
     pub result: Type,
     /// Whether control may reach the end without `RETURN`.
     pub may_fall_off: bool,
+    pub habits: Habits,
 }
 
 /// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
@@ -131,6 +133,7 @@ impl Routine {
             outputs,
             result,
             may_fall_off: returning != Returning::Value,
+            habits: Habits::default(),
         })
     }
 
@@ -164,6 +167,7 @@ impl Routine {
             outputs: Vec::new(),
             result: Type::Void,
             may_fall_off: true,
+            habits: Habits::default(),
         })
     }
 }

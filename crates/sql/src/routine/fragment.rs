@@ -164,6 +164,12 @@ impl Fragment {
         }
     }
 
+    /// Its usual form, if that has been compiled and fits.
+    #[inline]
+    pub fn compiled(&self, cx: &Context, frame: &[Value]) -> Option<&Form> {
+        self.first.get().filter(|first| first.fits(cx, frame)).map(|first| &first.form)
+    }
+
     fn other_variant(
         &self,
         cx: &Context,

@@ -7,6 +7,7 @@ use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state}
 use super::assign::convert;
 use super::compiled::{Routine, in_body};
 use super::fragment::{Form, Fragment, Slot};
+use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
 use crate::catalog::Language;
 use crate::session::{Savepoint, Stream};
@@ -95,14 +96,19 @@ impl<'a> Frame<'a> {
     }
 
     pub async fn run(&mut self, cx: &mut Context) -> Result<Value> {
-        let (routine, mut at) = (self.routine, 0);
+        let (routine, mut at, mut ran) = (self.routine, 0, Steps::default());
+        routine.habits.announce(cx, &routine.program, &self.values);
         loop {
+            ran.add(at);
             let step = &routine.program.steps[at];
             at = match self.step(cx, &step.op).await {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
                 Ok(Flow::Jump(to)) => cx.breathe().await.map(|()| to)?,
-                Ok(Flow::Return(value)) => return Ok(value),
+                Ok(Flow::Return(value)) => {
+                    routine.habits.note(ran);
+                    return Ok(value);
+                }
                 Err(error) => {
                     let frame = match (routine.language, &step.op) {
                         (Language::Sql, _) => format!("{} statement {}", routine.title, step.line),

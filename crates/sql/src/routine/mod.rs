@@ -3,6 +3,7 @@
 mod assign;
 mod compiled;
 mod fragment;
+mod habits;
 mod interpreter;
 mod plpgsql;
 mod procedure;

@@ -1,8 +1,10 @@
 //! Compiling a statement once, so that it can be run many times.
 
 mod explain;
+mod foresight;
 mod run;
 
+pub(crate) use foresight::Expectations;
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
@@ -78,6 +80,7 @@ pub struct Plan {
     /// How many of them run before the body.
     early_writes: usize,
     body: Body,
+    recipes: Vec<foresight::Recipe>,
     explain: Option<explain::Request>,
 }
 
@@ -103,6 +106,11 @@ impl Plan {
             | NodeEnum::ExplainStmt(_) => true,
             _ => false,
         }
+    }
+
+    /// Whether its parameters tell of any key that it will touch.
+    pub(crate) fn is_foreseeable(&self) -> bool {
+        !self.recipes.is_empty()
     }
 
     /// Whether it was compiled against this catalog, role and search path.
@@ -211,6 +219,7 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
         modifies: found.modifies,
+        recipes: foresight::recipes(&writes, &body),
         writes,
         early_writes,
         body,

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail};
 
-use super::{Body, Plan};
+use super::{Body, Expectations, Plan};
 use crate::exec::{self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader};
 use crate::plan::{Node, Op, WritePlan};
 use crate::{Context, EngineResult, Rows};
@@ -35,6 +35,12 @@ pub async fn execute(
     let mut state = RunState::default();
     if !plan.admit(cx, &mut state).await? {
         return Ok(Outcome::Stale);
+    }
+    // A routine has announced the keys of all its statements together.
+    if plan.recipes.len() > 1 && plan.explain.is_none() && cx.session.call_depth == 0 {
+        let mut expected = Expectations::default();
+        expected.add(cx, plan, params);
+        expected.announce(cx);
     }
     if plan.writes.is_empty() && plan.explain.is_none() {
         let run = &mut Run::new(cx, params, &mut state);

@@ -1,0 +1,106 @@
+//! A replica's page whose latest records wait beside it, until it is read or they fill their room.
+//!
+//! Applying one record to a cold page is half a dozen waits for memory. Setting it aside is one, and
+//! a page's records then share the rest (`journal/fifteen-replicas.md`).
+
+use ledgerline_log::{Lsn, Malformed, prefetch, varint};
+
+use super::{Cache, Frame};
+
+/// A dozen inserted rows, or forty changed balances.
+const WAITING_BYTES: usize = 512 - size_of::<Frame>();
+/// For a record's distance from the one before it, and its length.
+const MOST_OVERHEAD: usize = 12;
+
+pub(super) struct Behind {
+    block: Box<Block>,
+    /// Of the page with its waiting records.
+    pub lsn: Lsn,
+    used: u16,
+}
+
+struct Block {
+    frame: Frame,
+    /// Each is its LSN's distance from the one before, and its change. The first's is from zero.
+    waiting: [u8; WAITING_BYTES],
+}
+
+impl Behind {
+    /// What it takes beyond the page.
+    pub const BYTES: usize = size_of::<Block>();
+
+    pub fn new(frame: Frame) -> Self {
+        Self {
+            block: Box::new(Block { frame, waiting: [0; WAITING_BYTES] }),
+            lsn: Lsn::ZERO,
+            used: 0,
+        }
+    }
+
+    pub fn frame(&mut self) -> &mut Frame {
+        &mut self.block.frame
+    }
+
+    /// Only once it is settled.
+    pub fn into_frame(self) -> Frame {
+        debug_assert_eq!(self.used, 0);
+        self.block.frame
+    }
+
+    /// Asks for the memory that `change` will be put in.
+    #[inline]
+    pub fn expect(&self, change: &[u8], wishes: &mut prefetch::Wishes) {
+        let ends = [0, change.len() + 2].map(|offset| usize::from(self.used) + offset);
+        ends.into_iter().filter_map(|at| self.block.waiting.get(at)).for_each(|it| wishes.add(it));
+    }
+
+    /// False if there is no room.
+    #[inline]
+    fn set_aside(&mut self, lsn: Lsn, change: &[u8], scratch: &mut Vec<u8>) -> bool {
+        let used = usize::from(self.used);
+        if used + MOST_OVERHEAD + change.len() > WAITING_BYTES {
+            return false;
+        }
+        scratch.clear();
+        varint::put(scratch, lsn.0 - if used == 0 { 0 } else { self.lsn.0 });
+        varint::put_bytes(scratch, change);
+        self.block.waiting[used..][..scratch.len()].copy_from_slice(scratch);
+        (self.lsn, self.used) = (lsn, (used + scratch.len()) as u16);
+        true
+    }
+}
+
+fn records(mut waiting: &[u8]) -> impl Iterator<Item = (Lsn, &[u8])> + Clone {
+    let mut lsn = Lsn::ZERO;
+    std::iter::from_fn(move || {
+        lsn.0 += varint::take(&mut waiting).ok()?;
+        Some((lsn, varint::take_bytes(&mut waiting).ok()?))
+    })
+}
+
+impl Cache {
+    #[inline]
+    pub(super) fn add_to_behind(
+        &self,
+        behind: &mut Behind,
+        (lsn, change): (Lsn, &[u8]),
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        if behind.set_aside(lsn, change, scratch) {
+            return Ok(());
+        }
+        self.settle(behind)?;
+        behind.lsn = lsn;
+        self.apply_to(behind.frame(), (lsn, self.undo.take_turn()), change)
+    }
+
+    /// Applies the waiting records.
+    pub(super) fn settle(&self, behind: &mut Behind) -> Result<(), Malformed> {
+        let Block { frame, waiting } = &mut *behind.block;
+        let waiting = &waiting[..std::mem::take(&mut behind.used).into()];
+        prefetch::start_of(waiting, usize::MAX);
+        frame.page.expect_search();
+        frame.page.expect_cells(records(waiting).map(|(_, change)| change));
+        records(waiting).try_for_each(|(lsn, change)| self.catch_up(frame, lsn, change))
+    }
+}

@@ -1,0 +1,81 @@
+//! Following the log, on a replica. A record is set aside for a page that is cached or on its way,
+//! and is otherwise dropped.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_log::page::starts_afresh;
+use ledgerline_log::{Lsn, Malformed, PageId, Record, prefetch};
+use smallvec::SmallVec;
+
+use super::behind::Behind;
+use super::load::WARMING_PAGES;
+use super::{APPLY_STRIDE, Cache, State};
+
+impl Cache {
+    pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
+        let mut absent = SmallVec::<[PageId; WARMING_PAGES]>::new();
+        let (mut wishes, mut scratch) = (prefetch::Wishes::default(), Vec::new());
+        let mut strides = records.chunks(APPLY_STRIDE).peekable();
+        records.iter().take(APPLY_STRIDE).for_each(|record| self.expect(record.page));
+        while let Some(records) = strides.next() {
+            records.iter().for_each(|record| self.expect_room(record, &mut wishes));
+            wishes.ask();
+            strides.peek().into_iter().copied().flatten().for_each(|it| self.expect(it.page));
+            for &record in records {
+                if !self.follow_record(lsn, record, &mut scratch) && absent.len() < WARMING_PAGES {
+                    absent.push(record.page);
+                }
+            }
+        }
+        self.warm(&absent);
+    }
+
+    #[inline]
+    fn expect_room(&self, record: &Record<'_>, wishes: &mut prefetch::Wishes) {
+        let bucket = self.bucket(record.page).read();
+        match bucket.iter().find(|entry| entry.id == record.page).map(|entry| &entry.state) {
+            Some(State::Behind(behind)) => behind.expect(record.change, wishes),
+            Some(State::Packed(packed)) => packed.expect(wishes),
+            _ => {}
+        }
+    }
+
+    /// False if the page is neither cached nor on its way.
+    #[inline]
+    fn follow_record(&self, lsn: Lsn, record: Record<'_>, scratch: &mut Vec<u8>) -> bool {
+        let mut bucket = self.bucket(record.page).write();
+        let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
+            // Free room is better used to be warm for readers, and for taking over.
+            let wanted = starts_afresh(record.change) && self.has_room() && !self.is_closed();
+            return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
+        };
+        if let Err(error) = self.add_record(&mut entry.state, (lsn, record.change), scratch) {
+            self.remove_misfit(&mut bucket, record.page, error);
+        }
+        true
+    }
+
+    #[inline]
+    fn add_record(
+        &self,
+        state: &mut State,
+        (lsn, change): (Lsn, &[u8]),
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        if let State::Ready(_) = state {
+            self.tally.other_bytes.fetch_add(Behind::BYTES, Relaxed);
+            replace_with::replace_with_or_abort(state, |state| match state {
+                State::Ready(frame) => State::Behind(Behind::new(frame)),
+                state => state,
+            });
+        }
+        match state {
+            State::Loading(load) => load.missed.push((lsn, change.to_vec())),
+            State::Ready(_) => unreachable!("it has just fallen behind"),
+            State::Behind(behind) => self.add_to_behind(behind, (lsn, change), scratch)?,
+            State::Packed(packed) => self.add_to_packed(packed, lsn, change)?,
+        }
+        Ok(())
+    }
+}
