@@ -10,7 +10,7 @@ if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
     packages+=(postgresql etcd-server chromium curl openssl python3 python3-venv libpq5)
     # Stock clients, and what examples/ runs on.
-    packages+=(sysbench libpostgresql-jdbc-java)
+    packages+=(sysbench libpostgresql-jdbc-java ruby ruby-activerecord ruby-pg)
     command -v javac >/dev/null || packages+=(default-jdk-headless)
     command -v go >/dev/null || packages+=(golang-go)
     command -v npm >/dev/null || packages+=(nodejs npm)
@@ -52,7 +52,7 @@ if [[ ${1:-run} == test && ! -x $root/target/promtool/usr/bin/promtool ]] && ! c
     )
 fi
 
-# Django, SQLAlchemy and psycopg, at versions that Debian's own are too old for.
+# Django, SQLAlchemy, Alembic and psycopg, at versions that Debian's own are too old for.
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
     echo "Installing with pip, into target/python: $(paste -sd' ' "$wanted")"

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Error, Isolation, Snapshot, Transaction};
+use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
-use crate::catalog::{Catalog, CatalogCache, Namer, SearchPath};
-use crate::table::ForeignKeys;
+use crate::catalog::{Catalog, CatalogCache, Namer, Oid, SearchPath};
+use crate::table::{ActionPlans, Deferred};
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
 pub struct Context {
@@ -30,7 +30,14 @@ pub struct ExecState {
     /// Set by the executor while it calls a stable or immutable function, whose statements read
     /// with their caller's snapshot and may not write.
     pub pinned: Option<Snapshot>,
-    pub(crate) foreign_keys: ForeignKeys,
+    pub(crate) deferred: Deferred,
+    pub(crate) action_plans: ActionPlans,
+    /// How many triggers are running, one inside another.
+    pub(crate) trigger_depth: i32,
+    /// The transaction's number, once it has asked for one.
+    pub(crate) transaction_id: Option<i64>,
+    /// The enum labels that the transaction has added and may not use yet: their types and ranks.
+    pub(crate) new_labels: Vec<(Oid, i64)>,
     /// In rows scanned, since the task last yielded or the transaction began.
     work: usize,
     /// Each statement that may have a scan open holds a clone.
@@ -42,7 +49,9 @@ impl ExecState {
     pub fn reset(&mut self) {
         self.pinned = None;
         self.work = 0;
-        self.foreign_keys.end_transaction();
+        (self.trigger_depth, self.transaction_id) = (0, None);
+        self.new_labels.clear();
+        self.deferred.end_transaction();
     }
 
     pub(crate) fn open_statement(&self) -> Arc<()> {
@@ -74,14 +83,26 @@ impl Context {
         self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
+            self.confirm_temporaries()?;
         }
         Ok(())
     }
 
+    /// No other transaction has this number, and one that asks later gets a higher one.
+    pub(crate) async fn transaction_id(&mut self) -> Result<i64> {
+        /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
+        const TRANSACTION_IDS: u64 = (1 << 32) + 1;
+        if self.exec.transaction_id.is_none() {
+            let step = |last: Option<Counter>| Some(last.map_or(1, |counter| counter.last + 1));
+            self.exec.transaction_id = self.txn.next_counter(TRANSACTION_IDS, step).await.sql()?;
+        }
+        Ok(self.exec.transaction_id.unwrap_or_default())
+    }
+
     /// Call when the catalog, the current role or the `search_path` setting has changed.
     pub fn resolve_path(&mut self) {
-        self.path =
-            self.catalog.search_path(self.session.role(), &self.session.settings.search_path);
+        let (names, temporary) = (&self.session.settings.search_path, self.temporary_schema());
+        self.path = self.catalog.search_path(self.session.role(), names, temporary);
         self.update_scope();
         self.env.names = Some(Arc::new(self.namer()));
     }

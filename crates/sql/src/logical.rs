@@ -11,6 +11,7 @@ use ledgerline_engine::{RowLock, TreeId};
 use ledgerline_value::key::Order;
 use ledgerline_value::{Builtin, Field};
 
+use crate::Command;
 use crate::catalog::Relation;
 use crate::expr::{AggregateCall, ColId, ColumnSet, Expr};
 
@@ -360,18 +361,24 @@ impl Logical {
     }
 }
 
-/// An `INSERT`, `UPDATE` or `DELETE`.
+/// An `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
 pub struct Write {
     pub table: Arc<Table>,
     pub target: crate::table::Target,
     pub action: Action,
     /// Over the table's columns, and those of `FROM` or `USING`.
     pub returning: Option<Vec<Expr>>,
+    /// Set if `returning` reads it.
+    pub xmax: Option<ColId>,
 }
 
 pub enum Action {
     /// Each row has one expression for each of the table's columns, over a row of `source`.
-    Insert { source: Logical, rows: Vec<Vec<Expr>>, on_conflict: Option<Box<OnConflict>> },
+    Insert {
+        source: Logical,
+        rows: Vec<Vec<Expr>>,
+        on_conflict: Option<Box<OnConflict>>,
+    },
     Change {
         /// The table, joined to `FROM` or `USING`, and filtered.
         source: Logical,
@@ -380,6 +387,55 @@ pub enum Action {
         /// `None` deletes the row.
         assignments: Option<Assignments>,
     },
+    Merge(Box<Merge<Logical>>),
+}
+
+/// As it is bound, and as it is planned.
+pub struct Merge<Source> {
+    /// The rows of `USING`, each joined to the table's rows that match it, if any do.
+    pub source: Source,
+    pub on: Vec<Expr>,
+    pub clauses: Vec<MergeClause>,
+    /// One for each kind of write that the clauses make.
+    pub targets: Vec<crate::table::Target>,
+}
+
+pub struct MergeClause {
+    pub matched: bool,
+    /// As written, which `AND true` is not.
+    pub is_unconditional: bool,
+    pub condition: Option<Expr>,
+    pub step: MergeStep,
+}
+
+pub enum MergeStep {
+    /// One expression for each of the table's columns.
+    Insert(Vec<Expr>),
+    Update(Assignments),
+    Delete,
+    Nothing,
+}
+
+impl MergeClause {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let (row, assignments) = match &self.step {
+            MergeStep::Insert(row) => (&row[..], &[][..]),
+            MergeStep::Update(assignments) => (&[][..], &assignments[..]),
+            MergeStep::Delete | MergeStep::Nothing => (&[][..], &[][..]),
+        };
+        self.condition.iter().chain(row).chain(assignments.iter().map(|(_, value)| value))
+    }
+}
+
+impl MergeStep {
+    pub fn event(&self) -> Option<Command> {
+        match self {
+            MergeStep::Insert(_) => Some(Command::Insert),
+            MergeStep::Update(_) => Some(Command::Update),
+            MergeStep::Delete => Some(Command::Delete),
+            MergeStep::Nothing => None,
+        }
+    }
 }
 
 pub type Assignments = Vec<(crate::catalog::ColumnId, Expr)>;

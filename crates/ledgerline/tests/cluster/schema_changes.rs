@@ -227,3 +227,33 @@ async fn a_failover_keeps_committed_ddl_and_repeats_no_sequence_value() {
     let next = query(&client, "INSERT INTO t (a) VALUES (2) RETURNING id").await.unwrap();
     assert!(next.parse::<i64>().unwrap() > drawn.unwrap().parse().unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn temporary_tables_are_one_sessions_and_go_with_it_or_with_its_writer() {
+    const HIDE: &str = "CREATE TEMP TABLE t AS SELECT 'temporary' AS kind";
+    const LEFT: &str = "SELECT count(*) FROM pg_class WHERE relpersistence = 't'";
+    let cluster = Cluster::up(SMALL).await;
+    cluster.until_healthy().await;
+    let (first, second, other) =
+        (cluster.writer().await, cluster.writer().await, cluster.writer().await);
+    query(&other, "CREATE TABLE t AS SELECT 'permanent' AS kind").await.unwrap();
+    for session in [&first, &second] {
+        query(session, HIDE).await.unwrap();
+        assert_eq!(query(session, "TABLE t").await.unwrap(), "temporary");
+    }
+    assert_eq!(query(&other, "TABLE t").await.unwrap(), "permanent");
+    let schema = query(&first, "SELECT pg_my_temp_schema()::regnamespace").await.unwrap();
+    let refusal = state(&second, &format!("TABLE {schema}.t")).await;
+    assert_eq!(refusal, Some(SqlState::FEATURE_NOT_SUPPORTED));
+
+    drop(first);
+    until("its table is dropped", async || query(&other, LEFT).await.ok().filter(|n| n == "1"))
+        .await;
+
+    cluster.run("switchover").await;
+    let writer = cluster.writer().await;
+    query(&writer, "CREATE TABLE next ()").await.unwrap();
+    assert_eq!(query(&writer, LEFT).await.unwrap(), "0");
+    catch_up(&writer, &other).await;
+    assert!(query(&second, "TABLE t").await.is_err());
+}

@@ -108,6 +108,21 @@ async fn sqlalchemy_reflects_a_schema_and_uses_it() {
     Pair::with_shop().await.agree(|dsn| python("reflect.py", dsn)).await;
 }
 
+#[tokio::test]
+async fn alembic_migrates_and_then_finds_nothing_to_change() {
+    Pair::start().await.agree(|dsn| python("alembic_migration.py", dsn)).await;
+}
+
+#[tokio::test]
+async fn active_record_migrates_queries_and_dumps_its_schema() {
+    let ruby = |dsn: &str| {
+        let mut ruby = Command::new("ruby");
+        ruby.arg(file("active_record.rb")).arg(dsn);
+        ruby
+    };
+    Pair::start().await.agree(ruby).await;
+}
+
 /// A dump, less the lines that differ between any two runs or servers.
 async fn dump(dsn: &str, flags: &[&str]) -> String {
     let text = succeed(Command::new("pg_dump").args(flags).arg(dsn)).await;

@@ -61,6 +61,16 @@ FROM customers c JOIN invoices i ON i.customer = c.id
 WHERE i.status IN ('open', 'void') GROUP BY c.email;
 CREATE VIEW most_owed AS SELECT * FROM owed ORDER BY cents DESC, email LIMIT 3;
 
+CREATE SCHEMA crypto;
+CREATE EXTENSION pgcrypto WITH SCHEMA crypto;
+CREATE FUNCTION fingerprint(email text) RETURNS bytea IMMUTABLE RETURN crypto.digest(email, 'sha1');
+CREATE FUNCTION invoiced() RETURNS bigint STABLE BEGIN ATOMIC SELECT count(*) FROM invoices; END;
+CREATE FUNCTION nothing_more() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE CONSTRAINT TRIGGER at_commit AFTER UPDATE ON invoices DEFERRABLE INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION nothing_more();
+CREATE TRIGGER emptied AFTER TRUNCATE ON invoices EXECUTE FUNCTION nothing_more();
+ALTER TABLE invoices ALTER total SET STATISTICS 500;
+
 GRANT SELECT, INSERT ON customers, invoices TO clerk;
 GRANT USAGE ON SEQUENCE ticket TO clerk;
 REVOKE EXECUTE ON FUNCTION cents FROM PUBLIC;

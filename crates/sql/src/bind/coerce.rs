@@ -58,8 +58,20 @@ impl Binder<'_> {
             Kind::Const(text) if expr.ty == Type::Unknown => {
                 let value =
                     cast.apply(&self.cx.env, text.clone()).map_err(|error| error.at(location))?;
-                if let Value::Reg(oid, _) = value {
-                    self.note_use(oid);
+                match &value {
+                    Value::Reg(oid, _) => self.note_use(*oid),
+                    Value::Enum(label)
+                        if self.cx.exec.new_labels.contains(&(ty.oid(), label.rank)) =>
+                    {
+                        let error = error!(
+                            UNSAFE_NEW_ENUM_VALUE_USAGE,
+                            "unsafe use of new value \"{}\" of enum type {ty}", label.name
+                        );
+                        return Err(error.with_hint(
+                            "New enum values must be committed before they can be used.",
+                        ));
+                    }
+                    _ => {}
                 }
                 if !involves_time(ty) || self.reads_alike_everywhere(&cast, text, &value) {
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
@@ -74,7 +86,7 @@ impl Binder<'_> {
             }
             // These read their own type when they are evaluated.
             Kind::Fit { .. } | Kind::Array | Kind::Cast(_) => {}
-            _ if cast.is_identity() => return Ok(Some(retyped(expr))),
+            _ if cast.is_identity() && !self.keeps_casts => return Ok(Some(retyped(expr))),
             _ => {}
         }
         Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)))

@@ -283,7 +283,7 @@ impl Binder<'_> {
         let each = if nested { &ty } else { element };
         let items = items.into_iter().map(|item| self.coerce(item, each, Coercion::Explicit));
         let items = items.collect::<Result<Vec<_>>>()?;
-        Ok(match items.is_empty() {
+        Ok(match items.is_empty() && !self.keeps_casts {
             true => Expr::constant(Value::array([]), ty),
             false => Expr::new(Kind::Array, items, ty),
         })

@@ -35,7 +35,7 @@ pub(super) fn aliased(mut item: Item, alias: Option<&Alias>) -> Result<Item> {
     Ok(Item { name: alias.aliasname.clone(), schema: None, ..item })
 }
 
-fn check_names(earlier: &[Item], later: &[Item]) -> Result<()> {
+pub(super) fn check_names(earlier: &[Item], later: &[Item]) -> Result<()> {
     let clash = |a: &Item, b: &Item| {
         !a.name.is_empty()
             && a.name == b.name
@@ -121,6 +121,9 @@ impl Binder<'_> {
         }
         let relation =
             self.cx.catalog.resolve_relation(&self.path, &name.schemaname, &name.relname)?;
+        if self.reader.is_some() && !self.in_stored_sql {
+            self.cx.refuse_foreign_temporary(relation.schema)?;
+        }
         self.note_use(relation.oid);
         Ok(relation.clone())
     }

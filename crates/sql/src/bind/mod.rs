@@ -7,11 +7,13 @@ mod expr;
 mod from;
 mod group;
 mod hoist;
+mod merge;
 mod naming;
 mod operator;
 mod scope;
 mod select;
 mod set_op;
+mod spelling;
 mod stored;
 mod subquery;
 mod window;
@@ -29,6 +31,7 @@ use pg_query::protobuf::Node;
 pub use scope::Place;
 use scope::{Item, Level};
 pub use select::Query;
+pub use spelling::spell;
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 
 use crate::catalog::{ColumnId, Oid, Privileges, Relation, SearchPath};
@@ -67,6 +70,8 @@ pub struct Binder<'a> {
     volatile_calls: usize,
     /// Inside a view or a stored expression, whose dependencies are its own.
     in_stored_sql: bool,
+    /// Leaves in the casts that change no value, for an expression that is to be written back.
+    keeps_casts: bool,
     hoisting: Hoisting<'a>,
     pub found: Found,
 }
@@ -142,6 +147,7 @@ impl<'a> Binder<'a> {
             nodes: 0,
             volatile_calls: 0,
             in_stored_sql: false,
+            keeps_casts: false,
             hoisting: Hoisting::default(),
             found: Found { params, ..Found::default() },
         }

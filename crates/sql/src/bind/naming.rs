@@ -44,7 +44,7 @@ pub(super) fn kind(node: &NodeEnum) -> &'static str {
     match node {
         XmlExpr(_) | XmlSerialize(_) | RangeTableFunc(_) => "XML",
         RangeTableSample(_) => "TABLESAMPLE",
-        MergeStmt(_) | MergeSupportFunc(_) => "MERGE",
+        MergeSupportFunc(_) => "MERGE_ACTION",
         JsonTable(_)
         | JsonFuncExpr(_)
         | JsonIsPredicate(_)

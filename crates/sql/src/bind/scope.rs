@@ -62,6 +62,8 @@ pub(super) struct Item {
     pub oid: Option<Oid>,
     /// On the nullable side of an outer join: a column that is null when the whole row is.
     pub presence: Option<ColId>,
+    /// In the `RETURNING` of an `INSERT`: its `xmax`, which tells an insert from an update.
+    pub xmax: Option<ColId>,
 }
 
 impl Item {
@@ -76,6 +78,7 @@ impl Item {
             (None, None) if name == "tableoid" => {
                 Ok(self.oid.map(|oid| self.unless_absent(Expr::constant(oid, Type::Oid))))
             }
+            (None, None) if name == "xmax" => Ok(self.xmax.map(|id| Expr::column(id, Type::Xid))),
             (first, None) => Ok(first.map(|(_, expr)| expr.clone())),
         }
     }

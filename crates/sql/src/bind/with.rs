@@ -116,6 +116,7 @@ impl Binder<'_> {
                 let (body, columns) = self.branch(query)?;
                 (Some(body), columns)
             }
+            NodeEnum::MergeStmt(_) => return Err(SqlError::unsupported("MERGE in WITH")),
             _ if self.levels.len() > 1 || self.in_stored_sql => bail!(
                 FEATURE_NOT_SUPPORTED,
                 "WITH clause containing a data-modifying statement must be at the top level"

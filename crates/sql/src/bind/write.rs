@@ -73,6 +73,12 @@ impl Binder<'_> {
                 let action = Action::Change { source, recheck, assignments: None };
                 binder.finish_write(table, Command::Delete, action, &delete.returning_clause)
             }
+            NodeEnum::MergeStmt(merge) => {
+                binder.with(merge.with_clause.as_ref())?;
+                let table = binder.written_table(required(&merge.relation)?, Command::Merge)?;
+                let action = binder.merge(merge, &table)?;
+                binder.finish_write(table, Command::Merge, action, &None)
+            }
             other => Err(SqlError::unsupported(naming::kind(other))),
         })
     }
@@ -83,6 +89,7 @@ impl Binder<'_> {
         let (word, privilege) = match command {
             Command::Insert => ("INSERT", Privileges::INSERT),
             Command::Update => ("UPDATE", Privileges::UPDATE),
+            Command::Merge => ("MERGE", Privileges::NONE),
             _ => ("DELETE", Privileges::DELETE),
         };
         match relation.kind {
@@ -105,7 +112,7 @@ impl Binder<'_> {
         Ok(table)
     }
 
-    fn write_target(
+    pub(super) fn write_target(
         &mut self,
         table: &Table,
         event: Command,
@@ -124,11 +131,13 @@ impl Binder<'_> {
         action: Action,
         returning: &Option<ReturningClause>,
     ) -> Result<(Write, Returned)> {
-        let mut returned = None;
+        let (mut returned, mut xmax) = (None, None);
         if let Some(clause) = returning {
             if !clause.options.is_empty() {
                 return Err(SqlError::unsupported("RETURNING WITH"));
             }
+            xmax = (event == Command::Insert).then(|| self.new_column("xmax"));
+            self.level().items[0].xmax = xmax;
             let outputs = self.outputs(Place::plain("RETURNING"), &clause.exprs)?;
             returned =
                 Some(self.settled(super::Query { logical: Logical::unit(), outputs })?.outputs);
@@ -146,7 +155,8 @@ impl Binder<'_> {
             self.require(&table.relation, Privileges::SELECT)?;
         }
         let target = self.write_target(&table, event, assigned)?;
-        Ok((Write { table, target, action, returning }, returned))
+        let xmax = xmax.filter(|id| read.contains(*id));
+        Ok((Write { table, target, action, returning, xmax }, returned))
     }
 
     fn victims(
@@ -169,7 +179,7 @@ impl Binder<'_> {
         Ok((subquery::filtered(joined, &terms), terms))
     }
 
-    fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
+    pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
         let (relation, mut assignments, mut row) =
             (&table.relation, Assignments::new(), Vec::new());
         for target in each!(list, ResTarget) {
@@ -215,7 +225,11 @@ impl Binder<'_> {
     }
 
     /// A list of values, in which `None` is `DEFAULT`.
-    fn written_values(&mut self, place: Place, nodes: &[Node]) -> Result<Vec<Option<Expr>>> {
+    pub(super) fn written_values(
+        &mut self,
+        place: Place,
+        nodes: &[Node],
+    ) -> Result<Vec<Option<Expr>>> {
         let mut values = Vec::new();
         for node in nodes {
             match self.in_place(place, |binder| binder.star(node))? {
@@ -285,9 +299,24 @@ impl Binder<'_> {
     }
 
     fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<Action> {
-        let relation = &table.relation;
+        let (source, given) =
+            self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
+        let rows = self.whole_rows(&table.relation, &insert.cols, given, insert.r#override())?;
+        let on_conflict =
+            insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
+        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()?.map(Box::new) })
+    }
+
+    /// Puts the values `given` for the `named` columns in their places, and defaults in the others.
+    pub(super) fn whole_rows(
+        &mut self,
+        relation: &Relation,
+        named: &[Node],
+        given: Vec<Vec<Option<Expr>>>,
+        overriding: OverridingKind,
+    ) -> Result<Vec<Vec<Expr>>> {
         let mut columns = Vec::new();
-        for target in each!(insert.cols, ResTarget) {
+        for target in each!(named, ResTarget) {
             let id = column_named(relation, target)?;
             if !target.indirection.is_empty() {
                 return Err(SqlError::unsupported("inserting into part of a column"));
@@ -300,18 +329,15 @@ impl Binder<'_> {
             }
             columns.push(id);
         }
-        if insert.cols.is_empty() {
+        if named.is_empty() {
             columns.extend(relation.live_columns().map(|(id, _)| id));
         }
-
-        let (source, given) =
-            self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
         let width = given[0].len();
         if given.iter().any(|row| row.len() != width) {
             bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
         } else if width > columns.len() {
             bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
-        } else if width < insert.cols.len() {
+        } else if width < named.len() {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
         let (mut defaults, mut rows) = (vec![None; relation.columns.len()], Vec::new());
@@ -320,7 +346,7 @@ impl Binder<'_> {
             for (&id, value) in columns.iter().zip(values) {
                 let column = &relation.columns[id];
                 let Some(value) = value else { continue };
-                row[id] = self.inserted_value(value, column, insert.r#override())?;
+                row[id] = self.inserted_value(value, column, overriding)?;
             }
             let filled = row.into_iter().enumerate().map(|(id, value)| {
                 match value.or_else(|| defaults[id].clone()) {
@@ -330,9 +356,7 @@ impl Binder<'_> {
             });
             rows.push(filled.collect::<Result<Vec<Expr>>>()?);
         }
-        let on_conflict =
-            insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
-        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()?.map(Box::new) })
+        Ok(rows)
     }
 
     /// Rows of values over a source. Each row of a plain `VALUES` is converted by itself.

@@ -97,12 +97,22 @@ pub struct Trigger {
     pub on_insert: bool,
     pub on_update: bool,
     pub on_delete: bool,
+    pub on_truncate: bool,
+    pub constraint: Option<TriggerConstraint>,
     /// `UPDATE OF` these; empty for any column.
     pub update_columns: Vec<ColumnId>,
     /// Over `old` and `new`.
     pub when: Option<StoredSql>,
     pub enabled: bool,
     pub comment: Option<String>,
+}
+
+/// What `CREATE CONSTRAINT TRIGGER` adds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TriggerConstraint {
+    pub oid: Oid,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
 }
 
 impl IndexKey {

@@ -22,12 +22,24 @@ pub struct Function {
     pub language: Language,
     /// As written. As in PostgreSQL, its names are looked up when it runs.
     pub body: String,
+    /// Set if it was written as `RETURN …` or `BEGIN ATOMIC`, and so is fixed to what it named then.
+    pub bound: Option<BoundBody>,
+    /// The extension that it is a part of.
+    pub extension: Option<String>,
     #[serde(with = "StoredVolatility")]
     pub volatility: Volatility,
     pub strict: bool,
     pub security_definer: bool,
     /// `SET name = value` clauses, in force during a call.
     pub settings: Vec<(String, String)>,
+}
+
+/// The function's text is its statements, in which users' objects are schema-qualified.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BoundBody {
+    /// `RETURN x` is kept as `SELECT x`.
+    pub is_expression: bool,
+    pub uses: Vec<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

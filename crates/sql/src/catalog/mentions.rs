@@ -156,6 +156,8 @@ impl Walk<'_> {
                 // `FOR UPDATE OF` names aliases, though it spells them as relations.
                 "with_clause" | "locked_rels" => continue,
                 "RangeVar" => self.relation(value),
+                // The table of a write, which only a function's body has.
+                "relation" if value["relname"].is_string() => self.relation(value),
                 "ColumnRef" => self.add(Kind::Column, names(&value["fields"]), value),
                 "type_name" => self.add(Kind::Type, names(&value["names"]), value),
                 "FuncCall" => self.call(value),

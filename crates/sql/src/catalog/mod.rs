@@ -16,16 +16,18 @@ mod store;
 mod types;
 
 pub use collation::Collation;
-pub use constraint::{Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger};
+pub use constraint::{
+    Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
+};
 pub use default_grants::{DefaultGrants, ObjectClass};
-pub use function::{Function, Language, Parameter, ParameterMode};
+pub use function::{BoundBody, Function, Language, Parameter, ParameterMode};
 pub use names::Namer;
 pub(crate) use names::schema_and_name;
 pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
-    Column, ColumnId, Identity, Relation, RelationKind, Sequence, StoredSql, Table, View,
+    Column, ColumnId, Identity, OnCommit, Relation, RelationKind, Sequence, StoredSql, Table, View,
     ViewSource,
 };
 pub use snapshot::{Catalog, SearchPath};
@@ -46,6 +48,8 @@ pub const FIRST_USER_OID: Oid = 16384;
 
 pub const DATABASE: Oid = 5;
 pub const DATABASE_NAME: &str = "ledgerline";
+/// Begins the name of each session's schema of temporary objects.
+pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 #[derive(serde::Serialize, serde::Deserialize)]
 #[serde(remote = "TreeId")]

@@ -19,7 +19,7 @@ pub struct Namer {
 impl Namer {
     /// With no search path, and so qualifying the name of every user's object.
     pub fn qualifying(catalog: &Arc<Catalog>) -> Namer {
-        let path = SearchPath { role: super::BOOTSTRAP_SUPERUSER, schemas: Vec::new() };
+        let path = SearchPath { role: super::BOOTSTRAP_SUPERUSER, ..SearchPath::default() };
         Namer { catalog: catalog.clone(), path }
     }
 
@@ -89,6 +89,14 @@ impl Namer {
         let Some((schema, name)) = self.type_parts(ty) else { return ty.with_typmod(typmod) };
         let brackets = if ty.element().is_some() { "[]" } else { "" };
         self.shown(self.type_is_visible(ty), schema, name) + brackets
+    }
+
+    /// A function, a relation or a type.
+    pub fn object(&self, oid: Oid) -> Option<String> {
+        match self.catalog.function(oid) {
+            Some(function) => Some(self.function(function)),
+            None => self.class(oid).or_else(|| Some(self.ty(&self.catalog.type_by_oid(oid)?, -1))),
+        }
     }
 
     fn parse_type(&self, text: &str) -> Result<Type> {

@@ -39,6 +39,8 @@ impl Schema {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Database {
     pub default_grants: Vec<DefaultGrants>,
+    /// `ALTER DATABASE … SET`: applied at login, before the role's.
+    pub settings: Vec<(String, String)>,
     pub name: String,
     pub owner: Oid,
     pub acl: Acl,

@@ -61,6 +61,8 @@ pub struct Column {
     pub identity: Option<Identity>,
     /// `default` is a `GENERATED ALWAYS AS (…) STORED` expression over the row's other columns.
     pub generated: bool,
+    /// `SET STATISTICS`, or -1.
+    pub statistics: i32,
     pub dropped: bool,
     pub comment: Option<String>,
 }
@@ -90,6 +92,15 @@ pub struct Table {
     /// `WITH (fillfactor = …)` and the like: they tune PostgreSQL's heap and change no answer, so
     /// they are only kept for dumps.
     pub options: Vec<String>,
+    pub on_commit: OnCommit,
+}
+
+/// What becomes of a temporary table at the end of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    Preserve,
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -146,6 +157,7 @@ impl Column {
             missing: None,
             identity: None,
             generated: false,
+            statistics: -1,
             dropped: false,
             comment: None,
         }
@@ -237,6 +249,7 @@ impl Table {
             foreign_keys: Vec::new(),
             triggers: Vec::new(),
             options: Vec::new(),
+            on_commit: OnCommit::Preserve,
         }
     }
 

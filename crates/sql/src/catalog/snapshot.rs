@@ -19,12 +19,14 @@ pub struct SearchPath {
     /// Those that the setting names, that exist, and that the role may use. `pg_catalog` is
     /// searched before them unless it is among them.
     pub schemas: Vec<Oid>,
+    /// The session's own schema, if it has one. It comes first of all, unless it is in `schemas`.
+    pub temporary: Option<Oid>,
 }
 
 impl SearchPath {
     pub fn searched(&self) -> impl Iterator<Item = Oid> {
-        let implicit = (!self.schemas.contains(&PG_CATALOG)).then_some(PG_CATALOG);
-        implicit.into_iter().chain(self.schemas.iter().copied())
+        let implicit = self.temporary.into_iter().chain([PG_CATALOG]);
+        implicit.filter(|schema| !self.schemas.contains(schema)).chain(self.schemas.iter().copied())
     }
 }
 
@@ -140,6 +142,10 @@ impl Catalog {
         self.schema(oid).map_or("", |schema| &schema.name)
     }
 
+    pub fn is_temporary(&self, schema: Oid) -> bool {
+        self.schema_name(schema).starts_with(super::TEMPORARY_PREFIX)
+    }
+
     /// An index, with its table.
     pub fn index(&self, oid: Oid) -> Option<(&Arc<Relation>, &Index)> {
         let table = self.relation(*self.index_tables.get(&oid)?)?;
@@ -156,11 +162,17 @@ impl Catalog {
     }
 
     /// Resolves the names in a `search_path` setting.
-    pub fn search_path(&self, role: Oid, names: &[impl AsRef<str>]) -> SearchPath {
+    pub fn search_path(
+        &self,
+        role: Oid,
+        names: &[impl AsRef<str>],
+        temporary: Option<Oid>,
+    ) -> SearchPath {
         let mut schemas = Vec::new();
         for name in names {
             let schema = match name.as_ref() {
                 "$user" => self.role(role).and_then(|role| self.schema_named(&role.name)),
+                "pg_temp" => temporary.and_then(|oid| self.schema(oid)),
                 name => self.schema_named(name),
             };
             if let Some(schema) = schema
@@ -170,7 +182,7 @@ impl Catalog {
                 schemas.push(schema.oid);
             }
         }
-        SearchPath { role, schemas }
+        SearchPath { role, schemas, temporary }
     }
 
     /// The schemas in which to look for a name; `qualifier` is empty if the name has none.
@@ -181,6 +193,7 @@ impl Catalog {
                 vec![schema.oid]
             }
             None if qualifier.is_empty() => path.searched().collect(),
+            None if qualifier == "pg_temp" => path.temporary.into_iter().collect(),
             None => Vec::new(),
         };
         Ok(schemas

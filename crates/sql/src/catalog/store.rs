@@ -17,7 +17,7 @@ use super::{
 use crate::EngineResult;
 
 /// Raise this when a stored struct changes: the encoding is positional.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Sorts before every object, whose key is its oid.
 const HEADER_KEY: &[u8] = &[0];
 /// Held by a transaction from its first DDL to its end, so changes to the catalog never merge.
@@ -263,6 +263,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         acl: None,
         comment: None,
         default_grants: Vec::new(),
+        settings: Vec::new(),
     };
     for object in [Object::from(superuser), Schema::public().into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;

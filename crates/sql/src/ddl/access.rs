@@ -9,13 +9,15 @@ use pg_query::protobuf::{RoleSpec, RoleSpecType};
 use super::syntax::{Name, refuse};
 use crate::catalog::{
     ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC, Privileges,
-    Relation, Schema, Secured, Table,
+    Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
 };
 use crate::session::Severity;
 use crate::{Context, EngineResult};
 
 /// PostgreSQL's limit on a name, in bytes.
 pub(super) const MAX_NAME_BYTES: usize = 63;
+
+const NOT_A_RELATION: &str = "a temporary object that was not created as a temporary relation";
 
 impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
@@ -31,6 +33,10 @@ impl Context {
     }
 
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
+        if mode == LockMode::AccessExclusive && self.exec.deferred.has_events_on(oid) {
+            let name = self.draft(oid)?.name;
+            bail!(OBJECT_IN_USE, "cannot change \"{name}\" because it has pending trigger events");
+        }
         self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
     }
 
@@ -64,18 +70,21 @@ impl Context {
     }
 
     pub(super) fn find_schema(&self, name: &str) -> Result<&Arc<Schema>> {
-        let schema = self.catalog.schema_named(name);
+        let own = self.path.temporary.filter(|_| name == "pg_temp");
+        let schema =
+            own.and_then(|oid| self.catalog.schema(oid)).or(self.catalog.schema_named(name));
         schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
     }
 
     /// The schema for a new object, in which the current role may create it.
     pub(super) fn creation_schema(&self, qualifier: &str) -> Result<Oid> {
-        refuse(qualifier == "pg_temp", "a temporary object")?;
+        refuse(qualifier == "pg_temp", NOT_A_RELATION)?;
         let schema = match (qualifier, self.path.schemas.first()) {
             ("", None) => bail!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
             ("", Some(first)) => self.find_schema(self.catalog.schema_name(*first))?,
             (name, _) => self.find_schema(name)?,
         };
+        refuse(self.catalog.is_temporary(schema.oid), NOT_A_RELATION)?;
         refuse_system_schema(schema)?;
         self.catalog.require(self.path.role, &**schema, Privileges::CREATE)?;
         Ok(schema.oid)
@@ -85,7 +94,8 @@ impl Context {
         if !name.schema.is_empty() {
             self.find_schema(name.schema)?;
         }
-        self.catalog.resolve_relation(&self.path, name.schema, name.name).cloned()
+        let relation = self.catalog.resolve_relation(&self.path, name.schema, name.name)?;
+        self.refuse_foreign_temporary(relation.schema).map(|()| relation.clone())
     }
 
     pub(super) fn require_owner(&self, object: &dyn Secured) -> Result<()> {
@@ -97,6 +107,7 @@ impl Context {
     pub(super) async fn claim(&mut self, relation: &Relation, mode: LockMode) -> Result<()> {
         refuse_system_relation(relation)?;
         self.require_owner(relation)?;
+        self.refuse_foreign_temporary(relation.schema)?;
         self.lock_object(relation.oid, mode).await
     }
 
@@ -202,7 +213,9 @@ pub(super) fn refuse_system_relation(relation: &Relation) -> Result<()> {
 }
 
 pub(super) fn refuse_system_schema(schema: &Schema) -> Result<()> {
-    if matches!(schema.oid, PG_CATALOG | INFORMATION_SCHEMA) {
+    if matches!(schema.oid, PG_CATALOG | INFORMATION_SCHEMA)
+        || schema.name.starts_with(TEMPORARY_PREFIX)
+    {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{}\" is a system schema", schema.name);
     }
     Ok(())

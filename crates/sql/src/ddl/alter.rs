@@ -55,7 +55,7 @@ fn lock_mode(command: &AlterTableCmd) -> LockMode {
     let adds_foreign_key =
         constraint_of(command).is_some_and(|c| c.contype() == ConstrType::ConstrForeign);
     match command.subtype() {
-        AtValidateConstraint | AtSetRelOptions | AtResetRelOptions => {
+        AtSetStatistics | AtValidateConstraint | AtSetRelOptions | AtResetRelOptions => {
             LockMode::ShareUpdateExclusive
         }
         AtAddConstraint if adds_foreign_key => LockMode::ShareRowExclusive,
@@ -101,6 +101,7 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
         }
         AtColumnDefault => column::set_default(cx, &mut table, name, command.def.as_deref())?,
         AtSetNotNull => column::set_not_null(cx, &mut table, name).await?,
+        AtSetStatistics => column::set_statistics(&mut table, command)?,
         AtDropNotNull => column::drop_not_null(&mut table, name)?,
         AtAlterColumnType => column::set_type(cx, &mut table, command).await?,
         AtAddIdentity => {

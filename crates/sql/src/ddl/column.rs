@@ -13,8 +13,11 @@ use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, required};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
-use crate::catalog::{Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation};
-use crate::parse::parse_expression;
+use crate::bind::spell;
+use crate::catalog::{
+    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql,
+};
+use crate::parse::{Mode, parse_expression};
 use crate::{Context, Scalar, validate_foreign_key};
 
 fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
@@ -101,6 +104,21 @@ pub(super) async fn set_not_null(cx: &mut Context, table: &mut Relation, name: &
     Ok(())
 }
 
+/// The planner keeps no statistics, so the target is only kept for dumps.
+pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
+    /// PostgreSQL's limit.
+    const MAX_TARGET: i32 = 10_000;
+    let id = column_of(table, &command.name)?;
+    table.columns[id].statistics = match command.def.as_ref().and_then(|def| def.node.as_ref()) {
+        Some(NodeEnum::Integer(target)) if target.ival < -1 => {
+            bail!(INVALID_PARAMETER_VALUE, "statistics target {} is too low", target.ival)
+        }
+        Some(NodeEnum::Integer(target)) => target.ival.min(MAX_TARGET),
+        _ => -1,
+    };
+    Ok(())
+}
+
 pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
     let id = column_of(table, name)?;
     if table.columns[id].identity.is_some() {
@@ -151,7 +169,7 @@ pub(super) async fn set_type(
         );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
-    check_meanings_kept(table, id, &ty)?;
+    pin_meanings(cx, table, id, &ty)?;
     let old = table.clone();
     let collation = collation_of(definition, &ty)?;
     table.columns[id] = Column { ty: ty.clone(), typmod, collation, ..old.columns[id].clone() };
@@ -170,22 +188,29 @@ pub(super) async fn set_type(
     recheck_foreign_keys(cx, table, id, rewrites).await
 }
 
-/// PostgreSQL keeps the casts that an expression was given for the column's old type. Ours are stored
-/// as written, and could come to mean something else.
-fn check_meanings_kept(table: &Relation, id: ColumnId, ty: &Type) -> Result<()> {
-    let is_alike = |sql: &str| match (&table.columns[id].ty, ty) {
+/// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
+/// stored as written, and could come to mean something else, so those casts are now written in.
+fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> Result<()> {
+    let old = table.clone();
+    let is_alike = match (&old.columns[id].ty, ty) {
         (Type::Text | Type::Varchar, Type::Text | Type::Varchar) => true,
-        // Only a remainder or a call casts one integer to another, which would round a fraction.
-        (old, Type::Numeric) if old.is_integer() => !sql.contains(['%', '(']),
-        (old, new) => old == new || old.is_integer() && new.is_integer(),
+        (from, to) => from == to,
     };
-    let checks = table_of(table)?.checks.iter().map(|check| &check.expression);
-    let mut expressions = checks.chain(table.indexes().flat_map(|index| index.expressions()));
-    if expressions.any(|it| it.columns.contains(&id) && !is_alike(&it.sql)) {
-        return Err(SqlError::unsupported(
-            "this change of type for a column that a check or an index's expression reads",
-        )
-        .with_hint("Drop that first, and add it again afterwards, in one transaction."));
+    for expression in table.expressions_mut().into_iter().filter(|it| it.columns.contains(&id)) {
+        match spell(cx, &old, &expression.sql, false) {
+            Some(sql) => {
+                let StoredSql { sql, uses, .. } =
+                    stored::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
+                (expression.sql, expression.uses) = (sql, uses);
+            }
+            None if is_alike => {}
+            None => {
+                return Err(SqlError::unsupported(
+                    "changing the type of a column under this check or index",
+                )
+                .with_hint("Drop that first, and add it again afterwards, in one transaction."));
+            }
+        }
     }
     Ok(())
 }
@@ -250,7 +275,7 @@ async fn recheck_foreign_keys(
     let keys: Vec<ForeignKey> = outgoing.chain(incoming).cloned().collect();
     for key in keys {
         // The checks that were put off hold values of the old type.
-        if values_changed && cx.exec.foreign_keys.has_deferred_for(key.oid) {
+        if values_changed && cx.exec.deferred.has_obligations_of(key.oid) {
             let name = &table.name;
             bail!(
                 OBJECT_IN_USE,

@@ -9,8 +9,12 @@ use std::time::Duration;
 use ledgerline_engine::{Isolation, LockMode};
 use ledgerline_value::{Result, bail, state};
 
-use super::access::table_mut;
-use crate::catalog::{Catalog, Oid, Relation};
+use super::access::{table_mut, table_of};
+use super::constraint::Contents;
+use super::dependency::Item;
+use super::index;
+use super::syntax::required;
+use crate::catalog::{Catalog, Index, Oid, Relation};
 use crate::table::backfill_index;
 use crate::{Context, EngineResult};
 
@@ -55,6 +59,36 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     let mut table = Relation::clone(table);
     table_mut(&mut table)?.indexes.iter_mut().for_each(|index| index.valid |= index.oid == oid);
     cx.save(table).await
+}
+
+/// `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it. The
+/// primary key is the rows themselves, so it has nothing to be rebuilt from.
+pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
+    let table = *required(&item.relation())?;
+    let mut indexes = table_of(&cx.draft(table)?)?.indexes.clone();
+    indexes.retain(|it| {
+        item == Item::Index(table, it.oid) || item == Item::Relation(table) && it.valid
+    });
+    for old in indexes {
+        let mut draft = cx.draft(table)?;
+        let name =
+            cx.choose_name(&Relation { name: old.name.clone(), ..draft.clone() }, &[], "ccnew");
+        let twin = Index { name, valid: false, constraint: None, ..old.clone() };
+        index::add(cx, &mut draft, twin, false, Contents::Empty).await?;
+        let twin = required(&table_of(&draft)?.indexes.last())?.oid;
+        build(cx, table, twin).await?;
+
+        cx.lock_object(table, LockMode::AccessExclusive).await?;
+        let mut draft = cx.draft(table)?;
+        let indexes = &mut table_mut(&mut draft)?.indexes;
+        let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
+        if let Some(index) = indexes.iter_mut().find(|it| it.oid == old.oid) {
+            (spare, index.valid) = (std::mem::replace(&mut index.tree, spare), true);
+        }
+        cx.txn.drop_tree(spare).await.sql()?;
+        cx.save(draft).await?;
+    }
+    Ok(())
 }
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.

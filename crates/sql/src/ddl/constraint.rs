@@ -211,6 +211,12 @@ async fn add_foreign_key(
         bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);
     }
 
+    if cx.catalog.is_temporary(parent.schema) != cx.catalog.is_temporary(table.schema) {
+        bail!(
+            INVALID_TABLE_DEFINITION,
+            "a foreign key cannot join a temporary and a permanent table"
+        );
+    }
     let role = "referenced in foreign key constraint";
     let columns = column_ids(table, &constraint.fk_attrs, role)?;
     let (parent_index, parent_columns) =

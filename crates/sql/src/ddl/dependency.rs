@@ -157,6 +157,7 @@ impl Graph<'_> {
         let item = Item::Function(function.oid);
         self.add(item, Item::Schema(function.schema), Link::Normal);
         self.ty(item, &function.returns);
+        function.bound.iter().flat_map(|body| &body.uses).for_each(|oid| self.object(item, *oid));
         for parameter in &function.parameters {
             self.ty(item, &parameter.ty);
             parameter.default.iter().for_each(|default| self.sql(item, default));

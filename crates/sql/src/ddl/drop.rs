@@ -7,16 +7,21 @@ use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use super::access::{refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{rewrite, sequence, target};
+use super::{extension, rewrite, sequence, target};
 use crate::catalog::{Column, Oid, Privileges, Relation};
 use crate::session::Severity;
-use crate::{Context, EngineResult};
+use crate::{Command, Context, EngineResult, routine};
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
     let kind = statement.remove_type();
     let mut targets = Vec::new();
     for object in &statement.objects {
-        let mut found = target::find(cx, kind, object);
+        if kind == ObjectType::ObjectExtension {
+            let members = extension::members(cx, &parts(object).concat());
+            targets.extend(cx.or_skip(statement.missing_ok, members)?.into_iter().flatten());
+            continue;
+        }
+        let mut found = target::find_or_miss(cx, kind, object, statement.missing_ok);
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
             && kind != ObjectType::ObjectTrigger
@@ -35,6 +40,15 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
 }
 
 fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
+    if let Item::Function(oid) = item
+        && let Some(name) = &required(&cx.catalog.function(oid))?.extension
+    {
+        let function = item.describe(&cx.namer());
+        bail!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop {function} because extension {name} requires it"
+        );
+    }
     let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)) else {
         return Ok(());
     };
@@ -111,6 +125,19 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
     if !cascaded.is_empty() {
         report(cx, &targets, &cascaded, cascade)?;
     }
+    remove_all(cx, doomed).await
+}
+
+/// The same with `CASCADE`, for what no client asked to drop.
+pub(super) async fn quietly(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
+    if doomed.is_empty() {
+        return Ok(());
+    }
+    add_dependents(&edges(&cx.catalog), &mut doomed);
+    remove_all(cx, doomed).await
+}
+
+async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     for item in &doomed {
         let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()
         else {
@@ -223,7 +250,6 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
     Ok(())
 }
 
-/// Gives each table new, empty trees. The old ones' pages come back after the commit.
 pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
     let mut tables: Vec<Oid> = Vec::new();
     for name in each!(statement.relations, RangeVar) {
@@ -233,7 +259,7 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
     let mut next = 0;
     while let Some(&oid) = tables.get(next) {
         next += 1;
-        let mut table = cx.draft(oid)?;
+        let table = cx.draft(oid)?;
         refuse_system_relation(&table)?;
         table_of(&table)?;
         cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
@@ -246,15 +272,27 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
             }
         }
         cx.lock_object(oid, LockMode::AccessExclusive).await?;
-        rewrite::drop_trees(cx, &table).await?;
-        rewrite::renew_trees(cx, &mut table).await?;
-        cx.save(table).await?;
+    }
+    fire_truncate_triggers(cx, &tables, true).await?;
+    for &oid in &tables {
+        rewrite::empty(cx, oid).await?;
         if statement.restart_seqs {
             let owned: Vec<_> = cx.catalog.sequences_of(oid).cloned().collect();
             for sequence in owned {
                 cx.require_owner(&*sequence)?;
                 sequence::restart(cx, sequence.oid).await?;
             }
+        }
+    }
+    fire_truncate_triggers(cx, &tables, false).await
+}
+
+async fn fire_truncate_triggers(cx: &mut Context, tables: &[Oid], before: bool) -> Result<()> {
+    for &oid in tables {
+        let table = cx.draft(oid)?;
+        let triggers = table_of(&table)?.triggers.iter();
+        for trigger in triggers.filter(|it| it.on_truncate && it.enabled && it.before == before) {
+            routine::fire_trigger(cx, &table, trigger, Command::Truncate, None, None).await?;
         }
     }
     Ok(())

@@ -99,6 +99,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
             neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
         };
         insert(cx, &mut ty, at, label)?;
+        cx.exec.new_labels.push((ty.oid, ty.labels[at].rank));
         // A statement that locks a row reads its newest version, which must not have a label that
         // the statement's plan has never heard of.
         for (user, _) in dependents(&cx.catalog, item) {
@@ -124,4 +125,5 @@ fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     let mut defaults = cx.catalog.functions().flat_map(|f| &f.parameters).flat_map(|p| &p.default);
     cx.catalog.user_relations().any(|relation| in_relation(relation))
         || defaults.any(|default| default.sql.contains(&literal))
+        || cx.catalog.functions().any(|it| it.bound.is_some() && it.body.contains(&literal))
 }

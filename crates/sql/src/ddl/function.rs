@@ -13,14 +13,18 @@ use super::syntax::{
     Name, apply_setting, argument, each, flag_option, options, refuse, required, strings,
     text_option,
 };
-use super::{stored, target};
+use super::{bound_body, stored, target};
 use crate::Context;
 use crate::catalog::{Column, Function, Language, ObjectClass, Parameter, ParameterMode};
 
 /// PostgreSQL's limit.
 const MAX_PARAMETERS: usize = 100;
 
-pub(super) async fn create(cx: &mut Context, statement: &CreateFunctionStmt) -> Result<()> {
+pub(super) async fn create(
+    cx: &mut Context,
+    statement: &CreateFunctionStmt,
+    extension: Option<&str>,
+) -> Result<()> {
     let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
     let schema = cx.creation_schema(schema)?;
     let options = options(&statement.options)?;
@@ -39,6 +43,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateFunctionStmt) -> 
         returns_set: statement.return_type.as_ref().is_some_and(|returns| returns.setof),
         language,
         body,
+        bound: None,
+        extension: extension.map(str::to_owned),
         volatility: Volatility::Volatile,
         strict: false,
         security_definer: false,
@@ -47,13 +53,17 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateFunctionStmt) -> 
     check_parameters(&function)?;
     function.returns = return_type(cx, statement, &function)?;
     for option in options.iter().filter(|option| !matches!(&*option.defname, "as" | "language")) {
-        apply_option(&mut function, option)?;
+        apply_option(cx, &mut function, option)?;
+    }
+    if let Some(body) = &statement.sql_body {
+        bound_body::bind(cx, &mut function, body)?;
     }
     match namesake(cx, &function) {
         None => function.oid = cx.catalog.allocate(1)?,
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {
             cx.require_owner(&*old)?;
+            refuse(old.extension.is_some(), "replacing an extension's function")?;
             check_replacement(&old, &function)?;
             let Function { oid, owner, acl, comment, .. } = Function::clone(&old);
             function = Function { oid, owner, acl, comment, ..function };
@@ -87,9 +97,13 @@ fn language_and_body(
         None if statement.sql_body.is_some() => Language::Sql,
         None => bail!(INVALID_FUNCTION_DEFINITION, "no language specified"),
     };
-    // Such a body is bound when it is created, and would need the upkeep of a view.
-    refuse(statement.sql_body.is_some(), "a function body that is not a string")?;
     match find("as").and_then(argument) {
+        None if statement.sql_body.is_some() && language == Language::Sql => {
+            Ok((language, String::new()))
+        }
+        _ if statement.sql_body.is_some() => {
+            bail!(INVALID_FUNCTION_DEFINITION, "an inline body must be the only one, and in SQL")
+        }
         Some(NodeEnum::List(list)) if list.items.len() == 1 => {
             Ok((language, strings(&list.items).concat()))
         }
@@ -170,11 +184,11 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
     Ok(ty)
 }
 
-fn apply_option(function: &mut Function, option: &DefElem) -> Result<()> {
+fn apply_option(cx: &Context, function: &mut Function, option: &DefElem) -> Result<()> {
     match (option.defname.as_str(), argument(option)) {
         ("security", _) => function.security_definer = flag_option(option),
         ("set", Some(NodeEnum::VariableSetStmt(set))) => {
-            apply_setting(&mut function.settings, set)?
+            apply_setting(cx, &mut function.settings, set)?
         }
         _ if function.is_procedure => {
             bail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition")
@@ -228,7 +242,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Re
     let mut function = Function::clone(required(&cx.catalog.function(oid))?);
     cx.require_owner(&function)?;
     for option in options(&statement.actions)? {
-        apply_option(&mut function, option)?;
+        apply_option(cx, &mut function, option)?;
     }
     cx.save(function).await
 }

@@ -6,8 +6,8 @@ use pg_query::protobuf::{LockStmt, ObjectType, ReindexObjectType, ReindexStmt, V
 
 use super::access::{column_of, table_of};
 use super::dependency::Item;
-use super::syntax::{Name, each, refuse, required, strings};
-use super::{rewrite, target};
+use super::syntax::{Name, each, flag_option, options, refuse, required, strings};
+use super::{concurrently, rewrite, target};
 use crate::catalog::{Oid, Privileges, Relation, denied};
 use crate::{Context, EngineResult};
 
@@ -90,13 +90,21 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
 
 /// The rows are the primary key's index, so this copies the whole table.
 pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result<()> {
-    refuse(!statement.params.is_empty(), "REINDEX with options")?;
+    let options = options(&statement.params)?;
+    refuse(
+        options.iter().any(|it| it.defname != "concurrently" || !flag_option(it)),
+        "REINDEX with options",
+    )?;
     let kind = match statement.kind() {
         ReindexObjectType::ReindexObjectIndex => ObjectType::ObjectIndex,
         ReindexObjectType::ReindexObjectTable => ObjectType::ObjectTable,
         _ => return refuse(true, "REINDEX of more than a table"),
     };
     let item: Item = target::class(cx, Name::of(required(&statement.relation)?)?, kind)?;
+    if !options.is_empty() {
+        target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
+        return concurrently::rebuild(cx, item).await;
+    }
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let old = cx.draft(*required(&item.relation())?)?;
     table_of(&old)?;

@@ -6,12 +6,14 @@
 
 mod access;
 mod alter;
+mod bound_body;
 mod column;
 mod concurrently;
 mod constraint;
 pub(crate) mod dependency;
 mod drop;
 mod enums;
+pub(crate) mod extension;
 mod function;
 mod grant;
 pub(crate) mod index;
@@ -26,32 +28,46 @@ mod stored;
 mod syntax;
 mod table;
 mod target;
+pub(crate) mod temporary;
 mod trigger;
 mod view;
 
 use futures::future::BoxFuture;
-use ledgerline_value::{Result, SqlError, bail};
+use ledgerline_value::{Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
 use self::syntax::{refuse, required};
-use crate::Context;
 use crate::catalog::Catalog;
+use crate::{Context, Variables};
 
 /// What to call a statement in "… cannot run inside a transaction block", if it is one of those.
 pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
     match statement {
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => Some("VACUUM"),
         NodeEnum::IndexStmt(index) if index.concurrent => Some("CREATE INDEX CONCURRENTLY"),
+        NodeEnum::ReindexStmt(it) if !it.params.is_empty() => Some("REINDEX CONCURRENTLY"),
         NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
         _ => None,
     }
 }
 
+/// What the query of a `CREATE TABLE … AS` can refer to when a routine runs it.
+#[derive(Clone, Copy, Default)]
+pub struct Arguments<'a> {
+    pub types: &'a [Option<Type>],
+    pub values: &'a [Value],
+    pub variables: Option<&'a dyn Variables>,
+}
+
 /// Runs any statement that is not a query or the session's own, and returns its command tag.
 ///
 /// Boxed, because a default or a check may call a function that runs DDL.
-pub fn execute<'a>(cx: &'a mut Context, statement: &'a NodeEnum) -> BoxFuture<'a, Result<String>> {
+pub fn execute<'a>(
+    cx: &'a mut Context,
+    statement: &'a NodeEnum,
+    arguments: Arguments<'a>,
+) -> BoxFuture<'a, Result<String>> {
     Box::pin(async move {
         let tag = tag(statement);
         match statement {
@@ -64,9 +80,8 @@ pub fn execute<'a>(cx: &'a mut Context, statement: &'a NodeEnum) -> BoxFuture<'a
                         "cannot execute {tag} in a read-only transaction"
                     );
                 }
-                Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
-                cx.resolve_path();
-                if let Some(rows) = change(cx, statement, &tag).await? {
+                begin(cx).await?;
+                if let Some(rows) = change(cx, statement, arguments, &tag).await? {
                     return Ok(format!("SELECT {rows}"));
                 }
             }
@@ -75,8 +90,21 @@ pub fn execute<'a>(cx: &'a mut Context, statement: &'a NodeEnum) -> BoxFuture<'a
     })
 }
 
+/// Takes the catalog's lock.
+pub(crate) async fn begin(cx: &mut Context) -> Result<()> {
+    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+    cx.resolve_path();
+    cx.confirm_temporaries()?;
+    temporary::drop_abandoned(cx).await
+}
+
 /// Returns the number of rows if the statement filled a table from a query.
-async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Option<u64>> {
+async fn change(
+    cx: &mut Context,
+    statement: &NodeEnum,
+    arguments: Arguments<'_>,
+    tag: &str,
+) -> Result<Option<u64>> {
     use NodeEnum::*;
     // One box for each arm keeps the largest statement's state off every caller's stack.
     let work: BoxFuture<Result<()>> = match statement {
@@ -84,13 +112,20 @@ async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Opt
             refuse(create.objtype() != ObjectType::ObjectTable, "a materialized view")?;
             let (into, query) =
                 (required(&create.into)?, required(&required(&create.query)?.node)?);
-            return Box::pin(table::create_as(cx, into, query, create.if_not_exists)).await;
+            return Box::pin(table::create_as(cx, into, query, arguments, create.if_not_exists))
+                .await;
         }
         SelectStmt(select) => {
             let mut select = select.clone();
             let into = select.into_clause.take();
-            return Box::pin(table::create_as(cx, required(&into)?, &SelectStmt(select), false))
-                .await;
+            return Box::pin(table::create_as(
+                cx,
+                required(&into)?,
+                &SelectStmt(select),
+                arguments,
+                false,
+            ))
+            .await;
         }
         CreateStmt(it) => Box::pin(table::create(cx, it)),
         AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),
@@ -101,7 +136,7 @@ async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Opt
         AlterSeqStmt(it) => Box::pin(sequence::alter(cx, it)),
         CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
         AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
-        CreateFunctionStmt(it) => Box::pin(function::create(cx, it)),
+        CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
@@ -120,10 +155,8 @@ async fn change(cx: &mut Context, statement: &NodeEnum, tag: &str) -> Result<Opt
         AlterRoleSetStmt(it) => Box::pin(role::alter_settings(cx, it)),
         DropRoleStmt(it) => Box::pin(role::drop(cx, it)),
         GrantRoleStmt(it) => Box::pin(role::grant(cx, it)),
-        CreateExtensionStmt(it) if it.extname == "plpgsql" && it.if_not_exists => {
-            cx.tell("extension \"plpgsql\" already exists, skipping");
-            return Ok(None);
-        }
+        AlterDatabaseSetStmt(it) => Box::pin(role::alter_database_settings(cx, it)),
+        CreateExtensionStmt(it) => Box::pin(extension::create(cx, it)),
         _ => return Err(SqlError::unsupported(tag)),
     };
     work.await.map(|()| None)
@@ -165,6 +198,7 @@ fn tag(statement: &NodeEnum) -> String {
         GrantStmt(it) if !it.is_grant => "REVOKE",
         GrantRoleStmt(it) if !it.is_grant => "REVOKE ROLE",
         AlterRoleSetStmt(_) => "ALTER ROLE",
+        AlterDatabaseSetStmt(_) => "ALTER DATABASE",
         other => return spell(variant_name(other).trim_end_matches("Stmt")),
     };
     fixed.to_owned()

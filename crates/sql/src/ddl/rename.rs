@@ -8,9 +8,9 @@ use pg_query::protobuf::{
 
 use super::access::{table_mut, table_of};
 use super::dependency::Item;
-use super::syntax::{Name, refuse, required};
+use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{function, role, schema, stored, target, view};
+use super::{extension, function, role, schema, stored, target, view};
 use crate::Context;
 use crate::catalog::{
     Database, EnumType, Function, Index, Oid, Privileges, Relation, Role, Schema,
@@ -153,6 +153,7 @@ pub(super) async fn set_schema(cx: &mut Context, statement: &AlterObjectSchemaSt
     if let Item::Relation(oid) = item {
         let owned = cx.draft(oid)?.sequence().is_some_and(|sequence| sequence.owned_by.is_some());
         refuse(owned, "moving an owned sequence into another schema")?;
+        refuse(before.is_temporary(cx.draft(oid)?.schema), "moving a temporary object")?;
         for sequence in before.sequences_of(oid) {
             relocate(cx, Item::Relation(sequence.oid), Some(schema), None).await?;
         }
@@ -209,6 +210,13 @@ async fn relocate(
 }
 
 pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result<()> {
+    if statement.objtype() == ObjectType::ObjectExtension {
+        return extension::confirm_comment(
+            cx,
+            &parts(required(&statement.object)?).concat(),
+            &statement.comment,
+        );
+    }
     let item = target::find(cx, statement.objtype(), required(&statement.object)?)?;
     target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());

@@ -4,7 +4,7 @@ use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::access::{table_mut, table_of};
-use crate::catalog::{ColumnId, Relation};
+use crate::catalog::{ColumnId, Oid, Relation};
 use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
 
 /// What every row must satisfy.
@@ -59,6 +59,14 @@ pub(super) async fn drop_trees(cx: &mut Context, table: &Relation) -> Result<()>
         cx.txn.drop_tree(tree).await.sql()?;
     }
     Ok(())
+}
+
+/// Gives a table new, empty trees. The old ones' pages come back after the commit.
+pub(super) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
+    let mut table = cx.draft(oid)?;
+    drop_trees(cx, &table).await?;
+    renew_trees(cx, &mut table).await?;
+    cx.save(table).await
 }
 
 /// Copies the rows of `old` into new trees, which `new` then names. Columns that `old` lacks take

@@ -3,8 +3,8 @@
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
-    AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, GrantRoleStmt,
-    RoleStmtType,
+    AlterDatabaseSetStmt, AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt,
+    GrantRoleStmt, RoleStmtType,
 };
 
 use super::grant::invalid_grant;
@@ -14,7 +14,9 @@ use super::syntax::{
     text_option,
 };
 use crate::Context;
-use crate::catalog::{BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Membership, Oid, Role, ScramVerifier};
+use crate::catalog::{
+    BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Database, Membership, Oid, Role, ScramVerifier,
+};
 
 fn draft(cx: &Context, oid: Oid) -> Result<Role> {
     refuse_predefined(oid)?;
@@ -141,8 +143,21 @@ pub(super) async fn alter_settings(cx: &mut Context, statement: &AlterRoleSetStm
     if role.oid != cx.path.role {
         require_control(cx, role.oid)?;
     }
-    apply_setting(&mut role.settings, required(&statement.setstmt)?)?;
+    apply_setting(cx, &mut role.settings, required(&statement.setstmt)?)?;
     cx.save(role).await
+}
+
+pub(super) async fn alter_database_settings(
+    cx: &mut Context,
+    statement: &AlterDatabaseSetStmt,
+) -> Result<()> {
+    let mut database = Database::clone(cx.catalog.database());
+    if statement.dbname != database.name {
+        bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", statement.dbname);
+    }
+    cx.require_owner(&database)?;
+    apply_setting(cx, &mut database.settings, required(&statement.setstmt)?)?;
+    cx.save(database).await
 }
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<()> {

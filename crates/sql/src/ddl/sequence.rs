@@ -18,9 +18,9 @@ use crate::{Context, EngineResult};
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Result<()> {
     let target = required(&statement.sequence)?;
-    refuse(target.relpersistence != "p", "a temporary or unlogged sequence")?;
+    refuse(target.relpersistence == "u", "an unlogged sequence")?;
     let name = Name::of(target)?;
-    let schema = cx.creation_schema(name.schema)?;
+    let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     if cx.or_skip(statement.if_not_exists, cx.require_free(schema, name.name))?.is_none() {
         return Ok(());
     }

@@ -8,7 +8,7 @@ use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error
 use pg_query::NodeEnum;
 use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation, a_const};
 
-use super::view;
+use super::{bound_body, view};
 use crate::bind::LocalLiteral;
 use crate::catalog::mentions::{self, Kind, WALK_STACK};
 use crate::catalog::{
@@ -22,7 +22,7 @@ pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
         .map_err(|cause| SqlError::unsupported("storing this SQL").with_detail(cause.to_string()))
 }
 
-fn deparse_expression(node: &Node) -> Result<String> {
+pub(super) fn deparse_expression(node: &Node) -> Result<String> {
     let target = ResTarget { val: Some(Box::new(node.clone())), ..Default::default() };
     let select = SelectStmt {
         target_list: vec![Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }],
@@ -216,13 +216,10 @@ pub(super) fn rename_column(table: &mut Relation, old: &str, new: &str) -> Resul
 pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
     let after = cx.catalog.clone();
     let (from, to) = (Namer::qualifying(before), Namer::qualifying(&after));
-    let name = |namer: &Namer, oid| match namer.catalog.function(oid) {
-        Some(function) => Some(namer.function(function)),
-        None => namer.class(oid).or_else(|| Some(namer.ty(&namer.catalog.type_by_oid(oid)?, -1))),
-    };
+
     let follow = |stored: &mut StoredSql| -> Result<()> {
         let kept =
-            |oid: &Oid| before.object(*oid).is_none() || name(&from, *oid) == name(&to, *oid);
+            |oid: &Oid| before.object(*oid).is_none() || from.object(*oid) == to.object(*oid);
         if !stored.uses.iter().all(kept) {
             stored.sql = stored.translated(Mode::Expression, &from, &to)?;
         }
@@ -233,7 +230,7 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
         new.expressions_mut().into_iter().try_for_each(follow)?;
         if let RelationKind::View(view) = &mut new.kind
             && view.query.uses.iter().any(|oid| {
-                before.object(*oid) != after.object(*oid) || name(&from, *oid) != name(&to, *oid)
+                before.object(*oid) != after.object(*oid) || from.object(*oid) != to.object(*oid)
             })
         {
             view::follow_changes(view, &from, &to)?;
@@ -243,6 +240,7 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
         }
     }
     for old in after.functions() {
+        bound_body::confirm_unaffected(old, &from, &to)?;
         let mut new = Function::clone(old);
         new.parameters.iter_mut().filter_map(|p| p.default.as_mut()).try_for_each(follow)?;
         if new != **old {

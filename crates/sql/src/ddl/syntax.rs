@@ -4,7 +4,9 @@ use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, RangeVar, a_const};
 
+use crate::Context;
 use crate::catalog::DATABASE_NAME;
+use crate::session::settings;
 
 /// Iterates over the nodes of one kind in a list.
 macro_rules! each {
@@ -134,10 +136,16 @@ pub(super) fn integer_option(option: &DefElem) -> Result<Option<i64>> {
 }
 
 /// The setting and its value in `SET name = value`; no value for `RESET`, and no name for all.
-pub(super) fn setting(set: &pg_query::protobuf::VariableSetStmt) -> Result<(&str, Option<String>)> {
+fn setting<'s>(
+    cx: &Context,
+    set: &'s pg_query::protobuf::VariableSetStmt,
+) -> Result<(&'s str, Option<String>)> {
     use ledgerline_value::builtin::quote_ident;
     use pg_query::protobuf::VariableSetKind::*;
-    refuse(matches!(set.kind(), VarSetCurrent | VarSetMulti), "this form of SET")?;
+    refuse(set.kind() == VarSetMulti, "this form of SET")?;
+    if set.kind() == VarSetCurrent {
+        return Ok((&set.name, Some(cx.setting(&set.name)?)));
+    }
     let values = set.args.iter().filter_map(|value| literal(value.node.as_ref()?));
     let values: Vec<String> = match set.name.as_str() {
         "search_path" => values.map(|schema| quote_ident(&schema)).collect(),
@@ -148,10 +156,16 @@ pub(super) fn setting(set: &pg_query::protobuf::VariableSetStmt) -> Result<(&str
 
 /// Applies `SET` or `RESET` to a function's or a role's list.
 pub(super) fn apply_setting(
+    cx: &Context,
     settings: &mut Vec<(String, String)>,
     set: &pg_query::protobuf::VariableSetStmt,
 ) -> Result<()> {
-    let (name, value) = setting(set)?;
+    let (mut name, value) = setting(cx, set)?;
+    match (settings::table::find(name), &value) {
+        (Some(known), Some(value)) => name = known.normalize(value).map(|_| known.name)?,
+        (None, Some(_)) if !name.contains('.') => return Err(settings::table::unrecognized(name)),
+        _ => {}
+    }
     settings.retain(|(known, _)| !name.is_empty() && !known.eq_ignore_ascii_case(name));
     settings.extend(value.map(|value| (name.to_owned(), value)));
     Ok(())

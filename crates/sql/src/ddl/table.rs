@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Category, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Category, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
-    ColumnDef, ConstrType, Constraint, CreateStmt, IntoClause, Node, RangeVar, TableLikeClause,
-    TypeName,
+    ColumnDef, ConstrType, Constraint, CreateStmt, IntoClause, Node, OnCommitAction, RangeVar,
+    TableLikeClause, TypeName,
 };
 
 use super::access::table_mut;
 use super::constraint::{self, Contents};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{index, sequence, stored};
+use super::{Arguments, index, sequence, stored};
 use crate::catalog::{
-    Check, Collation, Column, ColumnId, Identity, Index, Oid, Privileges, Relation, RelationKind,
-    Table,
+    Check, Collation, Column, ColumnId, Identity, Index, Oid, OnCommit, Privileges, Relation,
+    RelationKind, Table,
 };
 use crate::{Context, EngineResult, Outcome, Plan, Rows, TableWriter, compile, execute};
 
@@ -41,16 +41,25 @@ async fn new_table(
     target: &RangeVar,
     if_not_exists: bool,
     storage: &[Node],
+    on_commit: OnCommitAction,
 ) -> Result<Option<Relation>> {
-    refuse(target.relpersistence == "t", "a temporary table")?;
     refuse(target.relpersistence == "u", "an unlogged table")?;
     let name = Name::of(target)?;
-    let schema = cx.creation_schema(name.schema)?;
+    let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
+    let on_commit = match on_commit {
+        OnCommitAction::OncommitNoop => OnCommit::Preserve,
+        _ if !cx.catalog.is_temporary(schema) => {
+            bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables")
+        }
+        OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
+        OnCommitAction::OncommitDrop => OnCommit::Drop,
+        _ => OnCommit::Preserve,
+    };
     if cx.or_skip(if_not_exists, cx.require_free(schema, name.name))?.is_none() {
         return Ok(None);
     }
     let options = storage_options(storage)?;
-    let table = Table { options, ..Table::new(cx.txn.create_tree().await.sql()?) };
+    let table = Table { options, on_commit, ..Table::new(cx.txn.create_tree().await.sql()?) };
     new_relation(cx, schema, name.name, Vec::new(), RelationKind::Table(table)).map(Some)
 }
 
@@ -80,13 +89,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
     refuse_placement(&statement.tablespacename, &statement.access_method)?;
     let target = required(&statement.relation)?;
     let Some(mut table) =
-        new_table(cx, target, statement.if_not_exists, &statement.options).await?
+        new_table(cx, target, statement.if_not_exists, &statement.options, statement.oncommit())
+            .await?
     else {
         return Ok(());
     };
-    if statement.oncommit() != pg_query::protobuf::OnCommitAction::OncommitNoop {
-        bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
-    }
 
     // All columns come first, since a constraint or a generated column may name a later one.
     let mut definitions = Vec::new();
@@ -300,6 +307,7 @@ fn copy_columns(
         let copy = Column {
             generated,
             missing: None,
+            statistics: -1,
             identity: None,
             default: column.default.clone().filter(|_| keeps_default),
             comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),
@@ -373,31 +381,40 @@ pub(super) async fn create_as(
     cx: &mut Context,
     into: &IntoClause,
     query: &NodeEnum,
+    arguments: Arguments<'_>,
     if_not_exists: bool,
 ) -> Result<Option<u64>> {
     refuse_placement(&into.table_space_name, &into.access_method)?;
     refuse(!matches!(query, NodeEnum::SelectStmt(_)), "CREATE TABLE AS EXECUTE")?;
     let target = required(&into.rel)?;
-    let Some(mut table) = new_table(cx, target, if_not_exists, &into.options).await? else {
+    let Some(mut table) =
+        new_table(cx, target, if_not_exists, &into.options, into.on_commit()).await?
+    else {
         return Ok(None);
     };
     // Saving the oids first keeps the catalog still from the query's planning to its end.
     cx.save(crate::catalog::Database::clone(cx.catalog.database())).await?;
-    let plan = Arc::new(compile(cx, query, &[], None)?);
-    refuse(!plan.param_types.is_empty(), "a parameter in CREATE TABLE AS")?;
+    let plan = Arc::new(compile(cx, query, arguments.types, arguments.variables)?);
+    refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
     table.columns.iter().try_for_each(|column| check_storable(&column.name, &column.ty))?;
-    let count = if into.skip_data { None } else { Some(fill(cx, &table, &plan).await?) };
+    let count =
+        if into.skip_data { None } else { Some(fill(cx, &table, &plan, arguments.values).await?) };
     cx.require_free(table.schema, &table.name)?;
     cx.save(table).await?;
     Ok(count)
 }
 
-async fn fill(cx: &mut Context, table: &Relation, plan: &Arc<Plan>) -> Result<u64> {
+async fn fill(
+    cx: &mut Context,
+    table: &Relation,
+    plan: &Arc<Plan>,
+    params: &[Value],
+) -> Result<u64> {
     let columns: Vec<ColumnId> = (0..table.columns.len()).collect();
     let mut writer = TableWriter::for_rewrite(cx, table, &columns).await?;
     let mut rows = Rows::default();
-    let mut portal = match execute(cx, plan, &[], &mut rows, usize::MAX).await? {
+    let mut portal = match execute(cx, plan, params, &mut rows, usize::MAX).await? {
         Outcome::Done(_) => None,
         Outcome::More(portal) => Some(portal),
         Outcome::Stale => return Err(error!(INTERNAL_ERROR, "the catalog changed under its lock")),

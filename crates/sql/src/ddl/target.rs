@@ -21,6 +21,16 @@ pub(super) fn keywords(kind: ObjectType) -> String {
 }
 
 pub(super) fn find(cx: &Context, kind: ObjectType, object: &Node) -> Result<Item> {
+    find_or_miss(cx, kind, object, false)
+}
+
+/// `is_lenient` under `IF EXISTS`.
+pub(super) fn find_or_miss(
+    cx: &Context,
+    kind: ObjectType,
+    object: &Node,
+    is_lenient: bool,
+) -> Result<Item> {
     use pg_query::protobuf::ObjectType::*;
     let parts = parts(object);
     match kind {
@@ -41,6 +51,13 @@ pub(super) fn find(cx: &Context, kind: ObjectType, object: &Node) -> Result<Item
         ObjectDatabase if parts.concat() == cx.catalog.database().name => Ok(Item::Database),
         ObjectDatabase => {
             bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", parts.concat())
+        }
+        // None of these can be created.
+        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectMatview
+        | ObjectPolicy | ObjectPublication | ObjectRule | ObjectStatisticExt
+            if is_lenient =>
+        {
+            bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
         }
         _ => Err(SqlError::unsupported(format_args!("an object of kind {}", keywords(kind)))),
     }

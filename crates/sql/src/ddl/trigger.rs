@@ -9,16 +9,19 @@ use super::access::{column_of, refuse_system_relation, table_mut, table_of};
 use super::stored;
 use super::syntax::{Name, refuse, required, strings};
 use crate::catalog::mentions::{self, Kind};
-use crate::catalog::{Privileges, Relation, StoredSql, Trigger};
+use crate::catalog::{Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
 use crate::parse::Mode;
 use crate::{Context, Scalar, Variable, Variables};
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Result<()> {
     let has = |bits: i32, kind: TriggerType| bits & kind as i32 != 0;
-    refuse(statement.isconstraint, "a constraint trigger")?;
+    refuse(statement.constrrel.is_some(), "FROM in a constraint trigger")?;
+    refuse(statement.isconstraint && statement.replace, "CREATE OR REPLACE CONSTRAINT TRIGGER")?;
     refuse(!statement.transition_rels.is_empty(), "REFERENCING")?;
     refuse(has(statement.timing, TriggerType::Instead), "an INSTEAD OF trigger")?;
-    refuse(has(statement.events, TriggerType::Truncate), "a TRUNCATE trigger")?;
+    let on_truncate = has(statement.events, TriggerType::Truncate);
+    refuse(on_truncate && statement.row, "TRUNCATE FOR EACH ROW")?;
+    refuse(on_truncate && statement.when_clause.is_some(), "WHEN in a TRUNCATE trigger")?;
     let mut table = Relation::clone(&*cx.find_relation(Name::of(required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
     refuse(table.view().is_some(), "a trigger on a view")?;
@@ -37,8 +40,16 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
     }
     let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
+    let oid = cx.catalog.allocate(2)?;
+    let (deferrable, initially_deferred) = (statement.deferrable, statement.initdeferred);
     let mut trigger = Trigger {
-        oid: cx.catalog.allocate(1)?,
+        oid,
+        constraint: statement.isconstraint.then_some(TriggerConstraint {
+            oid: oid + 1,
+            deferrable,
+            initially_deferred,
+        }),
+        on_truncate,
         name: statement.trigname.clone(),
         function: function.oid,
         arguments: strings(&statement.args).into_iter().map(str::to_owned).collect(),
@@ -60,7 +71,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let triggers = &mut table_mut(&mut table)?.triggers;
     match triggers.binary_search_by(|other| other.name.cmp(&trigger.name)) {
         Err(at) => triggers.insert(at, trigger),
-        Ok(at) if statement.replace => {
+        Ok(at) if statement.replace && triggers[at].constraint.is_none() => {
             let Trigger { oid, comment, .. } = triggers[at].clone();
             triggers[at] = Trigger { oid, comment, ..trigger };
         }

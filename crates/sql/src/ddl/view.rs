@@ -12,17 +12,18 @@ use super::table::{columns_of_query, new_relation};
 use crate::Context;
 use crate::bind::References;
 use crate::catalog::mentions::{self, Kind, Mention};
-use crate::catalog::{Catalog, Column, Namer, Oid, Relation, RelationKind, View, ViewSource};
+use crate::catalog::{
+    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
+};
 use crate::parse::{Mode, parse};
 use crate::statement::compile_view;
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
     let target = required(&statement.view)?;
-    refuse(target.relpersistence != "p", "a temporary view")?;
+    refuse(target.relpersistence == "u", "an unlogged view")?;
     refuse(!statement.options.is_empty(), "a view with options")?;
     refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
     let name = Name::of(target)?;
-    let schema = cx.creation_schema(name.schema)?;
 
     let query = required(&required(&statement.query)?.node)?;
     let NodeEnum::SelectStmt(select) = query else {
@@ -40,6 +41,9 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     let sql = stored::fix_literals(sql, &plan.literals)?;
     let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
+    let is_temporary = |source: &ViewSource| source.schema.starts_with(TEMPORARY_PREFIX);
+    let temporary = target.relpersistence == "t" || sources.iter().any(is_temporary);
+    let schema = cx.relation_schema(name.schema, temporary).await?;
     let kind = RelationKind::View(View { original: query.sql.clone(), query, sources });
 
     match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {

@@ -4,6 +4,7 @@
 //! version. If that differs, the statement's condition is tested again, as in PostgreSQL's READ
 //! COMMITTED; at the other levels the engine has refused the lock by then.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use ledgerline_engine::{Isolation, Wait};
@@ -13,7 +14,7 @@ use rustc_hash::FxHashSet;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
-use crate::plan::{Change, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
+use crate::plan::{Change, Found, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
 use crate::table::{Conflict, Target, Writing, changed_by_trigger, lock_newest};
 use crate::{EngineResult, Rows, engine_error};
 
@@ -23,7 +24,7 @@ pub struct Scratch {
     pub writing: Writing,
     /// The row as it is, followed by the columns of `FROM`, `USING` or `excluded`.
     pub old: Vec<Value>,
-    new: Vec<Value>,
+    pub(super) new: Vec<Value>,
     pub rows: Rows,
 }
 
@@ -59,9 +60,9 @@ impl Scratch {
 }
 
 /// One run of a [`WritePlan`].
-struct Writer<'a> {
-    plan: &'a WritePlan,
-    scratch: &'a mut Scratch,
+pub(super) struct Writer<'a> {
+    pub plan: &'a WritePlan,
+    pub scratch: &'a mut Scratch,
     returned: Option<&'a mut Spool>,
     count: u64,
 }
@@ -76,7 +77,7 @@ impl WritePlan {
         returned: Option<&mut Spool>,
     ) -> Result<u64> {
         if self.has_statement_triggers() {
-            for target in [&self.target].into_iter().chain(self.upsert()) {
+            for target in [&self.target].into_iter().chain(self.other_targets()) {
                 Box::pin(target.fire_for_statement(run, true)).await?;
             }
         }
@@ -94,10 +95,9 @@ impl WritePlan {
             },
             WriteAction::Change(change) => match &change.victims {
                 Victims::One(key) => writer.change_one(run, change, key).await?,
-                Victims::Found { source, tested } => {
-                    Box::pin(writer.change_all(run, change, source, tested)).await?;
-                }
+                Victims::Found(found) => Box::pin(writer.change_all(run, change, found)).await?,
             },
+            WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
         }
         Ok(writer.count)
     }
@@ -109,17 +109,12 @@ impl WritePlan {
         if scratch.writing.is_settled() && !self.has_statement_triggers() {
             return Ok(());
         }
-        Box::pin(self.target.finish(run, &mut scratch.writing, self.upsert())).await
-    }
-
-    fn upsert(&self) -> Option<&Target> {
-        let WriteAction::Insert(insert) = &self.action else { return None };
-        insert.update.as_ref().map(|update| &update.target)
+        Box::pin(self.target.finish(run, &mut scratch.writing, self.other_targets())).await
     }
 
     fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| !target.per_statement.is_empty();
-        has(&self.target) || self.upsert().is_some_and(has)
+        has(&self.target) || self.other_targets().iter().any(has)
     }
 }
 
@@ -257,13 +252,11 @@ impl Writer<'_> {
         self.change(run, change).await
     }
 
-    /// Each row of `source` is a row's key, its `tested` columns, and the other tables' columns.
     async fn change_all(
         &mut self,
         run: &mut Run<'_>,
         change: &Change,
-        source: &Node,
-        tested: &[usize],
+        Found { source, tested }: &Found,
     ) -> Result<()> {
         let target = &self.plan.target;
         let (layout, mut source) = (&target.layout, Reader::open(source));
@@ -309,6 +302,10 @@ impl Writer<'_> {
         if let Some(assignments) = &change.assignments {
             return self.update(run, target, assignments).await;
         }
+        self.delete(run, target).await
+    }
+
+    pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
         let Scratch { writing, old, .. } = self.scratch;
         if target.delete(run, writing, &old[..target.layout.width]).await? {
             self.wrote(run, false).await?;
@@ -316,7 +313,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    async fn update(
+    pub(super) async fn update(
         &mut self,
         run: &mut Run<'_>,
         target: &Target,
@@ -342,12 +339,18 @@ impl Writer<'_> {
 
     /// Counts a row, which is in `new` if it was `inserted` and otherwise in `old`.
     #[inline]
-    async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
+    pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
         if let Some(exprs) = &self.plan.returning {
             let Scratch { old, new, rows, .. } = self.scratch;
             rows.clear();
-            run.project(exprs, if inserted { new } else { old }, rows).await?;
+            let mut row = Cow::Borrowed(if inserted { &new[..] } else { &old[..] });
+            if self.plan.returns_xmax {
+                let locker =
+                    if inserted { 0 } else { (run.cx.transaction_id().await? as u32).max(1) };
+                row = [&row[..self.plan.target.layout.width], &[locker.into()]].concat().into();
+            }
+            run.project(exprs, &row, rows).await?;
             self.returned.as_mut().map_or(Ok(()), |returned| returned.push(rows.last()))?;
         }
         Ok(())

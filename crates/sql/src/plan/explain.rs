@@ -1,9 +1,9 @@
-//! A plan, as text.
+//! A plan, as an outline of its steps.
 
 use ledgerline_engine::Direction;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::key::Order;
-use ledgerline_value::{Comparison, Value, wire};
+use ledgerline_value::{Value, wire};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -24,23 +24,25 @@ pub struct Explain<'p> {
     pub cx: &'p Context,
     /// By [`ColId`].
     pub names: Vec<String>,
-    pub costs: bool,
-    pub timing: bool,
+
     pub actuals: Option<&'p FxHashMap<usize, Actual>>,
-    pub lines: Vec<String>,
+    pub steps: Vec<Step>,
     /// Those that the lines of the current node have mentioned.
     pub subplans: Vec<&'p Subplan>,
 }
 
-fn symbol(comparison: Comparison) -> &'static str {
-    match comparison {
-        Comparison::Eq => "=",
-        Comparison::Ne => "<>",
-        Comparison::Lt => "<",
-        Comparison::Le => "<=",
-        Comparison::Gt => ">",
-        Comparison::Ge => ">=",
-    }
+/// One operator. Those that it reads follow it, one deeper.
+#[derive(Default)]
+pub struct Step {
+    pub depth: usize,
+    pub title: String,
+    /// Set on the top step of a subquery.
+    pub subplan: Option<usize>,
+    /// The cost, the rows and their width.
+    pub estimate: Option<(f64, f64, usize)>,
+    /// With no loops if it was never run.
+    pub actual: Option<Actual>,
+    pub details: Vec<(&'static str, String)>,
 }
 
 impl<'p> Explain<'p> {
@@ -52,20 +54,18 @@ impl<'p> Explain<'p> {
     }
 
     fn heading(&mut self, depth: usize, text: &str) {
-        let arrow =
-            if depth == 0 { String::new() } else { format!("{:1$}->  ", "", depth * 6 - 4) };
-        self.lines.push(format!("{arrow}{text}"));
+        self.steps.push(Step { depth, title: text.into(), ..Step::default() });
     }
 
-    fn detail(&mut self, depth: usize, label: &str, parts: Vec<String>, separator: &str) {
-        if !parts.is_empty() {
-            self.lines.push(format!("{:1$}{label}: {2}", "", depth * 6 + 2, parts.join(separator)));
+    fn detail(&mut self, label: &'static str, parts: Vec<String>, separator: &str) {
+        if let Some(step) = self.steps.last_mut().filter(|_| !parts.is_empty()) {
+            step.details.push((label, parts.join(separator)));
         }
     }
 
-    fn condition(&mut self, depth: usize, label: &str, expr: Option<&'p Expr>, row: &[String]) {
+    fn condition(&mut self, label: &'static str, expr: Option<&'p Expr>, row: &[String]) {
         let parts = expr.iter().map(|expr| self.show(expr, row)).collect();
-        self.detail(depth, label, parts, "");
+        self.detail(label, parts, "");
     }
 
     fn write(&mut self, plan: &'p WritePlan) {
@@ -76,22 +76,23 @@ impl<'p> Explain<'p> {
             WriteAction::Insert(insert) => {
                 if !insert.arbiters.is_empty() {
                     let action = if insert.update.is_some() { "UPDATE" } else { "NOTHING" };
-                    self.detail(0, "Conflict Resolution", vec![action.into()], "");
+                    self.detail("Conflict Resolution", vec![action.into()], "");
                 }
                 match &insert.source {
                     Some(source) => self.node(source, 1),
                     None => self.heading(1, "Values"),
                 }
             }
+            WriteAction::Merge(merge) => self.node(&merge.source.source, 1),
             WriteAction::Change(change) => match &change.victims {
-                Victims::Found { source, .. } => self.node(source, 1),
+                Victims::Found(found) => self.node(&found.source, 1),
                 Victims::One(range) => {
                     let index = relation.indexes().next().map_or("", |index| &index.name);
                     self.heading(1, &format!("Index Scan using {index} on {}", relation.name));
                     let keys: Vec<_> =
                         plan.target.layout.key.iter().map(|&id| row[id].clone()).collect();
-                    self.range(1, range, &keys);
-                    self.condition(1, "Filter", change.recheck.as_ref(), &row);
+                    self.range(range, &keys);
+                    self.condition("Filter", change.recheck.as_ref(), &row);
                 }
             },
         }
@@ -111,38 +112,24 @@ impl<'p> Explain<'p> {
         {
             return self.node(input, depth);
         }
-        let mut text = title(node);
-        if self.costs {
-            text += &format!(
-                "  (cost=0.00..{:.2} rows={:.0} width={})",
-                node.cost,
-                node.rows,
-                node.layout.len() * 8
-            );
-        }
-        match self.actuals.map(|actuals| actuals.get(&node.address())) {
-            Some(Some(Actual { loops, rows, time })) => {
-                let each = time.as_secs_f64() * 1e3 / *loops as f64;
-                let time =
-                    if self.timing { format!("time=0.000..{each:.3} ") } else { String::new() };
-                text += &format!(" (actual {time}rows={} loops={loops})", rows / loops);
-            }
-            Some(None) => text += " (never executed)",
-            None => {}
-        }
-        self.heading(depth, &text);
-        self.details(node, depth);
+        let actual =
+            |all: &FxHashMap<usize, Actual>| all.get(&node.address()).copied().unwrap_or_default();
+        let (estimate, actual) =
+            (Some((node.cost, node.rows, node.layout.len() * 8)), self.actuals.map(actual));
+        self.steps.push(Step { depth, title: title(node), estimate, actual, ..Step::default() });
+        self.details(node);
         let subplans = std::mem::take(&mut self.subplans);
         with_stack(|| {
             node.inputs().into_iter().for_each(|input| self.node(input, depth + 1));
             for subplan in subplans {
-                self.lines.push(format!("{:1$}SubPlan {2}", "", depth * 6 + 2, subplan.id));
+                let top = self.steps.len();
                 self.node(&subplan.node, depth + 1);
+                self.steps[top].subplan = Some(subplan.id);
             }
         });
     }
 
-    fn details(&mut self, node: &'p Node, depth: usize) {
+    fn details(&mut self, node: &'p Node) {
         let row = self.row(node.inputs().first().unwrap_or(&node));
         let ordered = |&(at, order): &(usize, Order)| {
             format!("{}{}", row[at], if order.descending { " DESC" } else { "" })
@@ -156,45 +143,40 @@ impl<'p> Explain<'p> {
                     .find(|index| Some(&index.name) == scan.index.as_ref());
                 let keys = index.iter().flat_map(|index| &index.keys);
                 let keys: Vec<_> = keys.map(|(key, _)| self.show(key, &[])).collect();
-                self.range(depth, &scan.range, &keys);
+                self.range(&scan.range, &keys);
                 for (id, expr) in &scan.invariants {
                     let text = self.show(expr, &[]);
                     self.names.resize(self.names.len().max(id.0 + 1), "?column?".into());
                     self.names[id.0] = text;
                 }
-                self.condition(depth, "Filter", scan.filter.as_ref(), &row);
+                self.condition("Filter", scan.filter.as_ref(), &row);
             }
-            Op::Filter(_, condition) => self.condition(depth, "Filter", Some(condition), &row),
+            Op::Filter(_, condition) => self.condition("Filter", Some(condition), &row),
             Op::Project(_, exprs) => {
                 let parts = self.show_all(exprs, &row);
-                self.detail(depth, "Output", parts, ", ");
+                self.detail("Output", parts, ", ");
             }
             Op::Values(rows) => rows.iter().for_each(|row| drop(self.show_all(row, &[]))),
             Op::Sort { keys, .. } => {
-                self.detail(depth, "Sort Key", keys.iter().map(ordered).collect(), ", ")
+                self.detail("Sort Key", keys.iter().map(ordered).collect(), ", ")
             }
             Op::Aggregate(plan) => {
                 let keys = self.row(node)[..plan.keys].to_vec();
-                self.detail(depth, "Group Key", keys, ", ");
+                self.detail("Group Key", keys, ", ");
             }
             Op::Join(join) => {
                 let Some(bulk) = &join.bulk else { return };
                 let right = self.row(&bulk.right);
                 let keys = bulk.left_keys.iter().zip(&bulk.right_keys);
                 let keys = keys.map(|(&a, &b)| format!("({} = {})", row[a], right[b])).collect();
-                self.detail(depth, "Join Cond", keys, " AND ");
-                self.condition(
-                    depth,
-                    "Join Filter",
-                    bulk.residual.as_ref(),
-                    &[row, right].concat(),
-                );
+                self.detail("Join Cond", keys, " AND ");
+                self.condition("Join Filter", bulk.residual.as_ref(), &[row, right].concat());
             }
             _ => {}
         }
     }
 
-    fn range(&mut self, depth: usize, range: &'p KeyRange, keys: &[String]) {
+    fn range(&mut self, range: &'p KeyRange, keys: &[String]) {
         let mut parts = Vec::new();
         for (term, key) in range.equal.iter().zip(keys) {
             parts.push(match term {
@@ -212,7 +194,7 @@ impl<'p> Explain<'p> {
                 if bound.inclusive { "=" } else { "" }
             ));
         }
-        self.detail(depth, "Index Cond", parts, " AND ");
+        self.detail("Index Cond", parts, " AND ");
     }
 
     fn show_all(&mut self, exprs: &'p [Expr], row: &[String]) -> Vec<String> {
@@ -237,10 +219,10 @@ impl<'p> Explain<'p> {
             Kind::Is(None) | Kind::AllFieldsNull(true) => format!("({} IS NULL)", args[0]),
             Kind::AllFieldsNull(false) => format!("({} IS NOT NULL)", args[0]),
             Kind::Is(Some(truth)) => format!("({} IS {truth})", args[0]),
-            Kind::Compare(comparison) => infix(symbol(*comparison)),
+            Kind::Compare(comparison) => infix(comparison.symbol()),
             Kind::CompareRows(comparison) => {
                 let (left, right) = args.split_at(args.len() / 2);
-                format!("(({}) {} ({}))", left.join(", "), symbol(*comparison), right.join(", "))
+                format!("(({}) {} ({}))", left.join(", "), comparison.symbol(), right.join(", "))
             }
             Kind::Among(items) => format!("({} IN {} values)", args[0], items.len()),
             Kind::Distinct(_) => infix("IS DISTINCT FROM"),

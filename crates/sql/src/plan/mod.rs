@@ -18,12 +18,12 @@ mod write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-pub use explain::{Explain, Subject};
+pub use explain::{Explain, Step, Subject};
 use ledgerline_value::{Result, Value};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
 use rustc_hash::FxHashMap;
-pub use write::{Change, Company, Insert, Victims, WriteAction, WritePlan};
+pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
 use crate::Context;
 use crate::catalog::Relation;

@@ -1,4 +1,4 @@
-//! Planning `INSERT`, `UPDATE` and `DELETE`.
+//! Planning `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
 use ledgerline_engine::TreeId;
 use ledgerline_value::Result;
@@ -6,7 +6,9 @@ use ledgerline_value::Result;
 use super::{KeyRange, KeyTerm, Need, Node, Planner, passed_on};
 use crate::catalog::ColumnId;
 use crate::expr::{ColId, ColumnSet, Expr};
-use crate::logical::{Action, Assignments, ConflictUpdate, Logical, Table, Write};
+use crate::logical::{
+    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, Write,
+};
 use crate::table::Target;
 
 /// Except in [`Insert::rows`], expressions are over the table's row, followed by the other tables'
@@ -15,6 +17,8 @@ pub struct WritePlan {
     pub target: Target,
     pub action: WriteAction,
     pub returning: Option<Vec<Expr>>,
+    /// Whether `returning` reads `xmax`, which then follows the table's columns.
+    pub returns_xmax: bool,
     /// Whether a function, a trigger or another part of the statement may write the same rows.
     pub meets_own_writes: bool,
     /// Whether only a function or a trigger may, which is an error.
@@ -32,7 +36,20 @@ impl WritePlan {
     pub fn reads_in_bulk(&self) -> bool {
         match &self.action {
             WriteAction::Insert(insert) => insert.source.is_some(),
-            WriteAction::Change(change) => matches!(change.victims, Victims::Found { .. }),
+            WriteAction::Change(change) => matches!(change.victims, Victims::Found(_)),
+            WriteAction::Merge(_) => true,
+        }
+    }
+
+    /// The targets of the other kinds of write that it may make.
+    #[inline]
+    pub fn other_targets(&self) -> &[Target] {
+        match &self.action {
+            WriteAction::Insert(insert) => {
+                insert.update.as_ref().map_or(&[], |update| std::slice::from_ref(&update.target))
+            }
+            WriteAction::Change(_) => &[],
+            WriteAction::Merge(merge) => &merge.targets,
         }
     }
 }
@@ -40,6 +57,7 @@ impl WritePlan {
 pub enum WriteAction {
     Insert(Box<Insert>),
     Change(Box<Change>),
+    Merge(Box<Merge<Found>>),
 }
 
 pub struct Insert {
@@ -63,11 +81,14 @@ pub struct Change {
 pub enum Victims {
     /// The whole primary key. [`Change::recheck`] is then the rest of the condition.
     One(KeyRange),
-    Found {
-        source: Node,
-        /// The table's columns that the condition reads.
-        tested: Vec<ColumnId>,
-    },
+    Found(Found),
+}
+
+/// Each row of `source` is a row's key, its `tested` columns, and the other tables' columns.
+pub struct Found {
+    pub source: Node,
+    /// The table's columns that the conditions read.
+    pub tested: Vec<ColumnId>,
 }
 
 /// What else a statement has beside a write.
@@ -81,7 +102,7 @@ pub struct Company {
 
 impl Planner<'_> {
     pub fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
-        let Write { table, target, action, returning } = write;
+        let Write { table, target, action, returning, xmax } = write;
         let mut layout = table.columns.clone();
         let mut meets_own_writes =
             company.other_writes || company.routines || !target.before_row.is_empty();
@@ -121,7 +142,13 @@ impl Planner<'_> {
                     None => {
                         let values = assignments.iter().flatten().map(|(_, value)| value);
                         let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
-                        self.find_victims(&table, &source, &recheck, &later, &mut layout)?
+                        Victims::Found(self.find_victims(
+                            &table,
+                            &source,
+                            &recheck,
+                            &later,
+                            &mut layout,
+                        )?)
                     }
                 };
                 if let Some(assignments) = &mut assignments {
@@ -130,15 +157,43 @@ impl Planner<'_> {
                 let recheck = self.lower_condition(&recheck, &layout)?;
                 WriteAction::Change(Box::new(Change { victims, recheck, assignments }))
             }
+            Action::Merge(merge) => {
+                meets_own_writes |= merge.targets.iter().any(|it| !it.before_row.is_empty());
+                WriteAction::Merge(Box::new(self.plan_merge(&table, *merge, &mut layout)?))
+            }
         };
+        layout.extend(xmax);
         let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
         Ok(WritePlan {
             target,
             action,
             returning,
+            returns_xmax: xmax.is_some(),
             meets_own_writes,
             calls_out: meets_own_writes && !company.other_writes,
         })
+    }
+
+    fn plan_merge(
+        &mut self,
+        table: &Table,
+        merge: Merge<Logical>,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Merge<Found>> {
+        let Merge { source, on, mut clauses, targets } = merge;
+        let conditions: Vec<_> =
+            on.iter().chain(clauses.iter().flat_map(|it| &it.condition)).cloned().collect();
+        let later = ColumnSet::read_by(clauses.iter().flat_map(MergeClause::exprs));
+        let source = self.find_victims(table, &source, &conditions, &later, layout)?;
+        for MergeClause { condition, step, .. } in &mut clauses {
+            *condition = self.lower_condition(condition.as_slice(), layout)?;
+            match step {
+                MergeStep::Insert(row) => *row = self.lower_all(row, layout)?,
+                MergeStep::Update(assignments) => self.lower_assignments(assignments, layout)?,
+                MergeStep::Delete | MergeStep::Nothing => {}
+            }
+        }
+        Ok(Merge { source, on: self.lower_all(&on, layout)?, clauses, targets })
     }
 
     fn lower_assignments(&mut self, assignments: &mut Assignments, layout: &[ColId]) -> Result<()> {
@@ -169,7 +224,7 @@ impl Planner<'_> {
         condition: &[Expr],
         later: &ColumnSet,
         layout: &mut Vec<ColId>,
-    ) -> Result<Victims> {
+    ) -> Result<Found> {
         let read = ColumnSet::read_by(condition);
         let tested: Vec<_> = (0..layout.len()).filter(|&at| read.contains(layout[at])).collect();
         let others = read.union(later).without(&layout.iter().copied().collect());
@@ -181,6 +236,6 @@ impl Planner<'_> {
         layout.extend(others.iter());
         let node = self.plan(source, Need::columns(columns.iter().copied().collect()))?;
         let source = self.project(node, columns.into_iter().map(passed_on).collect())?;
-        Ok(Victims::Found { source, tested })
+        Ok(Found { source, tested })
     }
 }

@@ -179,7 +179,7 @@ impl Fragment {
         if let Some(known) = self.others.lock().iter().find(|variant| variant.fits(cx, frame)) {
             return Ok(VariantRef::Other(known.clone()));
         }
-        let view = View { names, visible: self.visible, frame, shapes: Mutex::default() };
+        let view = self.view(names, frame);
         let form = self.compile(cx, &view)?;
         let variant =
             Box::new(Variant { scope: cx.scope(), shapes: view.shapes.into_inner(), form });
@@ -192,9 +192,12 @@ impl Fragment {
         Ok(VariantRef::Other(variant))
     }
 
+    pub fn view<'a>(&self, names: &'a Namespace, frame: &'a [Value]) -> View<'a> {
+        View { names, visible: self.visible, frame, shapes: Mutex::default() }
+    }
+
     fn compile(&self, cx: &Context, view: &View) -> Result<Form> {
-        let parameters = view.names.variables[..view.names.parameters].iter();
-        let params: Vec<_> = parameters.map(|parameter| Some(parameter.ty.clone())).collect();
+        let params = view.parameter_types();
         if self.is_expression
             && let Some(node) = lone_expression(&self.node)
             && let Some(scalar) = Scalar::compile(cx, node, &params, Some(view))?
@@ -267,11 +270,18 @@ impl Deref for VariantRef<'_> {
 }
 
 /// The variables as one fragment sees them now.
-struct View<'a> {
+pub struct View<'a> {
     names: &'a Namespace,
     visible: Option<usize>,
     frame: &'a [Value],
     shapes: Mutex<Vec<(Slot, Type)>>,
+}
+
+impl View<'_> {
+    pub fn parameter_types(&self) -> Vec<Option<Type>> {
+        let parameters = self.names.variables[..self.names.parameters].iter();
+        parameters.map(|parameter| Some(parameter.ty.clone())).collect()
+    }
 }
 
 impl Variables for View<'_> {

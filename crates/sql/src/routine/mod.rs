@@ -91,7 +91,10 @@ pub async fn fire_trigger(
     ];
     let invocation =
         Invocation { function: &function, args, table: Some(table), set: None, may_commit: false };
-    let Value::Record(returned) = invoke(cx, invocation).await? else { return Ok(None) };
+    cx.exec.trigger_depth += 1;
+    let returned = invoke(cx, invocation).await;
+    cx.exec.trigger_depth -= 1;
+    let Value::Record(returned) = returned? else { return Ok(None) };
     let mut row = vec![Value::Null; table.columns.len()];
     for ((id, column), value) in table.live_columns().zip(&returned.values) {
         row[id] = ledgerline_value::apply_typmod(value.clone(), &column.ty, column.typmod, false)?;

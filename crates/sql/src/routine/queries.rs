@@ -11,6 +11,7 @@ use super::fragment::{Form, Fragment};
 use super::interpreter::Frame;
 use super::program::{Into, Query, Target};
 use crate::catalog::Language;
+use crate::ddl::Arguments;
 use crate::parse::parse;
 use crate::session::{check_held_bytes, run_utility};
 use crate::{Command, Context, Plan, ResultColumn, compile};
@@ -44,21 +45,17 @@ impl Frame<'_> {
                     self.stream.close();
                     return Box::pin(call.run(cx, &self.values, false)).await.map(drop);
                 }
-                Form::Utility => return self.utility(cx, &fragment.node).await,
+                Form::Utility => {
+                    self.stream.close();
+                    let view = fragment.view(&self.routine.program.namespace, &self.values);
+                    let types = &view.parameter_types();
+                    let arguments =
+                        Arguments { types, values: &self.values, variables: Some(&view) };
+                    return utility(cx, &fragment.node, arguments).await;
+                }
                 Form::Scalar(_) => return Err(SqlError::internal("an expression lost its plan")),
             }
         }
-    }
-
-    async fn utility(&mut self, cx: &mut Context, node: &NodeEnum) -> Result<()> {
-        self.stream.close();
-        if cx.exec.pinned.is_some() {
-            bail!(
-                FEATURE_NOT_SUPPORTED,
-                "this statement is not allowed in a non-volatile function"
-            );
-        }
-        run_utility(cx, node, false).await.map(drop)
     }
 
     async fn open_dynamic(
@@ -103,7 +100,15 @@ impl Frame<'_> {
                         break;
                     }
                 },
-                node => self.utility(cx, node).await?,
+                node => {
+                    self.stream.close();
+                    utility(
+                        cx,
+                        node,
+                        Arguments { types: &types, values: &params, variables: None },
+                    )
+                    .await?;
+                }
             }
         }
         Ok(())
@@ -314,4 +319,11 @@ impl Frame<'_> {
             }
         }
     }
+}
+
+async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<()> {
+    if cx.exec.pinned.is_some() {
+        bail!(FEATURE_NOT_SUPPORTED, "this statement is not allowed in a non-volatile function");
+    }
+    run_utility(cx, node, arguments, false).await.map(drop)
 }

@@ -10,7 +10,7 @@ use ledgerline_engine::{Client, Engine};
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 use parking_lot::Mutex;
 
-use crate::catalog::{CatalogCache, Oid};
+use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
 
 /// What all the sessions of one database node share.
 pub struct Node {
@@ -159,6 +159,11 @@ impl Backend {
     /// session's own task may ask.
     pub fn is_committing(&self) -> bool {
         self.committing.load(Ordering::Relaxed)
+    }
+
+    /// No other session's has this name, on any node at any time.
+    pub(crate) fn temporary_schema(&self) -> String {
+        format!("{TEMPORARY_PREFIX}{}{:010}", self.started, self.pid)
     }
 
     pub fn is_terminated(&self) -> bool {

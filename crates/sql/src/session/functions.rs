@@ -28,6 +28,9 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "pg_is_in_recovery" [()] -> Bool = cx.is_standby();
         Volatile "pg_cancel_backend" [(Int4)] -> Bool = signal(cx, &args[0], Interrupt::Cancel)?;
         Volatile "pg_terminate_backend" [(Int4)] -> Bool = signal(cx, &args[0], Interrupt::Terminate)?;
+        Stable "pg_trigger_depth" [()] -> Int4 = cx.exec.trigger_depth;
+        Stable "txid_current" [()] -> Int8 = cx.transaction_id().await?;
+        Volatile "pg_sleep_for" [(Interval)] -> Void = sleep_for(cx, &args[0]).await?;
         Volatile "pg_sleep" [(Float8)] -> Void = sleep(cx, &args[0]).await?;
 
         Volatile "pg_advisory_lock" [(Int8) (Int4, Int4)] -> Void = lock(cx, args, Session, Exclusive).await?;
@@ -98,6 +101,11 @@ async fn sleep(cx: &mut Context, seconds: &Value) -> Result<Value> {
     let seconds = seconds.as_float().filter(|seconds| *seconds > 0.0).unwrap_or(0.0);
     let nap = tokio::time::sleep(Duration::from_secs_f64(seconds.min(MAX_SLEEP_SECONDS)));
     cx.session.backend.interruptible(nap).await.map(|()| Value::VOID)
+}
+
+async fn sleep_for(cx: &mut Context, interval: &Value) -> Result<Value> {
+    let micros = if let Value::Interval(interval) = interval { interval.span() } else { 0 };
+    sleep(cx, &Value::Float8(micros as f64 / 1e6)).await
 }
 
 /// One `bigint` and two `integer`s never name the same lock.

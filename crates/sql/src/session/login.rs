@@ -72,7 +72,7 @@ impl Session {
         cx.session.login_role = role.oid;
         cx.session.backend.activity.lock().role = role.oid;
         cx.session.settings.set_roles(role.oid, None, false)?;
-        for (name, value) in &role.settings {
+        for (name, value) in catalog.database().settings.iter().chain(&role.settings) {
             if let Err(error) = cx.set_setting(name, Some(value), false).await {
                 cx.session.notice(Severity::Warning, error);
             }

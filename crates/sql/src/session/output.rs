@@ -78,6 +78,7 @@ pub(crate) fn verb(command: Command) -> &'static str {
         Command::Update => "UPDATE",
         Command::Delete => "DELETE",
         Command::Merge => "MERGE",
+        Command::Truncate => "TRUNCATE",
         Command::Explain => "EXPLAIN",
     }
 }

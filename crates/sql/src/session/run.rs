@@ -193,10 +193,17 @@ impl Session {
             NodeEnum::ClosePortalStmt(one) => {
                 self.cx.session.portals.take("cursor", &one.portalname).map(|_| "CLOSE CURSOR")?
             }
-            NodeEnum::DiscardStmt(discard) => self.discard(discard.target())?,
+            NodeEnum::DiscardStmt(discard) => {
+                if matches!(discard.target(), DiscardMode::DiscardAll | DiscardMode::DiscardTemp) {
+                    ddl::temporary::discard(&mut self.cx).await?;
+                }
+                self.discard(discard.target())?
+            }
             // Connection pools send this; with no LISTEN there is nothing to undo.
             NodeEnum::UnlistenStmt(_) => "UNLISTEN",
-            _ => return run_utility(&mut self.cx, node, may_commit).await,
+            _ => {
+                return run_utility(&mut self.cx, node, ddl::Arguments::default(), may_commit).await;
+            }
         };
         Ok(Tag::Plain(tag))
     }
@@ -301,6 +308,7 @@ impl Session {
 pub(crate) fn run_utility<'a>(
     cx: &'a mut Context,
     node: &'a NodeEnum,
+    arguments: ddl::Arguments<'a>,
     may_commit: bool,
 ) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
@@ -340,7 +348,7 @@ pub(crate) fn run_utility<'a>(
         if let Some(name) = ddl::needs_own_transaction(node).filter(|_| !may_commit) {
             bail!(ACTIVE_SQL_TRANSACTION, "{name} cannot run inside a transaction block");
         }
-        let tag = ddl::execute(cx, node).await;
+        let tag = ddl::execute(cx, node, arguments).await;
         cx.resolve_path();
         tag.map(Tag::Other)
     })

@@ -44,6 +44,8 @@ pub struct State {
     naming: u64,
     pub(super) prepared: FxHashMap<String, Prepared>,
     pub(super) portals: Portals,
+    /// Set once the session has made a temporary object.
+    pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     pub(crate) call_depth: usize,
     pub(crate) spare_buffers: Option<Buffers>,
 }
@@ -89,6 +91,7 @@ impl State {
             naming: 0,
             prepared: FxHashMap::default(),
             portals: Portals::default(),
+            temporaries: None,
             call_depth: 0,
             spare_buffers: None,
         }

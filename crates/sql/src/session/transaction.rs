@@ -8,7 +8,8 @@ use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::settings::{Mark, Modes};
 use super::{Session, Severity, Tag};
-use crate::{Context, EngineResult};
+use crate::table::DeferredMark;
+use crate::{Context, EngineResult, ddl};
 
 /// Bounds a transaction's memory, which the engine's own limit on writes does not.
 const MAX_SAVEPOINTS: usize = 100_000;
@@ -27,6 +28,7 @@ pub struct Savepoint {
     writes: engine::Savepoint,
     settings: Mark,
     modes: Modes,
+    deferred: DeferredMark,
 }
 
 pub(super) struct NamedSavepoint {
@@ -59,7 +61,10 @@ impl Context {
 
     /// Returns once the commit has its place in the order; the clearance covers the rest.
     pub(crate) async fn commit(&mut self) -> Result<()> {
-        let checked = self.check_deferred().await;
+        let mut checked = self.check_deferred().await;
+        if checked.is_ok() && self.session.temporaries.is_some() && self.txn.has_writes() {
+            checked = Box::pin(ddl::temporary::before_commit(self)).await;
+        }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
             return Err(error);
@@ -104,11 +109,17 @@ impl Context {
 
     pub(crate) fn savepoint(&mut self) -> Savepoint {
         let (settings, modes) = (self.session.settings.mark(), self.session.modes);
-        Savepoint { writes: self.txn.savepoint(), settings, modes }
+        Savepoint {
+            writes: self.txn.savepoint(),
+            settings,
+            modes,
+            deferred: self.exec.deferred.mark(),
+        }
     }
 
     pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
         self.txn.rollback_to(savepoint.writes);
+        self.exec.deferred.return_to(&savepoint.deferred);
         self.session.settings.return_to(savepoint.settings.clone());
         self.session.modes.read_only = savepoint.modes.read_only;
         self.exec.read_only = savepoint.modes.read_only;

@@ -56,6 +56,8 @@ pub enum Command {
     Delete,
     Merge,
     Explain,
+    /// Only as what fires a trigger.
+    Truncate,
 }
 
 /// Immutable, and so fit to be shared by all sessions for which it [`Plan::is_current`].
@@ -152,6 +154,16 @@ pub(crate) fn compile_hoisting(
 /// For `CREATE VIEW`: privileges are checked when a view is read, and not before.
 pub(crate) fn compile_view(cx: &Context, node: &NodeEnum) -> Result<Plan> {
     Ok(compile_with(cx, Binder::new(cx, &[], None).describing(), node)?.0)
+}
+
+/// The same for a statement in a function's body.
+pub(crate) fn compile_stored(
+    cx: &Context,
+    node: &NodeEnum,
+    params: &[Option<Type>],
+    variables: &dyn Variables,
+) -> Result<Plan> {
+    Ok(compile_with(cx, Binder::new(cx, params, Some(variables)).describing(), node)?.0)
 }
 
 /// Like [`compile`], but checks no privileges.

@@ -21,8 +21,11 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool"),
     (3466, "pg_event_trigger", "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, \
         evtenabled char, evttags _text"),
-    (3079, "pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, \
-        extrelocatable bool, extversion text, extconfig _oid, extcondition _text"),
+    (12018, "pg_policies", "schemaname name, tablename name, policyname name, permissive text, \
+        roles _name, cmd text, qual text, with_check text"),
+    (12090, "pg_prepared_xacts", "transaction xid, gid text, prepared timestamptz, owner name, \
+        database name"),
+    (12023, "pg_rules", "schemaname name, tablename name, rulename name, definition text"),
     (2328, "pg_foreign_data_wrapper", "oid oid, fdwname name, fdwowner oid, fdwhandler oid, \
         fdwvalidator oid, fdwacl _aclitem, fdwoptions _text"),
     (1417, "pg_foreign_server", "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, \

@@ -27,7 +27,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid=0, relowner oid, \
              relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
              relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
-             relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
+             relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
              relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, \
              relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, \
              relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
@@ -37,7 +37,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
         SystemRelation::new(
             1249,
             "pg_attribute",
-            "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, \
+            "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, \
              attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
              attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
              atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
@@ -109,6 +109,7 @@ fn classes(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for relation in cx.catalog.relations() {
         let (table, kind) = (relation.table(), relkind(relation));
+        let persistence = if cx.catalog.is_temporary(relation.schema) { "t" } else { "p" };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
         rows.push(row![
             relation.oid,
@@ -119,6 +120,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             if kind == "r" { HEAP } else { 0 },
             if kind == "v" { 0 } else { relation.oid },
             relation.indexes().next().is_some(),
+            persistence,
             kind,
             relation.columns.len() as i64,
             table.map_or(0, |table| table.checks.len() as i64),
@@ -140,6 +142,7 @@ fn classes(cx: &Context) -> Vec<Row> {
                 BTREE,
                 oid,
                 false,
+                persistence,
                 "i",
                 columns,
                 0,
@@ -188,6 +191,7 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
         relation,
         &*column.name,
         if column.dropped { 0 } else { column.ty.oid() },
+        column.statistics,
         column.ty.length(),
         attnum(id),
         i32::from(matches!(column.ty, Type::Array(_))),

@@ -33,7 +33,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "pg_trigger",
             "oid oid, tgrelid oid, tgparentid oid=0, tgname name, tgfoid oid, tgtype int2, \
              tgenabled char, tgisinternal bool=f, tgconstrrelid oid=0, tgconstrindid oid=0, \
-             tgconstraint oid=0, tgdeferrable bool=f, tginitdeferred bool=f, tgnargs int2, \
+             tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, \
              tgattr int2vector, tgargs bytea, tgqual pg_node_tree, tgoldtable name=null, \
              tgnewtable name=null",
             trigger_rows,
@@ -148,7 +148,16 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             expression,
         ]
     };
-    all(&cx.catalog).iter().map(describe).collect()
+    let of_triggers = triggers(&cx.catalog).filter_map(|(table, trigger)| {
+        let (it, null) = (trigger.constraint?, || Value::Null);
+        let named =
+            row![it.oid, &*trigger.name, table.schema, "t", it.deferrable, it.initially_deferred];
+        Some(
+            [named, row![true, table.oid, 0, 0, " ", " ", " ", true, null(), null(), null()]]
+                .concat(),
+        )
+    });
+    all(&cx.catalog).iter().map(describe).chain(of_triggers).collect()
 }
 
 fn trigger_rows(cx: &Context) -> Vec<Row> {
@@ -160,6 +169,7 @@ fn trigger_rows(cx: &Context) -> Vec<Row> {
             (trigger.on_insert, TriggerType::Insert),
             (trigger.on_delete, TriggerType::Delete),
             (trigger.on_update, TriggerType::Update),
+            (trigger.on_truncate, TriggerType::Truncate),
         ];
         let arguments = trigger.arguments.iter().flat_map(|argument| argument.bytes().chain([0]));
         row![
@@ -169,6 +179,9 @@ fn trigger_rows(cx: &Context) -> Vec<Row> {
             trigger.function,
             bits.iter().filter(|(set, _)| *set).map(|(_, bit)| *bit as i32).sum::<i32>(),
             if trigger.enabled { "O" } else { "D" },
+            trigger.constraint.map_or(0, |it| it.oid),
+            trigger.constraint.is_some_and(|it| it.deferrable),
+            trigger.constraint.is_some_and(|it| it.initially_deferred),
             trigger.arguments.len() as i64,
             vector(trigger.update_columns.iter().map(|id| attnum(*id))),
             Value::Bytea(arguments.collect()),

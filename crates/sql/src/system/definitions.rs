@@ -1,16 +1,16 @@
 //! `pg_get_…def`: objects written back as the SQL that would create them.
-//!
-//! Expressions are printed as their author wrote them, without the casts that PostgreSQL adds.
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
 use ledgerline_value::{Value, Volatility};
 use pg_query::NodeEnum;
-use pg_query::protobuf::CoercionForm;
+use pg_query::protobuf::{CoercionForm, Token};
 
 use super::constraints::{self, Constraint, Kind, spelling};
 use super::function::{oid, text};
 use super::inquiry::class_oid;
-use super::{Function as Builtin, builtins};
+use super::{Function as Builtin, builtins, routines};
+use crate::Context;
+use crate::bind::spell;
 use crate::catalog::{
     ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parameter, ParameterMode,
     ReferentialAction, Relation, Trigger,
@@ -23,30 +23,29 @@ pub(super) fn functions() -> Vec<Builtin> {
     }
     builtins! { |cx, args|
         Stable "pg_get_expr" [(PgNodeTree, Oid) (PgNodeTree, Oid, Bool)] -> Text =
-            expression(text(&args[0]), pretty(args));
+            expression(cx, oid(&args[1]), text(&args[0]), pretty(args));
         Stable "pg_get_viewdef" [(Oid) (Oid, Bool) (Oid, Int4) (Text) (Text, Bool)] -> Text =
             view(&cx.namer(), class_oid(cx, &args[0])?);
         Stable "pg_get_indexdef" [(Oid) (Oid, Int4, Bool)] -> Text =
             cx.catalog.index(oid(&args[0])).map(|(table, it)| match args.get(1).and_then(Value::as_int) {
-                None | Some(0) => index(&cx.namer(), table, it, pretty(args)),
-                Some(number) => index_column(&cx.namer(), table, it, number),
+                None | Some(0) => index(cx, table, it, pretty(args)), Some(number) => index_column(cx, table, it, number),
             });
         Stable "pg_get_constraintdef" [(Oid) (Oid, Bool)] -> Text =
-            constraints::all(&cx.catalog).iter().find(|it| it.oid == oid(&args[0]))
-                .map(|it| constraint(&cx.namer(), it, pretty(args)));
+            constraint_with_oid(cx, oid(&args[0]), pretty(args));
         Stable "pg_get_triggerdef" [(Oid) (Oid, Bool)] -> Text =
             constraints::triggers(&cx.catalog).find(|(_, it)| it.oid == oid(&args[0]))
                 .map(|(table, it)| trigger(&cx.namer(), table, it, pretty(args)));
         Stable "pg_get_functiondef" [(Oid)] -> Text =
             cx.catalog.function(oid(&args[0])).map(|it| function(&cx.namer(), it));
         Stable "pg_get_function_arguments" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
+            routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
         Stable "pg_get_function_identity_arguments" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).map(|it| arguments(&cx.namer(), it, false));
+            routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, false));
         Stable "pg_get_function_result" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).and_then(|it| result(&cx.namer(), it));
+            routines::find(cx, oid(&args[0])).and_then(|it| result(&cx.namer(), it));
+        Stable "pg_get_function_sqlbody" [(Oid)] -> Text =
+            cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(it));
         // No object has any of these.
-        Stable "pg_get_function_sqlbody" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_partkeydef" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef" [(Oid)] -> Text = Value::Null;
@@ -54,15 +53,31 @@ pub(super) fn functions() -> Vec<Builtin> {
     }
 }
 
+/// An expression over the row of `table`.
+pub(super) fn expression(cx: &Context, table: Oid, sql: &str, pretty: bool) -> String {
+    let spelt = cx.catalog.relation(table).and_then(|table| spell(cx, table, sql, pretty));
+    spelt.unwrap_or_else(|| as_written(sql, pretty))
+}
+
 /// Unless `pretty`, in parentheses if it has an operator, so that it can stand anywhere.
-pub(super) fn expression(sql: &str, pretty: bool) -> String {
+pub(super) fn as_written(sql: &str, pretty: bool) -> String {
     use NodeEnum::*;
     let closed = match parse_expression(sql).map(|node| node.node) {
         Ok(Some(AExpr(_) | BoolExpr(_) | NullTest(_) | BooleanTest(_) | CollateClause(_))) => false,
         Ok(Some(FuncCall(call))) => call.funcformat() != CoercionForm::CoerceSqlSyntax,
         _ => true,
     };
-    if pretty || closed { sql.to_owned() } else { format!("({sql})") }
+    // Rails knows these only in capitals.
+    let mut sql = sql.to_owned();
+    for token in pg_query::scan_tokens(&sql).unwrap_or_default() {
+        use Token::*;
+        if let CurrentDate | CurrentTimestamp | Localtime | Localtimestamp | CurrentUser
+        | SessionUser = token.token()
+        {
+            sql[token.start as usize..token.end as usize].make_ascii_uppercase();
+        }
+    }
+    if pretty || closed { sql } else { format!("({sql})") }
 }
 
 pub(super) fn view(namer: &Namer, oid: Oid) -> Option<String> {
@@ -79,10 +94,12 @@ fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
     if pretty { namer.relation(table) } else { namer.qualified(table.schema, &table.name) }
 }
 
-fn key_source(namer: &Namer, table: &Relation, key: &IndexKey, pretty: bool) -> String {
+fn key_source(cx: &Context, table: &Relation, key: &IndexKey, pretty: bool) -> String {
     let sql = match &key.source {
         KeySource::Column(id) => return column_list(table, &[*id]),
-        KeySource::Expression(stored) => stored.shown(namer),
+        KeySource::Expression(stored) => {
+            expression(cx, table.oid, &stored.shown(&cx.namer()), pretty)
+        }
     };
     match parse_expression(&sql).map(|node| node.node) {
         Ok(Some(NodeEnum::FuncCall(call)))
@@ -90,12 +107,13 @@ fn key_source(namer: &Namer, table: &Relation, key: &IndexKey, pretty: bool) -> 
         {
             sql
         }
-        _ => format!("({})", expression(&sql, pretty)),
+        Ok(Some(NodeEnum::CoalesceExpr(_) | NodeEnum::MinMaxExpr(_))) => sql,
+        _ => format!("({sql})"),
     }
 }
 
-fn index_column(namer: &Namer, table: &Relation, index: &Index, number: i64) -> String {
-    let keys = index.keys.iter().map(|key| key_source(namer, table, key, true));
+fn index_column(cx: &Context, table: &Relation, index: &Index, number: i64) -> String {
+    let keys = index.keys.iter().map(|key| key_source(cx, table, key, true));
     let mut all = keys.chain(index.include.iter().map(|id| column_list(table, &[*id])));
     usize::try_from(number - 1).ok().and_then(|at| all.nth(at)).unwrap_or_default()
 }
@@ -111,7 +129,8 @@ fn when(condition: bool, text: &str) -> &str {
     if condition { text } else { "" }
 }
 
-pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool) -> String {
+pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool) -> String {
+    let namer = &cx.namer();
     let keys = index.keys.iter().map(|key| {
         let class =
             key.operator_class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
@@ -123,9 +142,12 @@ pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool
         };
         let collation =
             key.collation.map(|it| format!(" COLLATE \"{}\"", it.name())).unwrap_or_default();
-        format!("{}{collation}{class}{order}", key_source(namer, table, key, pretty))
+        format!("{}{collation}{class}{order}", key_source(cx, table, key, pretty))
     });
-    let predicate = index.predicate.as_ref().map(|stored| expression(&stored.shown(namer), pretty));
+    let predicate = index
+        .predicate
+        .as_ref()
+        .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
         "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
         when(index.unique, "UNIQUE "),
@@ -138,8 +160,19 @@ pub(super) fn index(namer: &Namer, table: &Relation, index: &Index, pretty: bool
     )
 }
 
-fn constraint(namer: &Namer, constraint: &Constraint, pretty: bool) -> String {
-    let table = constraint.table;
+fn constraint_with_oid(cx: &Context, oid: Oid, pretty: bool) -> Option<String> {
+    if let Some(found) = constraints::all(&cx.catalog).iter().find(|it| it.oid == oid) {
+        return Some(constraint(cx, found, pretty));
+    }
+    let mut triggers = constraints::triggers(&cx.catalog).filter_map(|(_, it)| it.constraint);
+    let it = triggers.find(|it| it.oid == oid)?;
+    let timing =
+        [when(it.deferrable, " DEFERRABLE"), when(it.initially_deferred, " INITIALLY DEFERRED")];
+    Some(format!("TRIGGER{}", timing.concat()))
+}
+
+fn constraint(cx: &Context, constraint: &Constraint, pretty: bool) -> String {
+    let (namer, table) = (&cx.namer(), constraint.table);
     let columns = column_list(table, &constraint.columns());
     match constraint.kind {
         Kind::Primary(index) => format!("PRIMARY KEY ({columns}){}", included(table, index)),
@@ -148,7 +181,7 @@ fn constraint(namer: &Namer, constraint: &Constraint, pretty: bool) -> String {
             format!("UNIQUE {nulls}({columns}){}", included(table, index))
         }
         Kind::Check(check) => {
-            let condition = expression(&check.expression.shown(namer), pretty);
+            let condition = expression(cx, table.oid, &check.expression.shown(namer), pretty);
             format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID"))
         }
         Kind::Foreign(key) => {
@@ -190,16 +223,24 @@ pub(super) fn trigger_action(namer: &Namer, trigger: &Trigger) -> String {
 }
 
 fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> String {
-    let mut events = trigger_events(trigger).collect::<Vec<_>>().join(" OR ");
-    if !trigger.update_columns.is_empty() {
-        events += &format!(" OF {}", column_list(table, &trigger.update_columns));
-    }
-    let condition = trigger.when.as_ref().map(|stored| expression(&stored.shown(namer), pretty));
+    let events = trigger_events(trigger).chain(trigger.on_truncate.then_some("TRUNCATE"));
+    let events = events.map(|event| match (event, &trigger.update_columns[..]) {
+        ("UPDATE", columns @ [_, ..]) => format!("UPDATE OF {}", column_list(table, columns)),
+        _ => event.to_owned(),
+    });
+    let events = events.collect::<Vec<_>>().join(" OR ");
+    let timing = trigger.constraint.map(|it| {
+        let initially = if it.initially_deferred { "DEFERRED" } else { "IMMEDIATE" };
+        format!("{}DEFERRABLE INITIALLY {initially} ", when(!it.deferrable, "NOT "))
+    });
+    let condition = trigger.when.as_ref().map(|stored| as_written(&stored.shown(namer), pretty));
     format!(
-        "CREATE TRIGGER {} {} {events} ON {} FOR EACH {} {}{}",
+        "CREATE {}TRIGGER {} {} {events} ON {} {}FOR EACH {} {}{}",
+        when(timing.is_some(), "CONSTRAINT "),
         quote_ident(&trigger.name),
         if trigger.before { "BEFORE" } else { "AFTER" },
         table_name(namer, table, pretty),
+        timing.unwrap_or_default(),
         if trigger.for_each_row { "ROW" } else { "STATEMENT" },
         condition.map(|condition| format!("WHEN ({condition}) ")).unwrap_or_default(),
         trigger_action(namer, trigger),
@@ -263,9 +304,20 @@ fn function(namer: &Namer, function: &Function) -> String {
         };
         sql += &format!(" SET {name} TO {value}\n");
     }
+    if let Some(body) = bound_body(function) {
+        return sql + &body + "\n";
+    }
     let mut tag = format!("${noun}");
     while function.body.contains(&tag) {
         tag.push('x');
     }
     sql + &format!("AS {tag}${}{tag}$\n", function.body)
+}
+
+pub(super) fn bound_body(function: &Function) -> Option<String> {
+    Some(match (function.bound.as_ref()?.is_expression, function.body.as_str()) {
+        (true, body) => body.replacen("SELECT", "RETURN", 1),
+        (false, "") => "BEGIN ATOMIC\nEND".into(),
+        (false, body) => format!("BEGIN ATOMIC\n {body};\nEND"),
+    })
 }

@@ -4,11 +4,13 @@ use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
 use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
 use super::relation::{Row, attnum};
+use super::routines::PG_EXTENSION;
 use super::types::PG_TYPE;
 use super::{SystemRelation, row};
 use crate::Context;
 use crate::catalog::{Catalog, DATABASE, Oid};
 use crate::ddl::dependency::{Edge, Item, Link, edges};
+use crate::ddl::extension::AVAILABLE;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     let columns = "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, \
@@ -78,6 +80,13 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         if let Kind::Primary(index) | Kind::Unique(index) = constraint.kind {
             all.push(((PG_CLASS, index.oid, 0), (PG_CONSTRAINT, constraint.oid, 0), "i"));
         }
+    }
+    for extension in &AVAILABLE {
+        let Some((oid, schema)) = extension.installed(catalog) else { continue };
+        let members =
+            catalog.functions().filter(|it| it.extension.as_deref() == Some(extension.name));
+        all.extend(members.map(|it| ((PG_PROC, it.oid, 0), (PG_EXTENSION, oid, 0), "e")));
+        all.push(((PG_EXTENSION, oid, 0), (PG_NAMESPACE, schema, 0), "n"));
     }
     for (table, trigger) in constraints::triggers(catalog) {
         all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));

@@ -185,7 +185,12 @@ fn schemata(cx: &Context) -> Vec<Row> {
 fn tables(cx: &Context) -> Vec<Row> {
     let describe = |table: &Arc<Relation>| {
         let base = relkind(table) == "r";
-        [table_name(cx, table), row![if base { "BASE TABLE" } else { "VIEW" }, yes(base)]].concat()
+        let kind = match cx.catalog.is_temporary(table.schema) {
+            true => "LOCAL TEMPORARY",
+            false if base => "BASE TABLE",
+            false => "VIEW",
+        };
+        [table_name(cx, table), row![kind, yes(base)]].concat()
     };
     visible_tables(cx).map(describe).collect()
 }
@@ -244,8 +249,8 @@ fn columns(cx: &Context) -> Vec<Row> {
 
 fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
     let column = &table.columns[id];
-    let expression =
-        visible_default(column).map(|it| definitions::expression(&it.shown(namer), false));
+    let expression = visible_default(column)
+        .map(|it| definitions::expression(cx, table.oid, &it.shown(namer), false));
     let (default, generation) =
         if column.generated { (None, expression) } else { (expression, None) };
     let type_schema = cx.catalog.type_definition(column.ty.oid()).and_then(|it| it.schema());
@@ -349,7 +354,12 @@ fn references(cx: &Context) -> Vec<Row> {
 fn checks(cx: &Context) -> Vec<Row> {
     let declared = visible_constraints(cx).filter_map(|(name, constraint)| {
         let Kind::Check(check) = constraint.kind else { return None };
-        let clause = definitions::expression(&check.expression.shown(&cx.namer()), false);
+        let clause = definitions::expression(
+            cx,
+            constraint.table.oid,
+            &check.expression.shown(&cx.namer()),
+            false,
+        );
         Some([name, row![format!("({clause})")]].concat())
     });
     let implied = not_null_constraints(cx)
@@ -394,7 +404,7 @@ fn triggers(cx: &Context) -> Vec<Row> {
     let (namer, mut rows) = (cx.namer(), Vec::new());
     for (table, trigger) in constraints::triggers(&cx.catalog).filter(|it| is_visible(cx, it.0)) {
         let rest = row![
-            trigger.when.as_ref().map(|when| definitions::expression(&when.shown(&namer), false)),
+            trigger.when.as_ref().map(|when| definitions::as_written(&when.shown(&namer), false)),
             definitions::trigger_action(&namer, trigger),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" },
             if trigger.before { "BEFORE" } else { "AFTER" },

@@ -9,7 +9,7 @@ use ledgerline_value::{ObjectNames, Result, Type, Value, bail, state};
 use super::classes::PG_CLASS;
 use super::function::{oid, text};
 use super::objects::comments;
-use super::{Function, builtins};
+use super::{Function, builtins, routines};
 use crate::catalog::{Oid, PG_CATALOG, Relation, schema_and_name, sequence};
 use crate::{Context, EngineResult};
 
@@ -82,13 +82,13 @@ fn names() -> Vec<Function> {
         Stable "pg_type_is_visible" [(Oid)] -> Bool =
             cx.catalog.type_by_oid(oid(&args[0])).map(|ty| cx.namer().type_is_visible(&ty));
         Stable "pg_function_is_visible" [(Oid)] -> Bool =
-            cx.catalog.function(oid(&args[0])).map(|it| cx.namer().function_is_visible(it));
+            routines::find(cx, oid(&args[0])).map(|it| it.schema == PG_CATALOG || cx.namer().function_is_visible(it));
         Stable "pg_collation_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_opclass_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_opfamily_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_operator_is_visible" [(Oid)] -> Bool = true;
-        Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = false;
-        Stable "pg_my_temp_schema" [()] -> Oid = 0;
+        Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = cx.refuse_foreign_temporary(oid(&args[0])).is_err();
+        Stable "pg_my_temp_schema" [()] -> Oid = cx.path.temporary.unwrap_or(0);
         Stable "pg_relation_is_publishable" [(RegClass)] -> Bool = false;
         Stable "pg_tablespace_location" [(Oid)] -> Text = "";
         Stable "to_regclass" [(Text)] -> RegClass = to_reg(cx, Type::RegClass, text(&args[0]))?;

@@ -14,6 +14,7 @@ mod inquiry;
 mod objects;
 mod relation;
 mod rights;
+mod routines;
 mod sets;
 mod summaries;
 mod types;
@@ -42,6 +43,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         information_schema::relations(),
         objects::relations(),
         crate::session::relations(),
+        routines::relations(),
         summaries::relations(),
         types::relations(),
     ];

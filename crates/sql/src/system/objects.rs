@@ -8,18 +8,21 @@ use super::classes::{BTREE, HEAP, PG_CLASS};
 use super::constraints::{self, PG_CONSTRAINT, PG_TRIGGER};
 use super::relation::{Row, attnum, list, settings, vector};
 use super::rights::{acl, acl_items};
+use super::routines::{BUILT_IN, PG_EXTENSION};
 use super::types::PG_TYPE;
-use super::{SystemRelation, row};
+use super::{SystemRelation, definitions, row};
 use crate::Context;
 use crate::catalog::{
-    Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, ParameterMode, Role,
-    Schema,
+    Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG,
+    ParameterMode, Role, Schema,
 };
+use crate::ddl::extension::AVAILABLE;
 
 pub(super) const PG_NAMESPACE: Oid = 2615;
 pub(super) const PG_PROC: Oid = 1255;
 pub(super) const PG_DATABASE: Oid = 1262;
 pub(super) const PG_AUTHID: Oid = 1260;
+const INTERNAL: Oid = 12;
 const SQL: Oid = 14;
 const PLPGSQL: Oid = 13568;
 
@@ -49,18 +52,20 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              proparallel char=u, pronargs int2, pronargdefaults int2, prorettype oid, \
              proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, \
              proargdefaults pg_node_tree, protrftypes _oid=null, prosrc text, probin text=null, \
-             prosqlbody pg_node_tree=null, proconfig _text, proacl _aclitem",
+             prosqlbody pg_node_tree, proconfig _text, proacl _aclitem",
             |cx| {
                 let namer = cx.namer();
-                cx.catalog.functions().map(|function| describe_function(&namer, function)).collect()
+                let built_in = BUILT_IN.iter().map(|(function, aggregate)| (function, *aggregate));
+let all = built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
+all.map(|(function, aggregate)| describe_function(&namer, function, aggregate)).collect()
             },
         ),
         SystemRelation::new(
             2612,
             "pg_language",
-            "oid oid, lanname name, lanowner oid=10, lanispl bool, lanpltrusted bool=t, \
+            "oid oid, lanname name, lanowner oid=10, lanispl bool, lanpltrusted bool, \
              lanplcallfoid oid=0, laninline oid=0, lanvalidator oid=0, lanacl _aclitem=null",
-            |_| vec![row![SQL, "sql", false], row![PLPGSQL, "plpgsql", true]],
+            |_| vec![row![INTERNAL, "internal", false, false], row![SQL, "sql", false, true], row![PLPGSQL, "plpgsql", true, true]],
         ),
         SystemRelation::new(2601, "pg_am", "oid oid, amname name, amhandler regproc=-, amtype char", |_| {
             vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]]
@@ -180,16 +185,19 @@ fn role_relations() -> Vec<SystemRelation> {
         SystemRelation::new(
             2964,
             "pg_db_role_setting",
-            "setdatabase oid=0, setrole oid, setconfig _text",
+            "setdatabase oid, setrole oid, setconfig _text",
             |cx| {
-                let roles = cx.catalog.roles().filter(|role| !role.settings.is_empty());
-                roles.map(|role| row![role.oid, settings(&role.settings)]).collect()
+                let roles = cx.catalog.roles().map(|role| (0, role.oid, &role.settings));
+                let all = roles
+                    .chain([(DATABASE, 0, &cx.catalog.database().settings)])
+                    .filter(|it| !it.2.is_empty());
+                all.map(|(database, role, list)| row![database, role, settings(list)]).collect()
             },
         ),
     ]
 }
 
-fn describe_function(namer: &Namer, function: &Function) -> Row {
+fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> Row {
     let parameters = || function.parameters.iter();
     let has_outputs = function.outputs().next().is_some();
     let modes = parameters().filter(|_| has_outputs).map(|parameter| match parameter.mode {
@@ -206,9 +214,19 @@ fn describe_function(namer: &Namer, function: &Function) -> Row {
         &*function.name,
         function.schema,
         function.owner,
-        if function.language == Language::Sql { SQL } else { PLPGSQL },
+        match function.language {
+            _ if function.schema == PG_CATALOG => INTERNAL,
+            Language::Sql => SQL,
+            Language::PlPgSql => PLPGSQL,
+        },
         if function.returns_set { 1000_f32 } else { 0.0 },
-        if function.is_procedure { "p" } else { "f" },
+        if function.is_procedure {
+            "p"
+        } else if is_aggregate {
+            "a"
+        } else {
+            "f"
+        },
         function.security_definer,
         function.strict,
         function.returns_set,
@@ -225,7 +243,8 @@ fn describe_function(namer: &Namer, function: &Function) -> Row {
         list(modes),
         list(parameters().filter(|_| has_names).map(|parameter| &*parameter.name)),
         (!defaults.is_empty()).then(|| defaults.join(", ")),
-        &*function.body,
+        if function.bound.is_some() { "" } else { &function.body },
+        definitions::bound_body(function),
         settings(&function.settings),
         acl(&namer.catalog, function),
     ]
@@ -290,6 +309,13 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
         all.extend(table.indexes().map(|it| (it.oid, PG_CLASS, 0, it.comment.as_deref())));
     }
     all.extend(constraints::all(catalog).iter().map(|it| (it.oid, PG_CONSTRAINT, 0, it.comment())));
+    for extension in &AVAILABLE {
+        all.extend(
+            extension
+                .installed(catalog)
+                .map(|(oid, _)| (oid, PG_EXTENSION, 0, Some(extension.comment))),
+        );
+    }
     let triggers = constraints::triggers(catalog);
     all.extend(triggers.map(|(_, it)| (it.oid, PG_TRIGGER, 0, it.comment.as_deref())));
     all.into_iter()

@@ -7,8 +7,8 @@ use ledgerline_value::{Result, Value};
 use super::classes::{has_triggers, relkind};
 use super::relation::Row;
 use super::{SystemRelation, definitions, row};
-use crate::Context;
 use crate::catalog::{Privileges, Relation};
+use crate::{Context, EngineResult};
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
@@ -48,6 +48,19 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              cache_size int8, last_value int8",
             |cx| Box::pin(sequences(cx)),
         ),
+        SystemRelation::reading(
+            12146,
+            "pg_stat_user_tables",
+            "relid oid, schemaname name, relname name, seq_scan int8=null, seq_tup_read int8=null, \
+             idx_scan int8=null, idx_tup_fetch int8=null, n_tup_ins int8=null, \
+             n_tup_upd int8=null, n_tup_del int8=null, n_tup_hot_upd int8=null, n_live_tup int8, \
+             n_dead_tup int8=0, n_mod_since_analyze int8=null, n_ins_since_vacuum int8=null, \
+             last_vacuum timestamptz=null, last_autovacuum timestamptz=null, \
+             last_analyze timestamptz=null, last_autoanalyze timestamptz=null, \
+             vacuum_count int8=0, autovacuum_count int8=0, analyze_count int8=0, \
+             autoanalyze_count int8=0",
+            |cx| Box::pin(table_statistics(cx)),
+        ),
     ]
 }
 
@@ -60,11 +73,10 @@ fn heading(cx: &Context, relation: &Relation) -> Row {
 }
 
 fn indexes(cx: &Context) -> Vec<Row> {
-    let namer = cx.namer();
     let mut rows = Vec::new();
     for table in cx.catalog.user_relations() {
         rows.extend(table.indexes().map(|index| {
-            let definition = definitions::index(&namer, table, index, false);
+            let definition = definitions::index(cx, table, index, false);
             row![cx.catalog.schema_name(table.schema), &*table.name, &*index.name, definition]
         }));
     }
@@ -92,6 +104,17 @@ async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
             shown.then_some(last)
         ];
         rows.push([heading(cx, relation), rest].concat());
+    }
+    Ok(rows)
+}
+
+/// The number of rows is the engine's estimate. What is not counted is null.
+async fn table_statistics(cx: &mut Context) -> Result<Vec<Row>> {
+    let (catalog, mut rows) = (cx.catalog.clone(), Vec::new());
+    for relation in catalog.user_relations() {
+        let Some(table) = relation.table() else { continue };
+        let live = cx.txn.tree_size(table.tree).await.sql()?.rows as i64;
+        rows.push(row![relation.oid, catalog.schema_name(relation.schema), &*relation.name, live]);
     }
     Ok(rows)
 }

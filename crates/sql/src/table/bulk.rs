@@ -99,7 +99,7 @@ impl TableWriter {
         if self.in_catalog {
             cx.catalog.confirm_in_place(&self.target.relation)?;
         }
-        self.target.finish(&mut Run::new(cx, &[], &mut self.state), &mut self.writing, None).await
+        self.target.finish(&mut Run::new(cx, &[], &mut self.state), &mut self.writing, &[]).await
     }
 }
 

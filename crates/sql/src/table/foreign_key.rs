@@ -12,7 +12,7 @@ use std::sync::Arc;
 use ledgerline_engine::{RowLock, Wait};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value, bail};
+use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
 use rustc_hash::FxHashMap;
 
 use super::{lock_newest, violation};
@@ -23,7 +23,7 @@ use crate::{Context, EngineResult, parse};
 #[derive(Clone)]
 pub struct Obligation {
     child: Oid,
-    constraint: Oid,
+    pub(super) constraint: Oid,
     /// In the order of [`ForeignKey::columns`].
     values: Vec<Value>,
     cause: Cause,
@@ -36,40 +36,13 @@ enum Cause {
     ParentUpdated(Vec<Value>),
 }
 
-/// One connection's foreign key state.
-#[derive(Default)]
-pub struct ForeignKeys {
-    deferred: Vec<Obligation>,
-    /// `SET CONSTRAINTS`, oldest first: a constraint, or all, and whether it is deferred.
-    timing: Vec<(Option<Oid>, bool)>,
-    /// The statements that act on children, by their text.
-    plans: FxHashMap<String, Arc<Plan>>,
-}
+/// One connection's statements that act on children, by their text.
+pub type ActionPlans = FxHashMap<String, Arc<Plan>>;
 
 /// Spares most keys growing as they are encoded.
 const USUAL_KEY_BYTES: usize = 48;
 /// More cached statements than this are left over from tables that no longer exist.
 const MAX_PLANS: usize = 256;
-
-impl ForeignKeys {
-    pub fn end_transaction(&mut self) {
-        self.deferred = Vec::new();
-        self.timing.clear();
-    }
-
-    pub fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty()
-    }
-
-    pub fn has_deferred_for(&self, constraint: Oid) -> bool {
-        self.deferred.iter().any(|obligation| obligation.constraint == constraint)
-    }
-
-    fn defers(&self, key: &ForeignKey) -> bool {
-        let set = self.timing.iter().rfind(|(which, _)| which.is_none_or(|oid| oid == key.oid));
-        key.deferrable && set.map_or(key.initially_deferred, |(_, deferred)| *deferred)
-    }
-}
 
 fn pick(row: &[Value], columns: &[ColumnId]) -> Vec<Value> {
     columns.iter().map(|&id| row[id].clone()).collect()
@@ -113,7 +86,7 @@ pub async fn find_parent(
     row: &[Value],
 ) -> Result<Option<Obligation>> {
     let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
-    let waits = cx.exec.foreign_keys.defers(key);
+    let waits = cx.exec.deferred.defers_key(key);
     if !waits && lock_parent(cx, child, key, &values, true, Wait::No).await? {
         return Ok(None);
     }
@@ -177,8 +150,8 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
         Cause::ParentDeleted => (key.on_delete, false),
         Cause::ParentUpdated(_) => (key.on_update, false),
     };
-    if action == ReferentialAction::NoAction && may_defer && cx.exec.foreign_keys.defers(key) {
-        cx.exec.foreign_keys.deferred.push(obligation);
+    if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
+        cx.exec.deferred.obligations.push(obligation);
         return Ok(());
     }
 
@@ -233,65 +206,26 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
 async fn run(cx: &mut Context, sql: String, types: &[Type], params: &[Value]) -> Result<u64> {
     let types = || types.iter().cycle().take(params.len());
     loop {
-        let cached = (cx.exec.foreign_keys.plans.get(&sql))
+        let cached = (cx.exec.action_plans.get(&sql))
             .filter(|plan| plan.is_current(cx) && plan.param_types.iter().eq(types()));
         let plan = match cached {
             Some(plan) => plan.clone(),
             None => {
                 let types: Vec<_> = types().cloned().map(Some).collect();
                 let plan = Arc::new(compile_trusted(cx, &parse::parse(&sql)?[0].node, &types)?);
-                if cx.exec.foreign_keys.plans.len() >= MAX_PLANS {
-                    cx.exec.foreign_keys.plans.clear();
+                if cx.exec.action_plans.len() >= MAX_PLANS {
+                    cx.exec.action_plans.clear();
                 }
-                cx.exec.foreign_keys.plans.insert(sql.clone(), plan.clone());
+                cx.exec.action_plans.insert(sql.clone(), plan.clone());
                 plan
             }
         };
-        if let Some(count) = execute_on_latest(cx, &plan, params).await? {
+        // In PostgreSQL this is a trigger's work.
+        cx.exec.trigger_depth += 1;
+        let count = execute_on_latest(cx, &plan, params).await;
+        cx.exec.trigger_depth -= 1;
+        if let Some(count) = count? {
             return Ok(count);
         }
-    }
-}
-
-impl Context {
-    /// Checks the foreign keys that were put off. Call before committing.
-    pub async fn check_deferred(&mut self) -> Result<()> {
-        if self.exec.foreign_keys.has_deferred() {
-            Box::pin(self.meet_deferred(false)).await?;
-        }
-        Ok(())
-    }
-
-    /// `SET CONSTRAINTS`; no names means `ALL`.
-    pub async fn set_constraints(&mut self, names: &[&str], deferred: bool) -> Result<()> {
-        let mut chosen = if names.is_empty() { vec![None] } else { Vec::new() };
-        for name in names {
-            let tables = self.catalog.relations().filter_map(|relation| relation.table());
-            let keys = tables.flat_map(|table| &table.foreign_keys);
-            let found: Vec<_> = keys.filter(|key| key.name == *name).collect();
-            if found.is_empty() {
-                bail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
-            }
-            if deferred && found.iter().any(|key| !key.deferrable) {
-                bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
-            }
-            chosen.extend(found.iter().map(|key| Some(key.oid)));
-        }
-        let timing = &mut self.exec.foreign_keys.timing;
-        timing.retain(|(which, _)| !chosen.contains(which));
-        timing.extend(chosen.into_iter().map(|which| (which, deferred)));
-        self.meet_deferred(true).await
-    }
-
-    /// Forgets none of them, since a rollback to a savepoint can bring back a violation that was
-    /// mended after it.
-    async fn meet_deferred(&mut self, may_defer: bool) -> Result<()> {
-        let count = self.exec.foreign_keys.deferred.len();
-        for at in 0..count {
-            let obligation = self.exec.foreign_keys.deferred[at].clone();
-            meet(self, obligation, may_defer).await?;
-            self.exec.foreign_keys.deferred.truncate(count);
-        }
-        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 
 mod backfill;
 mod bulk;
+mod deferred;
 mod foreign_key;
 mod layout;
 mod moves;
@@ -12,7 +13,8 @@ mod write;
 
 pub use backfill::backfill_index;
 pub use bulk::{TableReader, TableWriter, build_index, validate_foreign_key};
-pub use foreign_key::ForeignKeys;
+pub use deferred::{Deferred, DeferredMark};
+pub use foreign_key::ActionPlans;
 pub use layout::{Decoder, Layout};
 pub use moves::{Moves, lock_newest};
 pub use target::Target;

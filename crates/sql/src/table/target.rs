@@ -155,6 +155,8 @@ fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
         && match event {
             Command::Insert => trigger.on_insert,
             Command::Delete => trigger.on_delete,
+            // Its clauses have targets of their own.
+            Command::Merge => false,
             _ => {
                 trigger.on_update
                     && (columns.is_empty() || columns.iter().any(|id| assigned.contains(id)))

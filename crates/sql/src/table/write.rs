@@ -360,23 +360,28 @@ impl Target {
         Ok(())
     }
 
-    /// What follows a statement's last row: foreign keys, then `AFTER` triggers. `upsert` is the
-    /// target through which an insert has updated rows.
+    /// What follows a statement's last row: foreign keys, then `AFTER` triggers. `others` are the
+    /// targets of its other kinds of write.
     pub async fn finish(
         &self,
         run: &mut Run<'_>,
         writing: &mut Writing,
-        upsert: Option<&Target>,
+        others: &[Target],
     ) -> Result<()> {
         for obligation in writing.obligations.drain(..) {
             foreign_key::meet(run.cx, obligation, true).await?;
         }
         for AfterEvent { event, trigger, old, new } in writing.events.drain(..) {
-            let target = upsert.filter(|_| event != self.event).unwrap_or(self);
-            target.fire(run, &target.after_row[trigger], old.as_deref(), new.as_deref()).await?;
+            let target = others.iter().find(|other| other.event == event).unwrap_or(self);
+            let rule = &target.after_row[trigger];
+            if run.cx.exec.deferred.defers_trigger(&rule.trigger) {
+                run.cx.defer_trigger(&self.relation, rule.trigger.oid, event, [old, new])?;
+                continue;
+            }
+            target.fire(run, rule, old.as_deref(), new.as_deref()).await?;
             run.cx.breathe().await?;
         }
-        for target in upsert.into_iter().chain([self]) {
+        for target in others.iter().rev().chain([self]) {
             target.fire_for_statement(run, false).await?;
         }
         Ok(())

@@ -22,6 +22,20 @@ pub(super) fn register(r: &mut Registry) {
         Ok(Value::Bytea(bytes.take(count as usize).collect()))
     })
     .volatile();
+    r.scalar("ledgerline_named_uuid(uuid, text, int4) uuid", |_, a| {
+        let Value::Uuid(space) = &a[0] else { return Err(a[0].mistyped()) };
+        let version = a.int(2)? as u8;
+        let hash = digest(
+            &[space, a.str(1)?.as_bytes()].concat(),
+            if version == 3 { "md5" } else { "sha1" },
+            None,
+        )?;
+        let mut bytes = [0; 16];
+        bytes.copy_from_slice(&[hash].bytes(0)?[..16]);
+        bytes[6] = bytes[6] & 0x0f | version << 4;
+        bytes[8] = bytes[8] & 0x3f | 0x80;
+        Ok(Value::Uuid(bytes))
+    });
 }
 
 /// With a key, the HMAC.

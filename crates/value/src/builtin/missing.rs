@@ -6,12 +6,18 @@ use crate::SqlError;
 
 /// Every name in PostgreSQL 15's `pg_proc`.
 const FUNCTIONS: &str = include_str!("postgresql_functions.txt");
+/// The rest of the extensions that can be installed.
+const OF_EXTENSIONS: &str = "armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_salt \
+    pgp_armor_headers pgp_key_id pgp_pub_decrypt pgp_pub_decrypt_bytea pgp_pub_encrypt \
+    pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea pgp_sym_encrypt \
+    pgp_sym_encrypt_bytea uuid_generate_v1 uuid_generate_v1mc";
 const OPERATORS: &str = "<-> @? @@ ~<=~ ~<~ ~>=~ ~>~ *= *<> *< *> *<= *>=";
 
 /// Only for a name that has no overloads here.
 pub(crate) fn is_missing(name: &str) -> bool {
-    let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
-    FUNCTIONS.split_whitespace().chain(OPERATORS.split(' ')).any(|known| known == name)
+    let mut built_in = FUNCTIONS.split_whitespace().chain(OPERATORS.split(' '));
+    built_in.any(|known| known == name.strip_prefix("pg_catalog.").unwrap_or(name))
+        || OF_EXTENSIONS.split(' ').any(|known| name.rsplit('.').next() == Some(known))
 }
 
 /// Overloads of names that do exist here.

@@ -105,6 +105,17 @@ impl Comparison {
         }
     }
 
+    pub fn symbol(self) -> &'static str {
+        match self {
+            Comparison::Eq => "=",
+            Comparison::Ne => "<>",
+            Comparison::Lt => "<",
+            Comparison::Le => "<=",
+            Comparison::Gt => ">",
+            Comparison::Ge => ">=",
+        }
+    }
+
     /// The same test with its operands exchanged.
     pub fn commuted(self) -> Comparison {
         match self {

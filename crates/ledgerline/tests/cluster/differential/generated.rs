@@ -88,7 +88,7 @@ async fn regular_expressions_choose_the_matches_that_postgresql_chooses() {
 async fn what_is_not_done_as_in_postgresql_is_refused() {
     let servers = Servers::start().await;
     let (mut pair, _) = Pair::open(&servers, 0).await;
-    pair.set_up("CREATE TABLE t (v varchar(9) CHECK (v > '5'))").await;
+    pair.set_up("CREATE TABLE t (v varchar(9) CHECK (nullif(v, '0') > '5'), w int, x int)").await;
     for sql in [
         "SELECT date '1999.008'",
         "SELECT date '1999.008-08'",

@@ -71,6 +71,14 @@ const SCHEDULES: &[(&str, &str)] = &[
     ("insert or nothing", "a INSERT INTO t VALUES (3, 1); b INSERT INTO t VALUES (3, 2) ON CONFLICT DO NOTHING; a COMMIT; b COMMIT"),
     ("insert or update", "a INSERT INTO t VALUES (3, 1);
         b INSERT INTO t VALUES (3, 2) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v; a COMMIT; b COMMIT"),
+    ("a merge chooses again for a changed row", "a UPDATE t SET v = 11 WHERE id = 1; b MERGE INTO t USING (VALUES (1), (2)) s (k) ON id = k
+        WHEN MATCHED AND v = 11 THEN DELETE WHEN MATCHED THEN UPDATE SET v = v + 5; a COMMIT; b COMMIT"),
+    ("a merge inserts for a deleted row", "a DELETE FROM t WHERE id = 1; b MERGE INTO t USING (VALUES (1)) s (k) ON id = k
+        WHEN MATCHED THEN UPDATE SET v = 0 WHEN NOT MATCHED THEN INSERT VALUES (k, 7); a COMMIT; b COMMIT"),
+    ("a merge inserts for a row that no longer matches", "a UPDATE t SET v = 11 WHERE id = 1; b MERGE INTO t USING (VALUES (10)) s (k) ON v = k
+        WHEN MATCHED THEN UPDATE SET u = 0 WHEN NOT MATCHED THEN INSERT VALUES (k, 7); a COMMIT; b COMMIT"),
+    ("a merge that does nothing locks nothing", "a UPDATE t SET v = 11 WHERE id = 1; b MERGE INTO t USING (VALUES (1)) s (k) ON id = k
+        WHEN MATCHED AND v = 11 THEN DELETE; a COMMIT; b COMMIT"),
     ("locked read", "a UPDATE t SET v = 11 WHERE id = 1; b SELECT v FROM t WHERE id = 1 FOR UPDATE; a COMMIT; b COMMIT"),
     ("shared locks", "a SELECT v FROM t WHERE id = 1 FOR SHARE; b SELECT v FROM t WHERE id = 1 FOR SHARE;
         b UPDATE t SET v = 0 WHERE id = 1; a COMMIT; b COMMIT"),

@@ -1,0 +1,94 @@
+//! Functions whose bodies are written as `RETURN …` or `BEGIN ATOMIC`.
+//!
+//! PostgreSQL binds such a body once. Here it is kept as text with qualified names, which means the
+//! same for as long as what it names is unchanged; DDL that could change its meaning is refused.
+
+use std::collections::BTreeSet;
+
+use ledgerline_value::{Result, SqlError};
+use pg_query::{Node, NodeEnum};
+
+use super::stored::{deparse, deparse_expression, fix_literals, freeze};
+use super::syntax::{refuse, required};
+use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid};
+use crate::parse::{Mode, parse};
+use crate::statement::compile_stored;
+use crate::{Context, Plan, Variable, Variables};
+
+struct Parameters<'a>(&'a Function);
+
+impl Variables for Parameters<'_> {
+    fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {
+        let (slot, input) = self.0.inputs().enumerate().find(|(_, input)| input.name == name)?;
+        label
+            .is_none_or(|label| label == self.0.name)
+            .then(|| Variable { slot, ty: input.ty.clone() })
+    }
+
+    fn yields_to_columns(&self) -> bool {
+        true
+    }
+}
+
+fn statements(body: &Node, texts: &mut Vec<String>) -> Result<()> {
+    match &body.node {
+        None => {}
+        Some(NodeEnum::List(list)) => list.items.iter().try_for_each(|it| statements(it, texts))?,
+        Some(NodeEnum::ReturnStmt(it)) => {
+            texts.push(format!("SELECT {}", deparse_expression(required(&it.returnval)?)?))
+        }
+        Some(statement) => {
+            refuse(!Plan::accepts(statement), "this statement in an unquoted function body")?;
+            texts.push(deparse(statement)?);
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result<()> {
+    let (mut texts, mut uses) = (Vec::new(), BTreeSet::new());
+    statements(body, &mut texts)?;
+    let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
+    for text in &mut texts {
+        let plan = compile_stored(
+            cx,
+            &required(&parse(text)?.pop())?.node,
+            &types,
+            &Parameters(function),
+        )?;
+        let fixed = fix_literals(std::mem::take(text), &plan.literals)?;
+        let stored = freeze(cx, &fixed, Mode::Statements, &plan.uses, usize::MAX)?;
+        uses.extend(stored.uses);
+        *text = stored.sql;
+    }
+    let is_expression = matches!(body.node, Some(NodeEnum::ReturnStmt(_)));
+    function.body = texts.join(";\n ");
+    function.bound = Some(BoundBody { is_expression, uses: uses.into_iter().collect() });
+    Ok(())
+}
+
+/// Fails if the step from one catalog to the other may have changed what a body means.
+pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) -> Result<()> {
+    let columns = |catalog: &Catalog, oid: Oid| -> BTreeSet<_> {
+        let all = catalog.relation(oid).into_iter().flat_map(|it| it.live_columns());
+        all.map(|(_, column)| (column.name.clone(), column.ty.oid())).collect()
+    };
+    // It goes by spelling alone, and so errs towards yes.
+    let body = function.body.to_lowercase().replace("count(*)", "");
+    let reads_all = body.contains('*') || body.contains("natural ");
+    for &oid in function.bound.iter().flat_map(|bound| &bound.uses) {
+        let (old, new) = (columns(&from.catalog, oid), columns(&to.catalog, oid));
+        let mut changed = old.symmetric_difference(&new);
+        let by_position = body.contains("insert ") && !old.is_subset(&new);
+        if from.object(oid) != to.object(oid)
+            || changed.any(|(column, _)| {
+                reads_all || by_position || body.contains(&column.to_lowercase())
+            })
+        {
+            let what = format!("changing what the body of {} refers to", to.function(function));
+            return Err(SqlError::unsupported(what)
+                .with_hint("Drop that first, and create it again afterwards."));
+        }
+    }
+    Ok(())
+}

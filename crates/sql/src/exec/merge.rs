@@ -1,0 +1,115 @@
+//! Running `MERGE`.
+//!
+//! As in PostgreSQL, a clause is chosen for the row in the snapshot, and only then is the row
+//! locked. If it has changed meanwhile the choice is made again, and if it is gone or no longer
+//! matches, its source row counts as not matched.
+
+use ledgerline_engine::Wait;
+use ledgerline_value::{Result, Value, error};
+
+use super::write::{Scratch, Writer};
+use super::{BATCH_ROWS, Reader, Run};
+use crate::EngineResult;
+use crate::expr::identical;
+use crate::logical::{Merge, MergeStep};
+use crate::plan::Found;
+use crate::table::{Target, lock_newest};
+
+impl Merge<Found> {
+    /// What the first clause that applies to `row` does, unless that is nothing.
+    async fn choose(
+        &self,
+        run: &mut Run<'_>,
+        matched: bool,
+        row: &[Value],
+    ) -> Result<Option<(&MergeStep, &Target)>> {
+        for clause in self.clauses.iter().filter(|clause| clause.matched == matched) {
+            if run.passes(clause.condition.as_ref(), row).await? {
+                let target = self.targets.iter().find(|it| Some(it.event) == clause.step.event());
+                return Ok(target.map(|target| (&clause.step, target)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Writer<'_> {
+    pub(super) async fn merge(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
+        let (width, tested) = (self.plan.target.layout.width, &merge.source.tested);
+        let mut source = Reader::open(&merge.source.source);
+        while source.has_row(run, BATCH_ROWS).await? {
+            run.cx.breathe().await?;
+            let (seen, others) = source.row().split_at(1 + tested.len());
+            let old = &mut self.scratch.old;
+            old.clear();
+            old.resize(width, Value::Null);
+            old.extend_from_slice(others);
+            tested.iter().zip(&seen[1..]).for_each(|(&id, value)| old[id] = value.clone());
+            let matched = match &seen[0] {
+                Value::Bytea(key) => self.merge_matched(run, merge, key, &seen[1..]).await?,
+                _ => false,
+            };
+            if !matched {
+                self.merge_unmatched(run, merge).await?;
+            }
+            source.advance();
+        }
+        Ok(())
+    }
+
+    /// False if the row does not match after all. `seen` is its tested columns in the snapshot.
+    async fn merge_matched(
+        &mut self,
+        run: &mut Run<'_>,
+        merge: &Merge<Found>,
+        key: &[u8],
+        seen: &[Value],
+    ) -> Result<bool> {
+        let Scratch { writing, old, .. } = self.scratch;
+        let Some((mut step, mut target)) = merge.choose(run, true, old).await? else {
+            return Ok(true);
+        };
+        let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
+        if run.cx.txn.wrote_since(snapshot, layout.tree, key) {
+            return Err(error!(
+                CARDINALITY_VIOLATION,
+                "MERGE command cannot affect row a second time"
+            )
+            .with_hint("Ensure that not more than one source row matches any one target row."));
+        }
+        key.clone_into(&mut writing.key);
+        let locked =
+            lock_newest(run.cx, snapshot, layout.tree, &mut writing.key, target.lock, Wait::Block);
+        let Some(value) = locked.await.sql()? else { return Ok(false) };
+        layout.decode(&writing.key, &value, old)?;
+        if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
+            for term in &merge.on {
+                if !run.passes(Some(term), old).await? {
+                    return Ok(false);
+                }
+            }
+            let Some(chosen) = merge.choose(run, true, old).await? else { return Ok(true) };
+            (step, target) = chosen;
+        }
+        match step {
+            MergeStep::Update(assignments) => self.update(run, target, assignments).await?,
+            _ => self.delete(run, target).await?,
+        }
+        Ok(true)
+    }
+
+    async fn merge_unmatched(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
+        let Scratch { writing, old, new, .. } = self.scratch;
+        let Some((MergeStep::Insert(row), target)) = merge.choose(run, false, old).await? else {
+            return Ok(());
+        };
+        for (value, expr) in new.iter_mut().zip(row) {
+            *value = run.eval(expr, old).await?;
+        }
+        if target.prepare(run, None, new).await? {
+            target.insert(run, writing, new, &[]).await?;
+            self.wrote(run, true).await?;
+        }
+        Ok(())
+    }
+}
