@@ -129,14 +129,21 @@ def usage(processes):
     return totals
 
 
+def machine_seconds():
+    """Processor time in all: spent working, and withheld by a virtual machine's host."""
+    user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return [ticks / os.sysconf("SC_CLK_TCK") for ticks in (user + nice + system + irq + softirq, stolen)]
+
+
 def measure(target, command, begins, seconds):
     """Runs a load, and samples the cluster from `begins` for `seconds`."""
     processes = target.processes()
     load = subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     time.sleep(max(0, begins - time.time()))
-    before = usage(processes)
+    before, machine_before = usage(processes), machine_seconds()
     time.sleep(seconds)
     after = usage(processes)
+    target.cores = [(now - then) / seconds for now, then in zip(machine_seconds(), machine_before)]
     text, remarks = load.communicate()
     if load.returncode:
         sys.exit(f"the load failed:\n{remarks[-2000:]}")
@@ -299,6 +306,8 @@ def main():
             for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
                 line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"
                 line += f" {disk / max(rate, 1):.0f} B" if role == "storage" else ""
+            if cores := vars(target).pop("cores", None):
+                line += "; cores busy {:.0f} stolen {:.1f}".format(*cores)
             print(f"{name}: {line}", flush=True)
         if not args.skip_check:
             began = time.time()

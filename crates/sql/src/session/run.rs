@@ -202,7 +202,8 @@ impl Session {
             // Connection pools send this; with no LISTEN there is nothing to undo.
             NodeEnum::UnlistenStmt(_) => "UNLISTEN",
             _ => {
-                return run_utility(&mut self.cx, node, ddl::Arguments::default(), may_commit).await;
+                return run_utility(&mut self.cx, node, ddl::Arguments::default(), may_commit)
+                    .await;
             }
         };
         Ok(Tag::Plain(tag))
