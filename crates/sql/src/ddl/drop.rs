@@ -292,7 +292,15 @@ async fn fire_truncate_triggers(cx: &mut Context, tables: &[Oid], before: bool) 
         let table = cx.draft(oid)?;
         let triggers = table_of(&table)?.triggers.iter();
         for trigger in triggers.filter(|it| it.on_truncate && it.enabled && it.before == before) {
-            routine::fire_trigger(cx, &table, trigger, Command::Truncate, None, None).await?;
+            routine::fire_trigger(
+                cx,
+                (&table, &table.row_type()),
+                trigger,
+                Command::Truncate,
+                None,
+                None,
+            )
+            .await?;
         }
     }
     Ok(())

@@ -127,10 +127,10 @@ fn of_write(write: &WritePlan, recipes: &mut Vec<Recipe>) {
                 }
             }
         }
-        WriteAction::Insert(_) => {}
+        WriteAction::Insert(_) | WriteAction::Merge(_) => {}
         WriteAction::Change(change) => match &change.victims {
             Victims::One(range) => recipes.extend(of_range(layout.tree, range)),
-            Victims::Found { source, .. } => of_query(source, recipes),
+            Victims::Found(found) => of_query(&found.source, recipes),
         },
     }
 }

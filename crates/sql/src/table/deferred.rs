@@ -187,7 +187,8 @@ impl Context {
                 self.exec.deferred.events[passed].is_fired = true;
                 self.exec.deferred.fired.push(passed);
                 let [old, new] = event.rows.each_ref().map(Option::as_deref);
-                routine::fire_trigger(self, &event.table, trigger, event.command, old, new).await?;
+                let table = (&*event.table, &event.table.row_type());
+                routine::fire_trigger(self, table, trigger, event.command, old, new).await?;
             }
             passed += 1;
             self.breathe().await?;
