@@ -37,6 +37,36 @@ SELECT id FROM big WHERE id = 5000000000;
 SELECT count(*) FROM big WHERE t LIKE 'ab%';
 SELECT id FROM big WHERE id IN (SELECT c FROM pairs) ORDER BY id DESC;
 SELECT j, k, id FROM big WHERE j = 3 ORDER BY k DESC, id DESC LIMIT 3;
+-- One scan for each side of an OR gives a row once, and in order if they all do.
+SELECT count(*), sum(id) FROM big WHERE j = 3 OR id < 200 OR t = md5('3') OR j = NULL;
+SELECT id FROM big WHERE j = 3 OR t = md5('3') OR id * 2 = 6 ORDER BY id LIMIT 4;
+SELECT j, k FROM big WHERE j = 3 AND k > 9000 OR j = 4 OR j = 3 AND k IS NULL ORDER BY k DESC, id LIMIT 6;
+SELECT a, b FROM pairs WHERE (a, b) IN ((30, 1), (3, 2), (30, 1), (NULL, 1)) ORDER BY b DESC FOR UPDATE;
+SELECT count(*), sum(y.id) FROM big x JOIN big y ON y.id = x.k OR y.t = x.t WHERE x.id < 30;
+SELECT * FROM (SELECT k FROM big WHERE j = 3 UNION ALL SELECT k FROM big WHERE j = 4 UNION ALL SELECT a FROM pairs WHERE a > 9000) u
+ORDER BY k DESC LIMIT 5 OFFSET 2000;
+WITH changed AS (UPDATE big SET n = n + 0 WHERE j = 3 OR id < 200 RETURNING id) SELECT count(*) FROM changed;
+-- A partial index serves only the conditions that imply its own.
+CREATE INDEX ON pairs (a DESC) WHERE c IN (1, 2);
+CREATE INDEX ON big (k) WHERE j NOT IN (1, 2);
+SELECT count(*) FROM pairs WHERE b = 2 AND c = 3 AND a >= 100;
+SELECT count(*) FROM pairs WHERE b = 2 AND c = 3 AND a IN (99, 102, 126);
+SELECT count(*) FROM pairs WHERE b = 2 AND c = 3 AND 200 < a;
+SELECT (SELECT count(*) FROM big WHERE k < 500 AND j = 3), (SELECT count(*) FROM big WHERE k < 500 AND j >= 2),
+  (SELECT count(*) FROM big WHERE k < 500 AND j > 2), (SELECT count(*) FROM big WHERE k < 500 AND j <> 1),
+  (SELECT count(*) FROM big WHERE k < 500 AND j NOT IN (2, 1, 7)), (SELECT count(*) FROM big WHERE k < 500 AND j <> ANY ('{1,2}'));
+-- A column with no time zone is narrowed by an instant, also while the clocks change.
+-- The casts are written out because PostgreSQL's own index loses the rows of the hour that was skipped.
+CREATE TABLE local (at timestamp PRIMARY KEY, day date);
+CREATE INDEX ON local (day DESC);
+INSERT INTO local SELECT at, at FROM unnest('{2020-03-07,2020-10-31}'::timestamp[]) d, generate_series(d, d + '3 days', '20 min') at;
+INSERT INTO local VALUES ('infinity', 'infinity'), ('-infinity', '-infinity');
+SET TIME ZONE 'America/New_York';
+SELECT sum((SELECT count(*) FROM local WHERE at::timestamptz > i)), sum((SELECT count(*) FROM local WHERE at::timestamptz <= i)),
+  sum((SELECT count(*) FROM local WHERE at::timestamptz = i)), sum((SELECT count(*) FROM local WHERE i <= day)),
+  sum((SELECT count(*) FROM local WHERE day < i)), sum((SELECT count(*) FROM local WHERE day > i::timestamp))
+FROM (SELECT at AT TIME ZONE 'UTC' FROM local) instants (i);
+RESET TIME ZONE;
 -- Joins, through each change of way.
 SELECT count(*), sum(id), sum(length(v)) FROM big JOIN loose USING (k);
 SELECT count(*), count(id), count(v) FROM big LEFT JOIN loose ON big.k = loose.k AND length(v) > j;

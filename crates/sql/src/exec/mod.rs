@@ -161,6 +161,7 @@ impl<'p> Source<'p> {
             }
             Op::FirstOfRun(input, keys) => Source::of(pipe::FirstOfRun::new(input, keys)),
             Op::Limit { input, bounds, ties } => Source::of(pipe::Limit::new(input, bounds, ties)),
+            Op::Merge { branches, keys } => Source::of(sort::Merging::new(branches, keys)),
             Op::Append(branches) => Source::of(pipe::Append::new(branches)),
             Op::Recursive { id, first, repeated, distinct } => {
                 Source::of(stored::Recursive::new(*id, first, repeated, *distinct))

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use ledgerline_engine::{Cursor, Direction};
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{LARGE_BYTES, Result, Value, error};
+use ledgerline_value::{LARGE_BYTES, Result, Value, datetime, error};
 
 use super::{BATCH_ROWS, Operator, Run};
 use crate::plan::{KeyBound, KeyRange, KeyTerm, Scan};
@@ -74,7 +74,7 @@ impl KeyRange {
         for (bound, is_high) in [(&self.low, false), (&self.high, true)] {
             let Some(bound) = bound else { continue };
             let is_end = is_high != orders[0].descending;
-            match bound.encode(run, orders, is_end).await? {
+            match bound.encode(run, orders, is_high).await? {
                 Some(bytes) => ends[usize::from(is_end)] = bytes,
                 None => return Ok(None),
             }
@@ -88,7 +88,7 @@ impl KeyBound {
         &self,
         run: &mut Run<'_>,
         orders: &[Order],
-        is_end: bool,
+        is_high: bool,
     ) -> Result<Option<Vec<u8>>> {
         let (mut bytes, mut inclusive) = (Vec::new(), self.inclusive);
         for (expr, order) in self.values.iter().zip(orders) {
@@ -99,9 +99,15 @@ impl KeyBound {
                     inclusive = true;
                     break;
                 }
-                value => key::encode(&mut bytes, &value, *order),
+                mut value => {
+                    if let Some(ty) = &self.local {
+                        value = datetime::local_bound(&run.cx.env.time_zone, value, ty, is_high);
+                    }
+                    key::encode(&mut bytes, &value, *order);
+                }
             }
         }
+        let is_end = is_high != orders[0].descending;
         bytes.extend((inclusive == is_end).then_some(AFTER_ALL));
         Ok(Some(bytes))
     }

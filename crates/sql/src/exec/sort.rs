@@ -1,12 +1,12 @@
-//! The sort operator.
+//! The operators that put rows in order.
 
 use ledgerline_value::Result;
-use ledgerline_value::key::Order;
+use ledgerline_value::key::{self, Order};
 
 use super::sorter::{Sorted, Sorter};
 use super::{BATCH_ROWS, Operator, Reader, Run, Source, spill};
 use crate::Rows;
-use crate::plan::{Bounds, SlotOrder};
+use crate::plan::{Bounds, Node, SlotOrder};
 
 pub(super) fn ascending(slots: impl IntoIterator<Item = usize>) -> Vec<SlotOrder> {
     slots.into_iter().map(|at| (at, Order::ASC)).collect()
@@ -74,5 +74,38 @@ impl Operator for Sorted {
             spill::decode_row(payload, out)?;
         }
         run.cx.spend(out.len()).await
+    }
+}
+
+/// Interleaves branches that are each in order.
+pub(super) struct Merging<'p> {
+    /// Each with the sort key of its current row; empty until that has been read.
+    branches: Vec<(Reader<'p>, Vec<u8>)>,
+    keys: &'p [SlotOrder],
+}
+
+impl<'p> Merging<'p> {
+    pub fn new(branches: &'p [Node], keys: &'p [SlotOrder]) -> Self {
+        let branches = branches.iter().map(|branch| (Reader::open(branch), Vec::new())).collect();
+        Merging { branches, keys }
+    }
+}
+
+impl Operator for Merging<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        while out.has_room(want) {
+            let share = (want - out.len()).div_ceil(self.branches.len());
+            for (branch, key) in self.branches.iter_mut().filter(|(_, key)| key.is_empty()) {
+                if branch.has_row(run, share).await? {
+                    let row = branch.row();
+                    self.keys.iter().for_each(|&(at, order)| key::encode(key, &row[at], order));
+                }
+            }
+            let unfinished = self.branches.iter_mut().filter(|(_, key)| !key.is_empty());
+            let Some((first, key)) = unfinished.min_by(|a, b| a.1.cmp(&b.1)) else { break };
+            key.clear();
+            out.push(first.take());
+        }
+        Ok(())
     }
 }

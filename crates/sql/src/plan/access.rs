@@ -5,7 +5,9 @@ use std::sync::Arc;
 use ledgerline_engine::Direction;
 use ledgerline_value::{Comparison, Result, Type, Value, Volatility};
 
+use super::implication::implies;
 use super::{KeyBound, KeyRange, KeyTerm, Need, Node, Op, Planner, SORT_COST, Scan};
+use crate::Context;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{BoundIndex, SortKey, Subquery, SubqueryTest, Table};
 use crate::table::Layout;
@@ -37,8 +39,19 @@ pub(super) struct Access<'t> {
     pub rest: Vec<Expr>,
     /// Set if it gives the order that was asked for.
     direction: Option<Direction>,
-    rows: f64,
+    pub rows: f64,
     cost: f64,
+}
+
+impl Access<'_> {
+    /// Its cost to a parent with this need.
+    pub fn score(&self, need: &Need) -> f64 {
+        match (self.direction, need.insists) {
+            (None, true) if !need.order.is_empty() => self.cost + self.rows * SORT_COST,
+            (None, _) if !need.order.is_empty() => self.cost * 1.01,
+            _ => self.cost * need.limit.map_or(1.0, |limit| (limit / self.rows).min(1.0)),
+        }
+    }
 }
 
 /// A table's filters, as they bear on one index.
@@ -144,28 +157,45 @@ impl<'a> Matcher<'a> {
             });
             let values: Vec<_> = usable.map(|((_, right), _)| right.clone()).collect();
             let inclusive = inclusive(comparison)? || values.len() < left.len();
-            (!values.is_empty()).then_some(KeyBound { values, inclusive })
+            (!values.is_empty()).then_some(KeyBound { values, inclusive, local: None })
         });
         let of_pattern = || {
             let prefix = self.filters.iter().find_map(|filter| like_prefix(filter, key))?;
             let text = if high { successor(prefix)? } else { prefix.to_owned() };
-            Some(KeyBound { values: vec![Expr::constant(text, Type::Text)], inclusive: !high })
+            let values = vec![Expr::constant(text, Type::Text)];
+            Some(KeyBound { values, inclusive: !high, local: None })
         };
-        of_rows.or_else(of_pattern).or_else(|| {
+        let exact = of_rows.or_else(of_pattern).or_else(|| {
             self.take(|matcher, filter| {
                 let (comparison, value) = matcher.comparison(filter, key)?;
-                Some(KeyBound { values: vec![value.clone()], inclusive: inclusive(comparison)? })
+                let (values, inclusive) = (vec![value.clone()], inclusive(comparison)?);
+                Some(KeyBound { values, inclusive, local: None })
+            })
+        });
+        // `created > now()` converts the column, if that has no time zone. This too only narrows.
+        exact.or_else(|| {
+            self.filters.iter().find_map(|filter| {
+                let converted = filter.args.iter().find(|arg| {
+                    matches!((&arg.kind, &arg.args[..]), (Kind::Cast(_), [inner]) if inner == key)
+                        && matches!(key.ty, Type::Date | Type::Timestamp)
+                        && matches!(arg.ty, Type::Timestamp | Type::TimestampTz)
+                })?;
+                let (comparison, value) = self.comparison(filter, converted)?;
+                let (values, local) = (vec![value.clone()], Some(key.ty.clone()));
+                let bounds = comparison == Comparison::Eq || inclusive(comparison).is_some();
+                bounds.then_some(KeyBound { values, inclusive: true, local })
             })
         })
     }
 
     /// Whether every row that passes the filters satisfies a term of a partial index's predicate.
-    fn implies(&self, term: &Expr) -> bool {
+    fn implies(&self, cx: &Context, term: &Expr) -> bool {
         let not_null = match (&term.kind, term.args.first()) {
             (Kind::Not, Some(test)) if matches!(test.kind, Kind::Is(None)) => test.args.first(),
             _ => None,
         };
-        self.filters.contains(term) || not_null.is_some_and(|value| self.rejects_null(value))
+        self.filters.iter().any(|filter| implies(cx, filter, term))
+            || not_null.is_some_and(|value| self.rejects_null(value))
     }
 
     fn rejects_null(&self, value: &Expr) -> bool {
@@ -209,11 +239,6 @@ impl Planner<'_> {
         let rows = after_filters(TABLE_ROWS, &need.filters);
         let (range, rest) = (KeyRange::default(), need.filters.clone());
         let mut best = Access { index: None, range, rest, direction: None, rows, cost: TABLE_ROWS };
-        let score = |access: &Access<'_>| match (access.direction, need.insists) {
-            (None, true) if !need.order.is_empty() => access.cost + access.rows * SORT_COST,
-            (None, _) if !need.order.is_empty() => access.cost * 1.01,
-            _ => access.cost * need.limit.map_or(1.0, |limit| (limit / access.rows).min(1.0)),
-        };
         let mut accesses: Vec<_> = table
             .indexes
             .iter()
@@ -223,7 +248,7 @@ impl Planner<'_> {
         best.rows = accesses.iter().map(|access| access.rows).fold(rows, f64::min);
         for mut access in accesses.drain(..) {
             access.rows = best.rows;
-            if score(&access) < score(&best) {
+            if access.score(need) < best.score(need) {
                 best = access;
             }
         }
@@ -239,7 +264,7 @@ impl Planner<'_> {
     ) -> Option<Access<'t>> {
         let mut matcher =
             Matcher { filters: &need.filters, used: vec![false; need.filters.len()], own };
-        if !index.predicate.iter().all(|term| matcher.implies(term)) {
+        if !index.predicate.iter().all(|term| matcher.implies(self.cx, term)) {
             return None;
         }
         let (mut equal, mut seeks) = (Vec::new(), 1.0);

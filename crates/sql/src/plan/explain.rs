@@ -286,6 +286,7 @@ fn title(node: &Node) -> String {
         Op::Sort { .. } => "Sort".into(),
         Op::FirstOfRun(..) => "Unique".into(),
         Op::Limit { .. } => "Limit".into(),
+        Op::Merge { .. } => "Merge Append".into(),
         Op::Append(_) => "Append".into(),
         Op::Recursive { .. } => "Recursive Union".into(),
         Op::Lock { .. } => "LockRows".into(),

@@ -8,8 +8,10 @@
 //! empty is still good when it is not; where size matters, the operator finds out as it runs.
 
 mod access;
+mod alternatives;
 mod explain;
 mod group;
+mod implication;
 mod join;
 mod lower;
 mod node;
@@ -198,7 +200,7 @@ impl<'c> Planner<'c> {
 
     fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<Node> {
         let (node, filters) = match query {
-            Logical::Scan(table) => return self.plan_scan(table, &need),
+            Logical::Scan(table) => return self.plan_table(table, &need),
             Logical::Join { kind, left, right, on } => {
                 return self.plan_join(*kind, left, right, on, need);
             }
@@ -267,13 +269,12 @@ impl<'c> Planner<'c> {
             }
             Logical::Append { branches, columns } => {
                 let above = need.hold_back(|_| true);
-                need.order.clear();
+                // Merging pays when only the first rows are wanted.
+                if need.limit.is_none() {
+                    need.order.clear();
+                }
                 let nodes = branches.iter().map(|branch| self.plan_renamed(branch, columns, &need));
-                let nodes = nodes.collect::<Result<Vec<_>>>()?;
-                let (rows, cost) =
-                    nodes.iter().fold((0.0, 0.0), |(r, c), n| (r + n.rows, c + n.cost));
-                let layout = nodes[0].layout.clone();
-                (Node { op: Op::Append(nodes), layout, rows, cost, ordered: false }, above)
+                (Node::append(nodes.collect::<Result<_>>()?, &need), above)
             }
             Logical::Recursive { id, branches, distinct, columns } => {
                 let first = Box::new(self.plan_branch(&branches[0])?);

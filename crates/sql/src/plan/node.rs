@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{Direction, RowLock, TreeId};
-use ledgerline_value::Value;
 use ledgerline_value::key::Order;
+use ledgerline_value::{Type, Value};
 
 use crate::catalog::Relation;
 use crate::expr::{AggregateCall, ColId, Expr};
@@ -49,7 +49,7 @@ impl Node {
             }
             Op::Aggregate(aggregate) => vec![&aggregate.input],
             Op::Window(window) => vec![&window.input],
-            Op::Append(branches) => branches.iter().collect(),
+            Op::Append(branches) | Op::Merge { branches, .. } => branches.iter().collect(),
             Op::Recursive { first, repeated, .. } => vec![first, repeated],
         }
     }
@@ -71,6 +71,7 @@ pub enum Op {
     FirstOfRun(Box<Node>, Vec<usize>),
     Limit { input: Box<Node>, bounds: Box<Bounds>, ties: Vec<usize> },
     Append(Vec<Node>),
+    Merge { branches: Vec<Node>, keys: Vec<SlotOrder> },
     Recursive { id: usize, first: Box<Node>, repeated: Box<Node>, distinct: bool },
     Lock { input: Box<Node>, targets: Vec<RowLocks>, recheck: Option<Expr> },
 }
@@ -111,6 +112,12 @@ pub struct KeyRange {
     pub exact: bool,
 }
 
+impl KeyRange {
+    pub fn narrows(&self) -> bool {
+        !self.equal.is_empty() || self.low.is_some() || self.high.is_some()
+    }
+}
+
 pub enum KeyTerm {
     Value(Expr),
     Null,
@@ -122,6 +129,8 @@ pub struct KeyBound {
     /// Several only for a comparison of rows.
     pub values: Vec<Expr>,
     pub inclusive: bool,
+    /// Set if the value is a timestamp of another kind than the key, which has this type.
+    pub local: Option<Type>,
 }
 
 pub struct Bounds {

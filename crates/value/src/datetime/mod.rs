@@ -19,7 +19,7 @@ pub(crate) use show::{Offset, Shown};
 pub(crate) use unit::Unit;
 pub use zone::TimeZone;
 
-use crate::{Result, SqlError, bail, error};
+use crate::{Result, SqlError, Type, Value, bail, error};
 
 pub(crate) const MICROS_PER_SECOND: i64 = 1_000_000;
 pub(crate) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
@@ -87,4 +87,19 @@ pub(crate) fn date_of(timestamp: i64) -> i32 {
         i64::MAX => i32::MAX,
         _ => timestamp.div_euclid(MICROS_PER_DAY) as i32,
     }
+}
+
+/// A date or a timestamp without zone that no value of `ty` lies beyond if, once converted, it does
+/// not lie beyond `bound`. It is tight except within two days of a change of the zone's offset.
+pub fn local_bound(zone: &TimeZone, bound: Value, ty: &Type, is_upper: bool) -> Value {
+    let local = match bound {
+        Value::TimestampTz(utc) if is_finite(utc) => {
+            let near = [-2, 0, 2].map(|days| zone.offset_at(utc + days * MICROS_PER_DAY));
+            let offset = near.into_iter().reduce(if is_upper { i32::max } else { i32::min });
+            utc + i64::from(offset.unwrap_or(0)) * MICROS_PER_SECOND
+        }
+        Value::TimestampTz(micros) | Value::Timestamp(micros) => micros,
+        other => return other,
+    };
+    if *ty == Type::Date { Value::Date(date_of(local)) } else { Value::Timestamp(local) }
 }
