@@ -6,7 +6,7 @@ went wrong. [`docs/performance.md`](../docs/performance.md) has the current figu
 | Subject | Entries |
 |---|---|
 | Before any code | [Our own engine](sql-engine.md), [recovery's traps](recovery-protocol.md), [fan-out](fan-out.md) |
-| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [failover](failover.md), [repair](repair.md) |
+| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md) |
 | Storage | [A node's files](storage-node.md), [layers or an LSM store](layers-or-lsm.md), [page size](page-size.md), [page misses](page-misses.md) |
 | The engine | [Old snapshots](old-snapshots.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md) |
 | SQL and connections | [Plans without statistics](plans-without-statistics.md), [stored SQL](stored-sql.md), [decimals](numeric.md), [event loops](connection-threads.md), [TLS](tls-cost.md) |

@@ -36,3 +36,14 @@ with option 1. And a range scan on the writer looks through more commits that ar
 **Wrong guess.** That there were thousands of tiny batches a second. There were at most a thousand.
 And the rule does not decide the tail with 15 replicas: there the writer's SQL threads spent as long
 waiting for a core as running.
+
+## On separate machines
+We suspected this rule, tuned on loopback, when p99 there went from about 20 ms to 40. So the settings
+were switched every 3 s within one run of 84 s at 60,000 a second, to share its noise. The figure is the
+median of eight seconds' p99s, which ranged from 20 to 54 ms.
+
+| By load, as shipped | Up to 3.6 ms | Eager, every 1.44 ms | Eager, every 1 ms |
+|---|---|---|---|
+| 37 ms | 33 ms | 34 ms | 35 ms |
+
+**The guess was wrong:** it was the writer's host ([performance](../docs/performance.md#separate-machines)).
