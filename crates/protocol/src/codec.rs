@@ -6,7 +6,7 @@ use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Raised by any change to a message or a metadata value.
+/// Raised by any change to a value that is stored. A message changes `WIRE_VERSION` in `host`.
 pub const FORMAT_VERSION: u8 = 1;
 
 pub fn encode(value: &impl Serialize) -> Bytes {

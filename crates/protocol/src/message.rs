@@ -1,4 +1,5 @@
 //! What is said to a storage node, and what it answers, on the link that the request came on.
+//! A change here raises `WIRE_VERSION` in `host`.
 
 use std::time::Duration;
 

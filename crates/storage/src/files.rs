@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::journal::Place;
 use crate::layer::LayerInfo;
 
-/// Raised by any change to a file's format.
-pub const DISK_VERSION: u8 = 1;
+/// Raised by any change to a file's format, that of a packed page included.
+pub const DISK_VERSION: u8 = 2;
 pub const IDENTITY: &str = "identity";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
