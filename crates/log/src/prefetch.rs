@@ -67,6 +67,11 @@ impl Wishes {
     }
 
     #[inline]
+    pub fn add_end(&mut self, end: End) {
+        self.0.push(end.0);
+    }
+
+    #[inline]
     pub fn ask(&mut self) {
         self.0.drain(..).for_each(at_address);
     }

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::behind::Behind;
-use super::packed::Packed;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
@@ -117,6 +116,9 @@ impl Cache {
                 State::Packed(_) if ages_packed => self.age(entry, &mut freed),
                 _ => true,
             });
+            if bucket.len() <= 1 {
+                bucket.shrink_to_fit();
+            }
             let has_frame = |it: &Entry| matches!(it.state, State::Ready(_) | State::Behind(_));
             if marked >> at & 1 == 1 && !bucket.iter().any(has_frame) {
                 framed.fetch_and(!(1 << at), Relaxed);
@@ -137,7 +139,7 @@ impl Cache {
                 }
                 // A record that does not fit leaves the page of no use.
                 if self.bring_up(entry).is_err() {
-                    self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+                    self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
                     *freed += self.count_eviction(0);
                     return false;
                 }
@@ -160,11 +162,12 @@ impl Cache {
                     }
                     return stays;
                 }
-                match Packed::new(frame) {
+                match self.pack(entry.id, frame) {
                     Some(mut packed) => {
-                        let looks = STORAGE_PASSES * PAGE_SIZE / packed.size() / PACKED_STRIDE;
+                        let looks =
+                            STORAGE_PASSES * PAGE_SIZE / packed.chain.size() / PACKED_STRIDE;
                         packed.credit = looks.try_into().unwrap_or(u8::MAX);
-                        *freed += self.count_eviction(packed.size());
+                        *freed += self.count_eviction(packed.chain.size());
                         entry.state = State::Packed(packed);
                     }
                     None => {
@@ -175,12 +178,12 @@ impl Cache {
                 true
             }
             State::Packed(packed) => {
-                if packed.credit > 0 || packed.lsn() > self.durable() {
+                if packed.credit > 0 || packed.lsn > self.durable() {
                     packed.credit = packed.credit.saturating_sub(1);
                     return true;
                 }
-                self.tally.other_bytes.fetch_sub(packed.size(), Relaxed);
-                *freed += packed.size();
+                self.chunks.free(&packed.chain);
+                *freed += packed.chain.size();
                 false
             }
         }
@@ -195,7 +198,6 @@ impl Cache {
 
     /// A frame has gone, and left so many bytes behind. Says how many that freed.
     fn count_eviction(&self, packed_bytes: usize) -> usize {
-        self.tally.other_bytes.fetch_add(packed_bytes, Relaxed);
         self.tally.frames.fetch_sub(1, Relaxed);
         self.evictions.fetch_add(1, Relaxed);
         PAGE_SIZE - packed_bytes

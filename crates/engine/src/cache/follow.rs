@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::behind::Behind;
 use super::load::WARMING_PAGES;
-use super::{APPLY_STRIDE, Cache, State};
+use super::{APPLY_STRIDE, Cache, Entry, State};
 
 impl Cache {
     pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
@@ -36,7 +36,7 @@ impl Cache {
         let bucket = self.bucket(record.page).read();
         match bucket.iter().find(|entry| entry.id == record.page).map(|entry| &entry.state) {
             Some(State::Behind(behind)) => behind.expect(record.change, wishes),
-            Some(State::Packed(packed)) => packed.expect(wishes),
+            Some(State::Packed(packed)) => wishes.add_end(packed.chain.end),
             _ => {}
         }
     }
@@ -50,7 +50,7 @@ impl Cache {
             let wanted = starts_afresh(record.change) && self.has_room() && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
-        if let Err(error) = self.add_record(&mut entry.state, (lsn, record.change), scratch) {
+        if let Err(error) = self.add_record(entry, (lsn, record.change), scratch) {
             self.remove_misfit(&mut bucket, record.page, error);
         }
         true
@@ -59,12 +59,12 @@ impl Cache {
     #[inline]
     fn add_record(
         &self,
-        state: &mut State,
+        Entry { id, state }: &mut Entry,
         (lsn, change): (Lsn, &[u8]),
         scratch: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
         if let State::Ready(_) = state {
-            self.tally.other_bytes.fetch_add(Behind::BYTES, Relaxed);
+            self.tally.waiting_bytes.fetch_add(Behind::BYTES, Relaxed);
             replace_with::replace_with_or_abort(state, |state| match state {
                 State::Ready(frame) => State::Behind(Behind::new(frame)),
                 state => state,
@@ -74,7 +74,7 @@ impl Cache {
             State::Loading(load) => load.missed.push((lsn, change.to_vec())),
             State::Ready(_) => unreachable!("it has just fallen behind"),
             State::Behind(behind) => self.add_to_behind(behind, (lsn, change), scratch)?,
-            State::Packed(packed) => self.add_to_packed(packed, lsn, change)?,
+            State::Packed(packed) => self.add_to_packed((*id, packed), (lsn, change), scratch)?,
         }
         Ok(())
     }

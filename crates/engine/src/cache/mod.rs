@@ -4,6 +4,7 @@
 
 mod base;
 mod behind;
+mod chunks;
 mod evict;
 mod follow;
 mod load;
@@ -16,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 
 pub(crate) use base::{Ahead, Base};
 use behind::Behind;
+use chunks::Chunks;
 use evict::SWEEP_BUCKETS;
 use ledgerline_host::{Host, Instant};
 use ledgerline_log::page::starts_afresh;
@@ -39,6 +41,8 @@ const MAX_UNDO_BYTES: usize = 64 << 20;
 const SHELF_BUCKETS: usize = 512;
 /// For each page that the cache has room for, since most may be packed.
 const BUCKETS_PER_PAGE: usize = 2;
+/// With its share of the room for those that hold several pages.
+const BUCKET_BYTES: usize = size_of::<Bucket>() * 3 / 2;
 /// Records whose memory is asked for together.
 const APPLY_STRIDE: usize = 16;
 
@@ -106,6 +110,7 @@ pub(crate) struct Cache {
     /// In bytes.
     capacity: usize,
     undo: Undo,
+    chunks: Chunks,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
     closed: AtomicBool,
     /// Where misses are read. No uncached page has changed since.
@@ -129,8 +134,8 @@ pub(crate) struct Cache {
 #[derive(Default)]
 struct Tally {
     frames: AtomicUsize,
-    /// Packed pages, and records that wait.
-    other_bytes: AtomicUsize,
+    /// For records that wait beside a frame.
+    waiting_bytes: AtomicUsize,
     /// The clock's next bucket.
     hand: AtomicUsize,
 }
@@ -144,8 +149,9 @@ impl Cache {
         durable: ReadPoint,
     ) -> Arc<Self> {
         let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
-        let capacity = bytes.saturating_sub(undo_bytes).max(MIN_PAGES * PAGE_SIZE);
-        let buckets = (capacity / PAGE_SIZE * BUCKETS_PER_PAGE).next_power_of_two();
+        let buckets = ((bytes / PAGE_SIZE).max(MIN_PAGES) * BUCKETS_PER_PAGE).next_power_of_two();
+        let capacity =
+            bytes.saturating_sub(undo_bytes + buckets * BUCKET_BYTES).max(MIN_PAGES * PAGE_SIZE);
         Arc::new(Self {
             host,
             pages,
@@ -154,6 +160,7 @@ impl Cache {
             buckets,
             capacity,
             undo: Undo::new(undo_bytes),
+            chunks: Chunks::new(capacity),
             closed: AtomicBool::new(false),
             durable_lsn: AtomicU64::new(durable.lsn().0),
             durable: Padded(Mutex::new(durable)),
@@ -168,7 +175,8 @@ impl Cache {
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.tally.frames.load(Relaxed) * PAGE_SIZE + self.tally.other_bytes.load(Relaxed)
+        let Tally { frames, waiting_bytes, .. } = &*self.tally;
+        frames.load(Relaxed) * PAGE_SIZE + waiting_bytes.load(Relaxed) + self.chunks.bytes()
     }
 
     pub fn durable(&self) -> Lsn {
@@ -208,7 +216,7 @@ impl Cache {
             State::Loading(_) => None,
             State::Ready(frame) => Some(frame.page.lsn()),
             State::Behind(behind) => Some(behind.lsn),
-            State::Packed(packed) => Some(packed.lsn()),
+            State::Packed(packed) => Some(packed.lsn),
         }
     }
 
@@ -315,6 +323,7 @@ impl Cache {
         {
             bucket.write().clear();
         }
+        self.chunks.clear();
         // Idle clients may keep this cache alive, and must not hold storage's floor down.
         *self.durable.lock() = ReadPoint(Arc::default());
         self.progress.notify_waiters();
@@ -371,7 +380,7 @@ impl Cache {
             State::Packed(packed) => *state = State::Ready(self.unpack(*id, packed)?),
             State::Behind(behind) => {
                 self.settle(behind)?;
-                self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+                self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
                 replace_with::replace_with_or_abort(state, |state| match state {
                     State::Behind(behind) => State::Ready(behind.into_frame()),
                     state => state,
@@ -388,9 +397,9 @@ impl Cache {
             State::Ready(_) => _ = self.tally.frames.fetch_sub(1, Relaxed),
             State::Behind(_) => {
                 self.tally.frames.fetch_sub(1, Relaxed);
-                self.tally.other_bytes.fetch_sub(Behind::BYTES, Relaxed);
+                self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
             }
-            State::Packed(packed) => _ = self.tally.other_bytes.fetch_sub(packed.size(), Relaxed),
+            State::Packed(packed) => self.chunks.free(&packed.chain),
         }
     }
 
