@@ -100,6 +100,7 @@ struct Due {
     fence: Instant,
     review: Instant,
     marks: Instant,
+    seating: Instant,
 }
 
 impl Holder {

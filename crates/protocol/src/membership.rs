@@ -35,6 +35,10 @@ impl Changes {
         self.0.contains_key(&group)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Seats in `next` the newcomers that are ready. `next` is the recorded layout on entry, and no
     /// write may be in flight. `durable` is the durable point, or recovery's cut. `recent` is a
     /// slightly older one: a newcomer that has reached it will not delay commits by being counted.

@@ -19,6 +19,9 @@ const REVIEW: Duration = Duration::from_millis(100);
 const REVIEWS_KEPT: usize = 4;
 /// A disk rolled back by more than this is caught even if the writer is lost too (R9).
 const MARKS: Duration = Duration::from_secs(1);
+/// A change of members has most nodes store new orders at the same moment, and commits wait for
+/// that. So unless commits are waiting already, newcomers that are ready are seated together.
+const SEATING: Duration = Duration::from_secs(1);
 
 impl Holder {
     pub(super) fn upkeep(&mut self, now: Instant) {
@@ -88,8 +91,14 @@ impl Holder {
         self.repair.enrol(now, &mut next, &self.registrations);
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
-            let recent = self.recent.front().unwrap_or(target);
-            self.changes.advance(now, &mut next, &mut self.quorum, target, recent);
+            let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
+            if pressing || now >= self.due.seating {
+                let recent = self.recent.front().unwrap_or(target);
+                self.changes.advance(now, &mut next, &mut self.quorum, target, recent);
+                if next.groups != self.state.layout.groups {
+                    self.due.seating = now + SEATING;
+                }
+            }
             self.repair.plan(now, &mut next, &self.roster, &self.changes);
         }
         if let Phase::Open(shipping) = &self.phase {
