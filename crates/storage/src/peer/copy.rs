@@ -35,6 +35,9 @@ const WINDOW_STEPS: usize = 8;
 const WINDOW_BYTES: usize = 1 << 20;
 /// Each step also costs a read here and a write there, in turn, so a large copy takes larger ones.
 const MOST_STEPS: u64 = 512;
+/// However small, a copy costs a new file, a manifest and several fsyncs. It pays the budget for
+/// this many steps more, or hundreds of small ones would all go at once.
+const OVERHEAD_STEPS: usize = 2;
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -139,6 +142,7 @@ fn refused(store: &Store, error: &std::io::Error) -> CopyError {
 }
 
 async fn fetch(store: &Store, budget: &Budget, job: &CopyJob) -> Fetched {
+    budget.spend(store, &job.segment, OVERHEAD_STEPS * store.limits.step_bytes).await;
     let pin = store.host.random();
     let urgent = || job.segment.urgent.load(Relaxed);
     let mut output = Output::new(store, &store.metrics.copy_written, urgent);
