@@ -5,7 +5,7 @@
 //! been checked and the manifest names it, and the segment keeps its vote throughout (R5).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{FuturesOrdered, FuturesUnordered};
@@ -33,6 +33,9 @@ const BUDGET_TICK: Duration = Duration::from_millis(20);
 /// bytes are bounded too, since many copies can share a source's link.
 const WINDOW_STEPS: usize = 8;
 const WINDOW_BYTES: usize = 1 << 20;
+/// Copies that commits wait for share this many windows. So one that runs alone has as much on its
+/// way as it writes between two fsyncs, and the network is not idle while the disk works.
+const URGENT_WINDOWS: usize = 8;
 /// Each step also costs a read here and a write there, in turn, so a large copy takes larger ones.
 const MOST_STEPS: u64 = 512;
 /// However small, a copy costs a new file, a manifest and several fsyncs. It pays the budget for
@@ -54,10 +57,21 @@ pub enum CopyError {
     Failed,
 }
 
-/// Bytes that copies which are not urgent may still fetch, as of a moment.
-struct Budget(Mutex<(f64, Instant)>);
+/// What the copies under way share.
+struct Budget {
+    /// Bytes that copies which are not urgent may still fetch, as of a moment.
+    balance: Mutex<(f64, Instant)>,
+    copies: AtomicUsize,
+}
 
 impl Budget {
+    /// The bytes that one copy may have asked for ahead.
+    fn window(&self, segment: &Segment, step_bytes: usize) -> usize {
+        let shared = if segment.urgent.load(Relaxed) { URGENT_WINDOWS } else { 1 };
+        let windows = (shared / self.copies.load(Relaxed).max(1)).max(1);
+        windows * WINDOW_BYTES.min(WINDOW_STEPS * step_bytes)
+    }
+
     async fn spend(&self, store: &Store, segment: &Segment, bytes: usize) {
         while !segment.urgent.load(Relaxed) && !self.try_spend(store, bytes) && !store.is_stopped()
         {
@@ -67,7 +81,7 @@ impl Budget {
 
     fn try_spend(&self, store: &Store, bytes: usize) -> bool {
         let (now, rate) = (store.host.now(), store.copy_bytes_per_second.load(Relaxed) as f64);
-        let (balance, since) = &mut *self.0.lock();
+        let (balance, since) = &mut *self.balance.lock();
         let most = rate * 2.0 * BUDGET_TICK.as_secs_f64();
         *balance = (*balance + rate * now.since(*since).as_secs_f64()).min(most);
         *since = now;
@@ -81,7 +95,8 @@ impl Budget {
 
 /// The journal's task bounds how many jobs run at once.
 pub async fn run(store: Arc<Store>) {
-    let budget = Budget(Mutex::new((0.0, store.host.now())));
+    let budget =
+        Budget { balance: Mutex::new((0.0, store.host.now())), copies: AtomicUsize::new(0) };
     let (store, budget) = (&*store, &budget);
     let finished = crate::queue::Queue::default();
     let fetching = async {
@@ -146,7 +161,9 @@ async fn fetch(store: &Store, budget: &Budget, job: &CopyJob) -> Fetched {
     let pin = store.host.random();
     let urgent = || job.segment.urgent.load(Relaxed);
     let mut output = Output::new(store, &store.metrics.copy_written, urgent);
+    budget.copies.fetch_add(1, Relaxed);
     let fetched = fetch_pinned(store, budget, job, pin, &mut output).await;
+    budget.copies.fetch_sub(1, Relaxed);
     job.source.ask(store, &PeerAsk::Copy { call: 0, step: CopyStep::Close { pin } });
     if fetched.is_err() {
         output.discard().await;
@@ -177,7 +194,7 @@ async fn fetch_pinned(
         store.limits.step_bytes.max((total / MOST_STEPS).min(WINDOW_BYTES as u64 / 2) as usize);
     let (mut layer, mut offset, mut asked) = (0, 0, FuturesOrdered::new());
     loop {
-        while asked.len() * step_bytes < WINDOW_BYTES.min(WINDOW_STEPS * step_bytes)
+        while asked.len() * step_bytes < budget.window(&job.segment, step_bytes)
             && let Some(info) = offered.get(layer as usize)
         {
             let length = (info.bytes - offset).min(step_bytes as u64) as u32;
