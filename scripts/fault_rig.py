@@ -151,24 +151,11 @@ class Cluster(Ledgerline):
 
     def fill(self, riders, volume_mb):
         """Farepath's riders, and then rows that do not compress, until a copy of the volume is that large."""
-        self.dsn = self.start()
         self.run("bench", "--quiet", "--riders", riders, "--seconds", 0)
         self.sql("CREATE TABLE IF NOT EXISTS ballast (id bigint PRIMARY KEY, weight bytea)")
         while self.volume_mb() < volume_mb:
             last = int(self.sql("SELECT id FROM ballast ORDER BY id DESC LIMIT 1") or 0)
             self.sql(f"INSERT INTO ballast SELECT g, {BALLAST_ROW} FROM generate_series({last} + 1::bigint, {last + BALLAST_ROWS}) g")
-
-    def until_quiet(self):
-        """Filling leaves storage a backlog of merges, which would count against the first windows."""
-        def merged():
-            return metric(self.nodes("storage"), 'storage_written_bytes_total{by="merge"}')
-
-        def has_stopped():
-            before = merged()
-            time.sleep(3)
-            return merged() == before
-
-        until("merging has stopped", has_stopped)
 
     def warm(self):
         """As in a cluster that has run for a while, every database node has the pages that payments change."""

@@ -33,6 +33,9 @@ from fault_rig import LOOPBACK, WARMUP, Cluster, Etcd, Payments, Switch, metric,
 MOST_RATE = 60_000
 # A second counts as back to normal once the backlog is gone too.
 CAUGHT_UP_P99_MS = 100
+# Filling leaves storage in a hurry to merge, which would count against the first windows.
+SETTLE_SECONDS_PER_GB = 5
+COPIED = 'storage_written_bytes_total{by="copy"}'
 ETCD_PORT_OFFSET = 200
 IN_NAMESPACE = "LEDGERLINE_FAULTS_IN_NAMESPACE"
 
@@ -185,11 +188,28 @@ def zone_and_node(cluster, args, writer=()):
         until("every group has six copies", lambda: list(cluster.status()["groups"]["by_copies"]) == ["6"])
         took = load.mark("six copies") - returned
         rebuilt = cluster.nodes("storage", "c")
-        copied = metric(rebuilt, 'storage_written_bytes_total{by="copy"}') / 1e6
+        copied = metric(rebuilt, COPIED) / 1e6
         cluster.until_healthy()
         after = load.during("healthy", args.seconds)
     line = f"{sum(it['segments'] for it in rebuilt)} segments, {copied:.0f} MB in {took:.1f} s, {copied / took:.0f} MB/s"
     yield "-rebuild", load, f"{line}; {compare(load, [after], [(returned, math.ceil(returned + took))])}; healthy before, p99 {before:.1f}"
+
+
+def urgent_copy(cluster, args):
+    """How fast the copies that commits wait for are made. With `--up="--groups 1"`, there is just one."""
+    zone, hurt = cluster.nodes("storage", "c"), sorted(cluster.nodes("storage", "a"), key=lambda it: it["segments"])
+    lost, heirs = [*zone, hurt[-1]], hurt[:-1]
+    before = metric(heirs, COPIED)
+    with Payments(cluster, args, watch_replicas=False) as load:
+        load.mark_next_second("fault")
+        cluster.signal(lost, signal.SIGKILL)
+        time.sleep(2)
+        until("commits resume", lambda: cluster.status()["writable"])
+        copied = (metric(heirs, COPIED) - before) / 1e6
+        time.sleep(2)
+    took = latest(cluster, "copies enough again") - latest(cluster, "new segments")
+    cluster.revive(lost)
+    yield "", load, f"commits resumed after {load.stall():.1f} s; {copied:.0f} MB in {took:.1f} s, {copied / took:.0f} MB/s"
 
 
 def zone_node_and_writer(cluster, args):
@@ -232,7 +252,7 @@ def all_die(cluster, args):
 
 SCENARIOS = {it.__name__.replace("_", "-"): it for it in (
     kill, pause, partition, switchover, kill_with_etcd_leader, lag, healthy, slow_disks, zone_dies, zone_silent,
-    zone_and_node, zone_node_and_writer, too_few_copies, all_die)}
+    zone_and_node, urgent_copy, zone_node_and_writer, too_few_copies, all_die)}
 
 
 def save(folder, name, report):
@@ -245,8 +265,10 @@ def save(folder, name, report):
 
 
 def measure(cluster, args):
+    cluster.dsn = cluster.start()
+    before = cluster.volume_mb()
     cluster.fill(args.riders, args.volume_mb)
-    cluster.until_quiet()
+    time.sleep(max(0, SETTLE_SECONDS_PER_GB * (cluster.volume_mb() - before) / 1000))
     if not args.rate:
         cluster.warm()
         with Payments(cluster, args) as load:
