@@ -3,20 +3,23 @@
 **Problem.** Should `up` turn TLS on by default, between nodes and for clients, when it listens only
 on loopback? Without it any user of the machine can read pages and raise epochs.
 
-**Method.** Commit 06c6c08, release build: `up`, or `up --no-tls`, in turn, three times each; one
-million riders; `bench -T 8 -R 20000`. Processor time is user plus system, from `/proc`. **The
-machine's 32 cores were badly overloaded by other work (load average 68 to 83)**, so waits mean
-nothing and are left out, and a starved run batches more and so looks cheaper.
+**Method.** Commit 5400b05, release build, one 32-core machine: `scripts/benchmark.py --riders 1000000
+--replicas 15 --seconds 8 steady`, with and without `--up=--no-tls`. Four pairs, in alternating order.
+All eight runs kept up with 60,000 payments and 100,000 look-ups a second.
 
-| µs of processor for each payment | Writer, TLS | Writer, plain | All storage, TLS | All storage, plain |
+| TLS / plain | Pair 1\* | Pair 2\* | Pair 3 | Pair 4 |
 |---|---|---|---|---|
-| 512 clients | 119, 78\*, 118 | 108, 68\*, 106 | 69, 39\*, 76 | 68, 36\*, 72 |
-| 64 clients, 16 calls in flight | 85, 72, 66 | 79, 80, 67 | 68, 61, 49 | 64, 62, 52 |
+| Writer, µs of processor a payment | 72 / 67 | 82 / 80 | 76 / 75 | 84 / 74 |
+| All storage nodes | 30 / 29 | 36 / 35 | 34 / 33 | 36 / 35 |
+| All replicas, look-ups included | 97 / 93 | 107 / 100 | 110 / 106 | 108 / 105 |
+| Payments' p50, ms | 4.4 / 4.4 | 3.4 / 3.2 | 2.8 / 2.8 | 3.7 / 2.9 |
+| Payments' p99, ms | 19.6 / 30.3 | 24.6 / 22.9 | 17.5 / 11.9 | 18.2 / 15.6 |
 
-\* The run fell behind the offered rate.
+\* Another job was running on the machine.
 
-**Reading.** With one call to a packet, TLS costs the writer 10 to 12 µs a payment, about a tenth. With
-pipelining, and on storage nodes, the difference is no larger than the noise between rounds.
+**Reading.** TLS adds 3 to 7% to the cluster's processor time. In the two undisturbed pairs p99 was 3
+and 6 ms higher with it; runs this short cannot tell that from noise. A first
+measurement, at 06c6c08 on an overloaded machine, had put the writer's share at a tenth.
 
 **Choice.** On by default. `--no-tls` turns it off on loopback, and a client can skip its own share
 with `sslmode=disable` there.
