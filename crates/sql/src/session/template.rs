@@ -94,7 +94,8 @@ impl<'a> Occurrence<'a> {
 
     /// `None` if the statement must be compiled as it is written.
     pub fn instantiate(&self, cx: &Context, template: &Template) -> Option<Arc<Statement>> {
-        if !template.model.is_current(cx) {
+        // Only the binder refuses an enum's label that is not committed yet.
+        if !template.model.is_current(cx) || !cx.exec.new_labels.is_empty() {
             return None;
         }
         let mut values = Vec::with_capacity(template.holes.len());

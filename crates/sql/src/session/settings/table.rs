@@ -1,5 +1,8 @@
 //! The settings that exist, and the values that each accepts.
 
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashMap;
 use ledgerline_value::{Result, SqlError, TimeZone, bail, error};
 
 pub struct Definition {
@@ -151,7 +154,10 @@ const MEMORY_UNITS: &[(&str, f64)] =
     &[("TB", 1_073_741_824.0), ("GB", 1_048_576.0), ("MB", 1024.0), ("kB", 1.0)];
 
 pub fn find(name: &str) -> Option<&'static Definition> {
-    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+    static BY_NAME: LazyLock<FxHashMap<&str, &Definition>> =
+        LazyLock::new(|| DEFINITIONS.iter().map(|it| (it.name, it)).collect());
+    let in_other_case = || DEFINITIONS.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+    BY_NAME.get(name).copied().or_else(in_other_case)
 }
 
 pub fn unrecognized(name: &str) -> SqlError {
