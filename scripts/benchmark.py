@@ -46,6 +46,7 @@ SCENARIOS = {
     "pgbench": None,
     "tpcb": None,
     "sysbench": None,
+    "assorted": None,
     "small-cache": None,
     "beside-load": None,
     "beside-index": None,
@@ -223,7 +224,7 @@ def run_disk(args, target, dsn, name):
                UPDATE accounts SET balance = balance + (CASE id % 2 WHEN 0 THEN 1 ELSE -1 END) * :fare WHERE id BETWEEN :rider AND :rider + 99;"""
     script = Path(target.folder, "churn.pgbench")
     script.write_text(churn)
-    load = subprocess.Popen(["pgbench", "-n", "-M", "prepared", "-c", "32", "-j", "4", "-T", str(args.seconds), "-f", script, dsn], stdout=subprocess.PIPE, text=True)
+    load = subprocess.Popen(["pgbench", "-n", "-M", args.protocol, "-c", "32", "-j", "4", "-T", str(args.seconds), "-f", script, dsn], stdout=subprocess.PIPE, text=True)
     sizes = []
     while load.poll() is None:
         sizes.append(copy_mb())
@@ -240,7 +241,7 @@ def run_pgbench(args, target, dsn):
         return int(output("psql", dsn, "-XAtc", "SELECT count(*) FROM payments"))
 
     before = payments()
-    command = ["pgbench", "-n", "-M", "prepared", "-c", args.clients, "-j", max(1, os.cpu_count() // 4),
+    command = ["pgbench", "-n", "-M", args.protocol, "-c", args.clients, "-j", max(1, os.cpu_count() // 4),
                "-T", args.seconds + WARMUP, "-D", f"riders={args.riders}", "-D", "n=0", "-D", f"run={before % 9000 + 1000}",
                "-f", FAREPATH / "pay.pgbench", dsn]
     text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
@@ -253,9 +254,21 @@ def run_pgbench(args, target, dsn):
 
 
 def run_tpcb(args, target, dsn):
-    """pgbench's built-in script at scale 50, prepared."""
+    """pgbench's built-in script at scale 50."""
     subprocess.run(["pgbench", "-i", "-q", "-s", "50", dsn], check=True, stderr=subprocess.DEVNULL)
-    command = ["pgbench", "-n", "-M", "prepared", "-c", min(args.clients, 256), "-j", max(1, os.cpu_count() // 4), "-T", args.seconds + WARMUP, dsn]
+    command = ["pgbench", "-n", "-M", args.protocol, "-c", min(args.clients, 256), "-j", max(1, os.cpu_count() // 4), "-T", args.seconds + WARMUP, dsn]
+    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    rate = round(float(re.search(r"tps = ([\d.]+)", text)[1]))
+    return f"{rate}/s", rate, costs
+
+
+def run_assorted(args, target, dsn, name):
+    """assorted@SCRIPT: one of those in workloads/assorted."""
+    folder, script = ROOT / "workloads/assorted", name.partition("@")[2]
+    if not output("psql", dsn, "-XAtc", "SELECT to_regclass('wallets')").strip():
+        output("psql", dsn, "-Xq", "-v", "ON_ERROR_STOP=1", "-f", folder / "schema.sql", "-c", "ANALYZE wallets, books")
+    command = ["pgbench", "-n", "-M", args.protocol, "-c", args.clients, "-j", max(1, os.cpu_count() // 4),
+               "-T", args.seconds + WARMUP, "--max-tries", 100, "-f", folder / f"{script}.pgbench", dsn]
     text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
     rate = round(float(re.search(r"tps = ([\d.]+)", text)[1]))
     return f"{rate}/s", rate, costs
@@ -279,6 +292,7 @@ def main():
     parser.add_argument("scenarios", nargs="+", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS))
     parser.add_argument("--peer", action="store_true", help="measure PostgreSQL with five standbys")
     parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--protocol", default="prepared", choices=["simple", "extended", "prepared"], help="for pgbench")
     parser.add_argument("--up", default="", help="further options for `ledgerline up`")
     parser.add_argument("--save", metavar="FOLDER", help="keep each scenario's JSON, with its timeline")
     parser.add_argument("--skip-check", action="store_true", help="leave out check.sql; each run's payments are still compared")
@@ -301,7 +315,7 @@ def main():
         for name in args.scenarios:
             tool = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}.get(name)
             scenario = name.partition("@")[0]
-            run = {"small-cache": run_small_cache, "disk": run_disk}.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
+            run = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted}.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
             line, rate, costs = tool(args, target, dsn) if tool else run(args, target, dsn, name)
             for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
                 line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use rustc_hash::FxHashMap;
 use ledgerline_value::{Result, SqlError, TimeZone, bail, error};
+use rustc_hash::FxHashMap;
 
 pub struct Definition {
     /// As `SHOW` spells it; looked up without regard to case.
