@@ -99,14 +99,14 @@ impl Applier {
         }
     }
 
-    /// Once it has lingered, a batch closes if none is in flight, and otherwise at the fleet's pace.
+    /// Once it has lingered or is full, a batch closes if none is in flight, and otherwise at the fleet's pace.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
         let waiting = self.writer.last_commit() - progress.durable_commit();
         let earliest =
             self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
-        if earliest > host.now() {
-            host.runtime.sleep_until(earliest).await;
+        while earliest > host.now() && !self.writer.has_full_batch() {
+            host.timeout(earliest.since(host.now()), self.writer.work.notified()).await;
         }
         let caught_up = || progress.durable_lsn() >= self.point.lsn();
         let wait = (self.last_close + self.log.pace()).since(host.now());

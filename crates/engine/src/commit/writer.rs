@@ -28,6 +28,8 @@ const MAX_WEIGHT_IN_FLIGHT: u64 = 96 << 10;
 const BYTES_PER_WEIGHT: usize = 512;
 /// One large commit must not shut all others out.
 const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
+/// By this size a batch's fixed cost is a small part of its rows', and lingering only adds to their wait.
+const FULL_BATCH_ROWS: usize = 700;
 /// How long a commit waits at the bound before it is refused.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
 /// Longer, as a load that is refused has much to do again.
@@ -232,6 +234,7 @@ impl Writer {
             return Err(Error::Deposed);
         }
         first(&mut order.pending)?;
+        let fills = (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
         order.pending.rows += writes;
         order.pending.bytes += bytes;
         order.pending.changes_catalog |= changes_catalog;
@@ -255,7 +258,7 @@ impl Writer {
         order.last_commit = number;
         let idle = std::mem::take(&mut order.idle);
         drop(order);
-        if idle {
+        if idle || fills {
             self.work.notify_one();
         }
         Ok(number)
@@ -296,6 +299,10 @@ impl Writer {
 
     pub fn wake_applier(&self) {
         self.work.notify_one();
+    }
+
+    pub(super) fn has_full_batch(&self) -> bool {
+        self.order.lock().pending.rows >= FULL_BATCH_ROWS
     }
 
     pub(super) fn is_idle(&self) -> bool {
