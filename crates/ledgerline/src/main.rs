@@ -1,6 +1,7 @@
 //! The one binary: every role of a node, and every operator's tool.
 
 mod admin;
+mod allocator;
 mod audit;
 mod cli;
 mod clients;
@@ -11,7 +12,6 @@ mod demo;
 mod http;
 mod local;
 mod logging;
-mod memory;
 mod metadata;
 mod node;
 mod offline;
@@ -23,8 +23,7 @@ use std::process::{ExitCode, exit};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
-    memory::keep_freed_memory();
-    memory::map_code_in_huge_pages();
+    allocator::keep_memory();
     // A writer has a socket for each client and two for each storage node.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();

@@ -1,0 +1,25 @@
+//! The process's allocator. It keeps the memory that it has once been given.
+//!
+//! By default mimalloc returns free memory to the kernel in pieces of 64 KB. Each piece breaks up a
+//! huge page for good, and the cache that moves in later then misses the TLB on nearly every page.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_long};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay`, which the bindings do not name.
+const PURGE_DELAY: c_int = 15;
+const NEVER: c_long = -1;
+
+unsafe extern "C" {
+    fn mi_option_set_default(option: c_int, value: c_long);
+}
+
+/// Call before any other thread starts. `MIMALLOC_PURGE_DELAY` in the environment overrides this.
+pub fn keep_memory() {
+    // SAFETY: the signature is mimalloc's, and no other thread can be reading its options.
+    unsafe { mi_option_set_default(PURGE_DELAY, NEVER) }
+}
