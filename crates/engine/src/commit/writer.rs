@@ -234,7 +234,8 @@ impl Writer {
             return Err(Error::Deposed);
         }
         first(&mut order.pending)?;
-        let fills = (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
+        let fills =
+            (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
         order.pending.rows += writes;
         order.pending.bytes += bytes;
         order.pending.changes_catalog |= changes_catalog;
