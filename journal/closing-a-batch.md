@@ -47,3 +47,17 @@ median of eight seconds' p99s, which ranged from 20 to 54 ms.
 | 37 ms | 33 ms | 34 ms | 35 ms |
 
 **The guess was wrong:** it was the writer's host ([performance](../docs/performance.md#separate-machines)).
+
+## A full batch does not linger
+
+With 600 clients that each wait for their reply, the machine was half idle and a commit's time was
+two batches of 2 ms. A batch now also closes once it has 700 rows (093a682), which 60,000 payments a
+second reach in 1.7 ms. Three runs of 2 s each, in turn, on a rented machine:
+
+| | Lingers | Closes when full |
+|---|---|---|
+| 600 clients: a second | 103,000; 102,000; 102,000 | 114,000; 128,000; 125,000 |
+| Cores for the writer's SQL threads | 5.6; 6.2; 5.6 | 7.8; 8.8; 8.1 |
+
+So each payment costs about 15% more, when there are cores to spare. With 15 replicas and look-ups no
+difference showed through the host's noise. Halving the fleet's pace as well gained nothing more.

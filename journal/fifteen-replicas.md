@@ -42,3 +42,15 @@ segments grow in step; 63de90a spreads them, and its effect was not measured by 
 **The look-ups' tail is the scheduler's.** With other work on the machine, replicas' loops spent longer
 waiting for a core than running, even while a quarter of the cores were idle. Asking the kernel for time
 slices of 0.5 ms, for seven replicas of fourteen, did not help: p99 82 ms against 67 for the others.
+
+## Records that wait, after all
+
+Applying a page's records when it is next read was turned down above by arithmetic that assumed one
+shared buffer. With 480 bytes beside each changed page, a dozen inserts or forty changed balances
+gather before the page is touched, and they need no undo once no snapshot is older (e4d2cbb,
+`engine/src/cache/behind.rs`). At 80,000 payments a second, fifteen replicas followed the log on 1.9
+to 2.5 cores, against 2.8 to 3.3 (five and nine runs of 4 s, on a partly busy machine). I had expected a third of
+the old cost. What is left is flat: splits, which fill a fresh page on every replica, and the kernel's zeroing of it.
+
+A page that nobody reads is now cheap to keep, so a replica fills its whole cache with them. Under the
+old bound of 2 GB, the misses that began after three minutes cost as much as the bound saved.
