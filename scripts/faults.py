@@ -36,6 +36,7 @@ CAUGHT_UP_P99_MS = 100
 # Filling leaves storage in a hurry to merge, which would count against the first windows.
 SETTLE_SECONDS_PER_GB = 5
 COPIED = 'storage_written_bytes_total{by="copy"}'
+RELAYED = "storage_relayed_total"
 ETCD_PORT_OFFSET = 200
 IN_NAMESPACE = "LEDGERLINE_FAULTS_IN_NAMESPACE"
 
@@ -165,6 +166,22 @@ def zone_silent(cluster, args):
     return alternate(cluster, args, lambda: cluster.signal(zone, signal.SIGSTOP), lambda: cluster.signal(zone, signal.SIGCONT))
 
 
+def relay_silent(cluster, args):
+    """Whichever node is relaying most. Its whole lane gets nothing until the writer routes around it."""
+    relay = []
+
+    def strike():
+        nodes = cluster.nodes("storage", "a")
+        before = [metric([node], RELAYED) for node in nodes]
+        passed = [metric([node], RELAYED) - was for node, was in zip(nodes, before)]
+        if not any(passed):
+            sys.exit("no node relays: use more storage nodes, or --up='--fan-out relays'")
+        relay[:] = [nodes[passed.index(max(passed))]]
+        cluster.signal(relay, signal.SIGSTOP)
+
+    return alternate(cluster, args, strike, lambda: cluster.signal(relay, signal.SIGCONT))
+
+
 def zone_and_node(cluster, args, writer=()):
     """The disks are gone. The single node is replaced between the two runs, and the zone in the second."""
     zone, node = cluster.nodes("storage", "c"), cluster.nodes("storage", "a")[:1]
@@ -252,7 +269,7 @@ def all_die(cluster, args):
 
 SCENARIOS = {it.__name__.replace("_", "-"): it for it in (
     kill, pause, partition, switchover, kill_with_etcd_leader, lag, healthy, slow_disks, zone_dies, zone_silent,
-    zone_and_node, urgent_copy, zone_node_and_writer, too_few_copies, all_die)}
+    relay_silent, zone_and_node, urgent_copy, zone_node_and_writer, too_few_copies, all_die)}
 
 
 def save(folder, name, report):
