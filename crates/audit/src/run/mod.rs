@@ -15,10 +15,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum, value_parser};
+use futures::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use tokio::sync::Notify;
 
 pub use faults::Fault;
 
@@ -30,7 +32,7 @@ use cluster::Cluster;
 use trial::{PATIENCE, POLL_INTERVAL, Trial};
 
 /// A run that got stuck has failed already, and its final state could only add to the reasons.
-const LAST_LOOK: Duration = Duration::from_secs(5);
+const LAST_LOOK: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -102,6 +104,7 @@ pub async fn run(args: &Args) -> Result<(), Error> {
     let recorder = Recorder::start(Target::parse(&dsn, None)?, tape.clone()).await?;
     let (mut trial, live) =
         (Trial { cluster, recorder, tape: tape.clone(), random }, bench::Live::default());
+    let stuck = Notify::new();
     let suffer = async {
         // Payers that are still connecting take a fault for a mistake in the set-up.
         tokio::time::timeout(PATIENCE, live.next_second()).await.ok();
@@ -109,12 +112,19 @@ pub async fn run(args: &Args) -> Result<(), Error> {
         if let Err(why) = &outcome {
             tape.write(Event::Stuck { at: tape.now(), why: why.to_string() });
             trial.heal()?;
+            stuck.notify_one();
         }
         live.stop();
         io::Result::Ok(outcome.is_err())
     };
     let pay = async {
-        match bench::run(&load, &live).await {
+        // A stuck cluster might never answer the query that checks the ledger.
+        let given_up = stuck.notified().then(|()| tokio::time::sleep(LAST_LOOK));
+        let outcome = tokio::select! {
+            outcome = bench::run(&load, &live) => outcome,
+            () = given_up => return Ok(()),
+        };
+        match outcome {
             Ok(Some(report)) if report.passed() => eprint!("{report}"),
             Ok(report) => tape.write(Event::LedgerWrong {
                 why: report.iter().map(ToString::to_string).collect(),

@@ -77,6 +77,10 @@ impl Trial {
             self.cluster.network.heal();
             self.until_commits().await?;
             self.heal()?;
+            // No commit can now do without that node, which must have dropped what was cut.
+            self.pause(&self.stores(zone + 2));
+            self.until_commits().await?;
+            self.heal()?;
         }
         Ok(())
     }
