@@ -41,6 +41,12 @@ recorder now asks for `ledgerline.epoch`, which is the transaction's own writer'
 | `DROP COLUMN … CASCADE` dropped a view that only had a column spelled alike. | The binder says what a view reads. | `dependencies.sql` |
 | One statement could hold any number of 256 MB values. | They are counted. | `a_statement_that_holds_many_large_values_fails_alone` |
 | A client that went away kept its statement running, and its locks. | Long statements look for the end of the stream. | `a_client_that_goes_away_in_the_middle_of_a_statement_loses_its_locks` |
+| A foreign key accepted a parent that the transaction could not see: one being inserted, or newer than its snapshot. | Only a visible parent counts. | `each_anomaly_at_each_level_ends_as_in_postgresql` |
+| In PL/pgSQL, `NEW.fee := 0.125` kept three decimals in a `numeric(6, 2)` until the row was stored. | A row's fields carry their modifiers. | `rows.slt` |
+| `ALTER a TYPE … USING b, ALTER b TYPE … USING a` gave both columns one value. | Refused. | `what_is_not_done_as_in_postgresql_is_refused` |
+| A new overload took over the calls of older views and checks. | They see only what they named. | `definitions.slt` |
+| Rows that `OFFSET` skipped did not call `nextval`. | They do. | `functions.slt` |
+| Rails' schema dump lost `DEFAULT CURRENT_TIMESTAMP`, which we showed in lower case. | Capitals. | `active_record_migrates_queries_and_dumps_its_schema` |
 
 ## By the simulator
 Seeds are those that failed on the code of the time, and are in `crates/sim/seeds-that-failed.txt`.

@@ -21,3 +21,10 @@ stored SQL spells out is refused.
 **A wrong start.** The first plan gave every statement the newest catalog, as PostgreSQL does. Here
 an index built after a REPEATABLE READ snapshot is an empty tree in that snapshot, so a scan of it
 would have found nothing. A statement now uses the catalog that is in its snapshot.
+
+**Later: checks and indexes are bound and written back.** `ALTER COLUMN … TYPE` had to be refused
+under most checks, `amount > 0` among them, because the text would have been read with other casts.
+A printer for the commonest kinds of bound expression (`bind/spelling.rs`) now writes the casts in at
+that moment, and serves `pg_get_constraintdef` too. The disk format is still SQL. Text had one more
+hole: a new overload took over the calls of old views and checks. They now see only the functions
+that they named when they were stored.

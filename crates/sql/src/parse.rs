@@ -158,6 +158,9 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     if message.starts_with("stack depth limit") || message.contains("nested too deeply") {
         return too_deep();
     }
+    if message.to_lowercase().ends_with("near \"system_user\"") {
+        return SqlError::unsupported("system_user as a name without quotes");
+    }
     // The library does not pass on the SQLSTATE, and the grammar raises just these two often.
     let refused = message.contains("not implemented") || message.contains("not supported");
     let code = if refused { state::FEATURE_NOT_SUPPORTED } else { state::SYNTAX_ERROR };

@@ -131,7 +131,7 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
         (Text | Varchar | BpChar, Char) | (Json, Jsonb) | (Jsonb, Json) => {
             (Method::Text, Assignment)
         }
-        (Bool, Text | Varchar | BpChar) => (Direct, Assignment),
+        (Bool | Inet, Text | Varchar | BpChar) => (Direct, Assignment),
         (Bool | Char, Int4) | (Int4, Bool | Char) => (Direct, Explicit),
         (Int2 | Int4 | Int8 | Oid, _) if *to == Oid || to.is_reg() => (Direct, Implicit),
         (_, Oid) if from.is_reg() => (Direct, Implicit),
@@ -187,6 +187,7 @@ fn convert(context: &Context, value: &Value, from: &Type, to: &Type) -> Result<V
         (Value::Bool(value), _) => {
             wire::parse_text(context, to, if *value { "true" } else { "false" })?
         }
+        (Value::Inet(address), _) => wire::parse_text(context, to, &format!("{address:#}"))?,
         (Value::BpChar(text), _) => wire::parse_text(context, to, unpadded(text))?,
         (Value::Text(text), _) => Value::Int(i64::from(wire::char_byte(text) as i8)),
         (Value::Date(days), Type::Timestamp) => Value::Timestamp(datetime::midnight(*days)?),

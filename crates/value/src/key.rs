@@ -143,6 +143,7 @@ fn put(out: &mut Vec<u8>, value: &Value) {
         Value::Json(text) => put_string(out, text.as_bytes()),
         Value::BpChar(text) => put_string(out, unpadded(text).as_bytes()),
         Value::Bytea(bytes) => put_string(out, bytes),
+        Value::Inet(address) => put_string(out, &address.sort_key()),
         Value::Numeric(number) => put_numeric(out, number),
         Value::Jsonb(json) => put_list(out, |out| {
             put_int(out, i64::from(!json.is_empty_array()));

@@ -53,6 +53,7 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
         Value::BpChar(text) | Value::Json(text) => put_bytes(out, text.as_bytes()),
         Value::Bytea(bytes) => put_bytes(out, bytes),
         Value::Uuid(bytes) => put_bytes(out, bytes),
+        Value::Inet(address) => put_bytes(out, &address.to_bytes()),
         Value::Jsonb(json) => put_bytes(out, json.to_string().as_bytes()),
         Value::Numeric(number) => put_nested(out, |out| match number.as_small() {
             Some((units, scale)) => {
@@ -98,7 +99,7 @@ pub fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
 }
 
 /// What [`encode_untyped`] writes first, by position. Values of one variant share an entry.
-static KINDS: [Type; 20] = {
+static KINDS: [Type; 21] = {
     use Type::*;
     [
         Int8,
@@ -121,6 +122,7 @@ static KINDS: [Type; 20] = {
         Record,
         AnyEnum,
         AnyArray,
+        Inet,
     ]
 };
 
@@ -147,6 +149,7 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
         Value::Record(_) => 17,
         Value::Enum(_) => 18,
         Value::Array(_) => 19,
+        Value::Inet(_) => 20,
     });
     match value {
         Value::Enum(label) => put_named(out, label.rank, &label.name),
@@ -187,6 +190,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
         Json => Value::Json(utf8(input)?.into()),
         Jsonb => self::Jsonb::parse(utf8(input)?)?.into(),
         Bytea => Value::Bytea(bytes.into()),
+        Inet => Value::Inet(crate::Inet::from_bytes(bytes).ok_or_else(damaged)?),
         Uuid => Value::Uuid(bytes.try_into().map_err(|_| damaged())?),
         Numeric => Value::Numeric(match *input.split_off_first().ok_or_else(damaged)? {
             NUMERIC_TEXT => self::Numeric::parse(utf8(input)?)?,

@@ -18,6 +18,7 @@ pub enum Category {
     Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
+    Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -175,6 +176,7 @@ types! {
     RegRole 4096 4097 "regrole" "regrole" 4 Numeric,
     AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo,
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo,
+    Inet 869 1041 "inet" "inet" -1 Network,
 }
 
 impl Type {
@@ -203,13 +205,12 @@ impl Type {
             array_oid: Type::Record.array_oid(),
             name: "record".into(),
             fields: fields.into(),
-            typmods: Vec::new(),
         }))
     }
 
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval)
+        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet)
     }
 
     pub fn is_integer(&self) -> bool {
@@ -251,10 +252,30 @@ impl Type {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// As elsewhere, a modifier is no part of a type, so it takes no part in equality.
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Field {
     pub name: String,
     pub ty: Type,
+    pub typmod: i32,
+}
+
+impl Field {
+    pub fn new(name: impl Into<String>, ty: Type) -> Field {
+        Field { name: name.into(), ty, typmod: crate::NO_TYPMOD }
+    }
+}
+
+impl PartialEq for Field {
+    fn eq(&self, other: &Field) -> bool {
+        (&self.name, &self.ty) == (&other.name, &other.ty)
+    }
+}
+
+impl std::hash::Hash for Field {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (&self.name, &self.ty).hash(state);
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -263,16 +284,13 @@ pub struct CompositeType {
     pub array_oid: Oid,
     pub name: String,
     pub fields: Arc<[Field]>,
-    /// Each field's modifier; empty if none has one.
-    pub typmods: Vec<i32>,
 }
 
 impl CompositeType {
     /// A value of this type, from fields that have its types but not yet its modifiers.
     pub(crate) fn record(&self, mut values: Vec<Value>, explicit: bool) -> Result<Value> {
-        for ((value, field), typmod) in values.iter_mut().zip(self.fields.iter()).zip(&self.typmods)
-        {
-            *value = crate::apply_typmod(std::mem::take(value), &field.ty, *typmod, explicit)?;
+        for (value, field) in values.iter_mut().zip(self.fields.iter()) {
+            *value = crate::apply_typmod(std::mem::take(value), &field.ty, field.typmod, explicit)?;
         }
         Ok(Value::record(self.fields.clone(), values))
     }

@@ -33,6 +33,7 @@ pub enum Value {
     BpChar(Arc<str>),
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
+    Inet(crate::Inet),
     /// Days since 2000-01-01. Here and in the timestamps, the extremes are the infinities.
     Date(i32),
     /// Microseconds since midnight.
@@ -155,6 +156,7 @@ impl Value {
             (BpChar(a), BpChar(b)) => unpadded(a).cmp(unpadded(b)),
             (Bytea(a), Bytea(b)) => a.cmp(b),
             (Uuid(a), Uuid(b)) => a.cmp(b),
+            (Inet(a), Inet(b)) => a.sort_key().cmp(&b.sort_key()),
             (Date(a), Date(b)) => a.cmp(b),
             (Time(a), Time(b))
             | (Timestamp(a), Timestamp(b))
@@ -194,7 +196,8 @@ impl Value {
             Enum(_) => 15,
             Array(_) => 16,
             Record(_) => 17,
-            Null => 18,
+            Inet(_) => 18,
+            Null => 19,
         }
     }
 
@@ -265,6 +268,7 @@ impl Hash for Value {
             Json(text) => text.hash(state),
             Bytea(bytes) => bytes.hash(state),
             Uuid(bytes) => bytes.hash(state),
+            Inet(address) => address.hash(state),
             Date(days) => days.hash(state),
             Interval(interval) => interval.span().hash(state),
             Jsonb(json) => json.hash(state),

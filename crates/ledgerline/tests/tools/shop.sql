@@ -61,6 +61,8 @@ FROM customers c JOIN invoices i ON i.customer = c.id
 WHERE i.status IN ('open', 'void') GROUP BY c.email;
 CREATE VIEW most_owed AS SELECT * FROM owed ORDER BY cents DESC, email LIMIT 3;
 
+CREATE TYPE crypto_key AS (id int, origin inet);
+CREATE FUNCTION newest_key() RETURNS crypto_key LANGUAGE sql AS $$SELECT 1, inet '10.0.0.1'$$;
 CREATE SCHEMA crypto;
 CREATE EXTENSION pgcrypto WITH SCHEMA crypto;
 CREATE FUNCTION fingerprint(email text) RETURNS bytea IMMUTABLE RETURN crypto.digest(email, 'sha1');
@@ -86,3 +88,6 @@ SELECT 1 + g % 200, (ARRAY['open', 'paid', 'void'])[1 + g % 3]::status, 1 + g % 
        g * INTERVAL '1 day 90 minutes', TIMESTAMPTZ '2026-01-01 00:00:00.25+00' + g * INTERVAL '1 hour'
 FROM generate_series(1, 3000) g;
 INSERT INTO "Invoice Lines" SELECT g, n, repeat('x', n * g) FROM generate_series(1, 50) g, generate_series(0, 400, 200) n;
+
+CREATE MATERIALIZED VIEW billed AS SELECT status, sum(total) AS total FROM invoices GROUP BY status;
+CREATE UNIQUE INDEX ON billed (status);

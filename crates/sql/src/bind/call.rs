@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Body, Builtin, Coercion, Field, NO_TYPMOD, Result, Signature, SqlError, Type, Value,
-    Volatility, bail, builtin, error, resolve_function,
+    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Value, Volatility, bail,
+    builtin, error, resolve_function,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FuncCall, Node};
@@ -22,6 +22,8 @@ enum Callee<'c> {
     System(&'static system::Function),
     /// With the parameter that each argument is for.
     Routine(&'c Arc<catalog::Function>, Vec<usize>),
+    /// A variadic one, whose last parameter takes all the arguments that are left.
+    Gathering(&'c Arc<catalog::Function>),
 }
 
 /// The aggregates that are written with `WITHIN GROUP`.
@@ -66,9 +68,7 @@ fn enum_labels(name: &str, args: &[Expr]) -> Result<Option<Expr>> {
 fn shape_of(function: &str, ty: &Type) -> Result<Expr> {
     match ty {
         Type::Composite(row) => {
-            let typmod = |at| row.typmods.get(at).copied().unwrap_or(NO_TYPMOD).into();
-            let typmods = (0..row.fields.len()).map(typmod).collect();
-            Ok(Expr::constant(Value::record(row.fields.clone(), typmods), Type::Record))
+            Ok(Expr::constant(Value::record(row.fields.clone(), Vec::new()), Type::Record))
         }
         Type::Record => Err(SqlError::unsupported(format!("{function} of an unnamed row type"))),
         _ => Ok(Expr::null(Type::Record)),
@@ -88,6 +88,9 @@ impl Binder<'_> {
         };
         let (mut args, names) = self.arguments(&call.args)?;
         if call.func_variadic {
+            if let Some(bound) = self.with_array(schema, name, &args, &names)? {
+                return self.as_function(call, name, bound);
+            }
             let spread = args.pop().filter(|last| matches!(last.kind, Kind::Array));
             args.extend(
                 spread.ok_or_else(|| SqlError::unsupported("VARIADIC with a computed array"))?.args,
@@ -133,6 +136,36 @@ impl Binder<'_> {
         if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
             return self.aggregate(call, function, bound.args, bound.ty);
         }
+        self.as_function(call, name, bound)
+    }
+
+    /// `f(VARIADIC array)`, if `f` is a user's function, which takes the array as it is.
+    fn with_array(
+        &mut self,
+        schema: &str,
+        name: &str,
+        args: &[Expr],
+        names: &[&str],
+    ) -> Result<Option<Expr>> {
+        let functions = self.cx.catalog.find_functions(&self.path, schema, name)?;
+        match functions[..] {
+            [] => Ok(None),
+            [function] if names.is_empty() => {
+                let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
+                let chosen = resolve_function(name, [((), &function.signature())], &types)?;
+                let order: Vec<_> = (0..args.len()).collect();
+                let args = self.coerce_all(args.to_vec(), &chosen.args)?;
+                self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
+                self.routine_call(function, args, &order, chosen.returns).map(Some)
+            }
+            _ => Err(SqlError::unsupported(
+                "VARIADIC with named arguments or an overloaded function",
+            )),
+        }
+    }
+
+    /// Checks a call that turned out to be no aggregate's.
+    fn as_function(&mut self, call: &FuncCall, name: &str, bound: Expr) -> Result<Expr> {
         let clauses = [
             (call.agg_star, "*"),
             (call.agg_distinct, "DISTINCT"),
@@ -203,10 +236,27 @@ impl Binder<'_> {
                 args = self.in_positions(name, args, names)?;
                 return self.plain_call(schema, name, args, &[]);
             }
-        } else if catalog.schema_named(schema).is_none() {
+        } else if catalog.schema_named(schema).is_none() && schema != "pg_temp" {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
         for function in catalog.find_functions(&self.path, schema, name)? {
+            if self.stored_uses.as_ref().is_some_and(|uses| !uses.contains(&function.oid)) {
+                continue;
+            }
+            if function.variadic {
+                let Signature { mut params, returns, .. } = function.signature();
+                params
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|last| *last = last.element().unwrap_or(last).clone());
+                let signature = Signature { variadic: true, ..Signature::new(params, returns) };
+                candidates.extend(
+                    names
+                        .is_empty()
+                        .then_some((Some(Callee::Gathering(function)), Cow::Owned(signature))),
+                );
+                continue;
+            }
             let Some(order) = match_parameters(function, args.len(), names) else { continue };
             let Signature { params, returns, .. } = function.signature();
             // The parameters that were left out stay in, so that two functions that differ only in
@@ -257,6 +307,13 @@ impl Binder<'_> {
                     ty => row_type(&function.columns, ty),
                 };
                 Expr::new(Kind::System(function), args, ty)
+            }
+            Callee::Gathering(function) => {
+                let order: Vec<_> = (0..function.inputs().count()).collect();
+                let rest = args.split_off(order.len() - 1);
+                let ty = rest.first().ok_or_else(malformed)?.ty.clone().array();
+                args.push(Expr::new(Kind::Array, rest, ty));
+                self.routine_call(function, args, &order, chosen.returns)?
             }
             Callee::Routine(function, order) => {
                 self.routine_call(function, args, &order, chosen.returns)?

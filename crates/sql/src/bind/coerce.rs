@@ -32,7 +32,7 @@ impl Binder<'_> {
             let args = fields.map(|(arg, field)| self.try_coerce(arg, &field.ty, how));
             let args = args.collect::<Result<Option<Vec<_>>>>()?;
             return Ok(args.map(|args| {
-                let typmods = target.typmods.iter().copied().chain(std::iter::repeat(NO_TYPMOD));
+                let typmods = target.fields.iter().map(|field| field.typmod);
                 let fit = |(arg, typmod)| Binder::fit(arg, typmod, how == Coercion::Explicit);
                 let args = args.into_iter().zip(typmods).map(fit).collect();
                 Expr::new(Kind::Row(target.fields.clone()), args, ty.clone()).at(location)

@@ -142,7 +142,20 @@ impl Binder<'_> {
             self.require(&relation, Privileges::UPDATE)?;
         }
         let (query, ids) = match &relation.kind {
+            RelationKind::Composite => {
+                bail!(WRONG_OBJECT_TYPE, "\"{}\" is a composite type", relation.name)
+            }
+            RelationKind::Table(_) if lock.is_some() && relation.materialized().is_some() => {
+                bail!(
+                    WRONG_OBJECT_TYPE,
+                    "cannot lock rows in materialized view \"{}\"",
+                    relation.name
+                )
+            }
             RelationKind::Table(_) => {
+                if self.found.references.is_none() {
+                    relation.require_populated()?;
+                }
                 let mode = if lock.is_some() { LockMode::RowShare } else { LockMode::AccessShare };
                 let table = self.table(&relation, alias, mode)?;
                 if let Some((mode, when_busy)) = lock {
@@ -252,12 +265,14 @@ impl Binder<'_> {
             let name = output_parameter(&call)
                 .or(alone.map(|alias| alias.aliasname.as_str()))
                 .unwrap_or(name);
-            let scalar = [Field { name: name.to_owned(), ty: call.ty.clone() }];
+            let scalar = [Field::new(name, call.ty.clone())];
             let mut columns = Vec::new();
-            for Field { name, ty } in fields.as_deref().unwrap_or(&scalar) {
+            for Field { name, ty, typmod } in fields.as_deref().unwrap_or(&scalar) {
                 columns.push(self.new_column(name));
-                item.columns
-                    .push((name.clone(), Expr::column(columns[columns.len() - 1], ty.clone())));
+                item.columns.push((
+                    name.clone(),
+                    Expr::column(columns[columns.len() - 1], ty.clone()).with_typmod(*typmod),
+                ));
             }
             calls.push(SetCall { call, columns, fields });
         }
@@ -289,18 +304,16 @@ impl Binder<'_> {
             }
             (false, true) => Ok(()),
             (true, false) => {
-                let mut typmods = Vec::new();
                 let fields = each!(definitions, ColumnDef).map(|column| {
                     let (ty, typmod) =
                         self.cx.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
-                    typmods.push(typmod.into());
-                    Ok(Field { name: column.colname.clone(), ty })
+                    Ok(Field { name: column.colname.clone(), ty, typmod })
                 });
                 let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;
                 call.ty = Type::record_of(fields.clone());
                 if let Kind::Call(_) = call.kind {
                     // A built-in sees only its arguments.
-                    call.args.push(Expr::constant(Value::record(fields, typmods), Type::Record));
+                    call.args.push(Expr::constant(Value::record(fields, Vec::new()), Type::Record));
                 }
                 Ok(())
             }

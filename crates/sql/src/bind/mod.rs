@@ -70,6 +70,8 @@ pub struct Binder<'a> {
     volatile_calls: usize,
     /// Inside a view or a stored expression, whose dependencies are its own.
     in_stored_sql: bool,
+    /// What that SQL named when it was stored. An overload that came later must not take its calls.
+    stored_uses: Option<Vec<Oid>>,
     /// Leaves in the casts that change no value, for an expression that is to be written back.
     keeps_casts: bool,
     hoisting: Hoisting<'a>,
@@ -147,6 +149,7 @@ impl<'a> Binder<'a> {
             nodes: 0,
             volatile_calls: 0,
             in_stored_sql: false,
+            stored_uses: None,
             keeps_casts: false,
             hoisting: Hoisting::default(),
             found: Found { params, ..Found::default() },

@@ -87,8 +87,11 @@ impl Item {
         if self.is_scalar {
             return self.columns[0].1.clone();
         }
-        let field =
-            |(name, expr): &(String, Expr)| Field { name: name.clone(), ty: expr.ty.clone() };
+        let field = |(name, expr): &(String, Expr)| Field {
+            name: name.clone(),
+            ty: expr.ty.clone(),
+            typmod: expr.typmod,
+        };
         let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
         let ty = self.row_type.clone().unwrap_or_else(anonymous);
         let Type::Composite(composite) = &ty else { unreachable!("a row type is composite") };

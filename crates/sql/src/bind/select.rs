@@ -175,7 +175,13 @@ impl Binder<'_> {
         } else {
             exprs = sorted;
         }
-        let logical = self.limit(query, select, &keys)?;
+        // The rows that OFFSET skips have their effects too.
+        let mut staged = Staged::default();
+        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && it.is_volatile())
+        {
+            *expr = expr.stored_in(self.stage(&mut staged, expr));
+        }
+        let logical = self.limit(query.compute(staged.0), select, &keys)?;
         Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
     }
 

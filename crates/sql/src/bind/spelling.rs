@@ -152,7 +152,9 @@ impl Speller<'_> {
             Kind::Least => call("LEAST"),
             Kind::Int(_, function) | Kind::Call(function) => call(&quote_ident(function.name)),
             Kind::System(function) => call(&quote_ident(function.name)),
-            Kind::Routine(function) if function.inputs().all(|it| it.default.is_none()) => {
+            Kind::Routine(function)
+                if !function.variadic && function.inputs().all(|it| it.default.is_none()) =>
+            {
                 call(&self.namer.function(function))
             }
             _ => None,

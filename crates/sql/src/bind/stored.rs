@@ -25,15 +25,20 @@ pub(super) fn path() -> SearchPath {
 
 impl Binder<'_> {
     /// Binds SQL that can see nothing of the statement that uses it.
-    fn apart<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    fn apart<T>(
+        &mut self,
+        stored: &StoredSql,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let saved = (
             std::mem::take(&mut self.levels),
             std::mem::replace(&mut self.path, path()),
             self.variables.take(),
             std::mem::replace(&mut self.in_stored_sql, true),
+            self.stored_uses.replace(stored.uses.clone()),
         );
         let result = self.in_level(bind);
-        (self.levels, self.path, self.variables, self.in_stored_sql) = saved;
+        (self.levels, self.path, self.variables, self.in_stored_sql, self.stored_uses) = saved;
         result.map_err(|mut error| {
             error.position = None;
             error
@@ -41,7 +46,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn stored_expr(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
-        self.apart(|binder| {
+        self.apart(stored, |binder| {
             binder.level().items = items;
             binder.expr_in(Place::plain("a stored expression"), &parse_expression(&stored.sql)?)
         })
@@ -66,7 +71,7 @@ impl Binder<'_> {
     ) -> Result<Branch> {
         let reader = self.reader;
         self.reader = reader.and(Some(relation.owner));
-        let branch = self.apart(|binder| {
+        let branch = self.apart(&view.query, |binder| {
             let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
             let mut query = binder.select_node(&Node { node: Some(node) }, lock)?;
             if query.outputs.len() < relation.columns.len() {

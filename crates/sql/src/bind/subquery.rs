@@ -58,8 +58,7 @@ impl Binder<'_> {
     pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Expr> {
         let calls = self.volatile_calls;
         let query = self.subquery(link)?;
-        let field =
-            |(name, expr): &(String, Expr)| Field { name: name.clone(), ty: expr.ty.clone() };
+        let field = |(name, expr): &(String, Expr)| Field::new(name, expr.ty.clone());
         let fields: Arc<[Field]> = query.outputs.iter().map(field).collect();
         self.as_expr(
             query,

@@ -93,9 +93,11 @@ impl Binder<'_> {
             _ => ("DELETE", Privileges::DELETE),
         };
         match relation.kind {
-            RelationKind::Table(_) => self.require(&relation, privilege)?,
-            RelationKind::Sequence(_) => {
-                bail!(WRONG_OBJECT_TYPE, "cannot change sequence \"{}\"", relation.name)
+            RelationKind::Table(_) if relation.materialized().is_none() => {
+                self.require(&relation, privilege)?
+            }
+            RelationKind::Table(_) | RelationKind::Sequence(_) | RelationKind::Composite => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change {} \"{}\"", relation.noun(), relation.name)
             }
             RelationKind::View(_) => {
                 return Err(SqlError::unsupported(format!("{word} on a view")));

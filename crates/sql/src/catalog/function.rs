@@ -1,6 +1,6 @@
 //! User-defined functions and procedures.
 
-use ledgerline_value::{Field, Signature, Type, Volatility};
+use ledgerline_value::{Field, NO_TYPMOD, Signature, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
 use super::{Acl, Oid, StoredSql};
@@ -19,6 +19,8 @@ pub struct Function {
     #[serde(with = "super::types")]
     pub returns: Type,
     pub returns_set: bool,
+    /// Whether its last input is an array that gathers the call's remaining arguments.
+    pub variadic: bool,
     pub language: Language,
     /// As written. As in PostgreSQL, its names are looked up when it runs.
     pub body: String,
@@ -83,6 +85,10 @@ impl Function {
             .filter(|p| matches!(p.mode, ParameterMode::In | ParameterMode::InOut))
     }
 
+    pub fn is_variadic(&self, parameter: &Parameter) -> bool {
+        self.variadic && self.inputs().last().is_some_and(|last| std::ptr::eq(last, parameter))
+    }
+
     pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|p| p.mode != ParameterMode::In)
     }
@@ -98,6 +104,7 @@ impl Function {
                 name => name.to_owned(),
             },
             ty: parameter.ty.clone(),
+            typmod: NO_TYPMOD,
         });
         Type::record_of(fields.collect::<Vec<_>>())
     }

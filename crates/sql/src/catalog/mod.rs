@@ -27,8 +27,8 @@ pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
-    Column, ColumnId, Identity, OnCommit, Relation, RelationKind, Sequence, StoredSql, Table, View,
-    ViewSource,
+    Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
+    StoredSql, Table, View, ViewSource,
 };
 pub use snapshot::{Catalog, SearchPath};
 pub use store::{CatalogCache, bootstrap};

@@ -1,6 +1,6 @@
 //! Tables, views and sequences: whatever a query can name in `FROM`.
 
-use ledgerline_value::Type;
+use ledgerline_value::{Result, Type, bail};
 use serde::{Deserialize, Serialize};
 
 use super::{Acl, Check, ForeignKey, Index, KeySource, Oid, TreeId, Trigger};
@@ -40,6 +40,8 @@ pub enum RelationKind {
     Table(Table),
     View(View),
     Sequence(Sequence),
+    /// `CREATE TYPE … AS (…)`, which is only its row type.
+    Composite,
     /// Computed from the catalog or the node's state; see [`crate::system`].
     System,
 }
@@ -93,6 +95,14 @@ pub struct Table {
     /// they are only kept for dumps.
     pub options: Vec<String>,
     pub on_commit: OnCommit,
+    pub materialized: Option<Materialized>,
+}
+
+/// A materialized view is a table that only its query may fill.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    pub view: View,
+    pub populated: bool,
 }
 
 /// What becomes of a temporary table at the end of a transaction.
@@ -195,6 +205,34 @@ impl Relation {
         }
     }
 
+    pub fn materialized(&self) -> Option<&Materialized> {
+        self.table()?.materialized.as_ref()
+    }
+
+    /// The query of a view, materialized or not.
+    pub fn definition(&self) -> Option<&View> {
+        self.view().or(self.materialized().map(|it| &it.view))
+    }
+
+    pub fn definition_mut(&mut self) -> Option<&mut View> {
+        match &mut self.kind {
+            RelationKind::View(view) => Some(view),
+            RelationKind::Table(table) => table.materialized.as_mut().map(|it| &mut it.view),
+            _ => None,
+        }
+    }
+
+    pub fn require_populated(&self) -> Result<()> {
+        if self.materialized().is_some_and(|it| !it.populated) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view \"{}\" has not been populated",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
     pub fn sequence(&self) -> Option<&Sequence> {
         match &self.kind {
             RelationKind::Sequence(sequence) => Some(sequence),
@@ -232,7 +270,9 @@ impl Relation {
     /// The word that PostgreSQL's messages use for this kind of relation.
     pub fn noun(&self) -> &'static str {
         match self.kind {
+            _ if self.materialized().is_some() => "materialized view",
             RelationKind::Table(_) | RelationKind::System => "table",
+            RelationKind::Composite => "type",
             RelationKind::View(_) => "view",
             RelationKind::Sequence(_) => "sequence",
         }
@@ -250,6 +290,7 @@ impl Table {
             triggers: Vec::new(),
             options: Vec::new(),
             on_commit: OnCommit::Preserve,
+            materialized: None,
         }
     }
 

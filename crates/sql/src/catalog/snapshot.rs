@@ -249,11 +249,15 @@ impl Catalog {
         name: &str,
     ) -> Result<Vec<&Arc<Function>>> {
         let mut found: Vec<&Arc<Function>> = Vec::new();
+        // Or anyone could stand in for a function that a more powerful role calls.
+        let is_hidden = |it: &Function| schema.is_empty() && Some(it.schema) == path.temporary;
         for names in self.candidates(path, schema)? {
             let oids = names.functions.get(name).into_iter().flatten();
             for function in oids.filter_map(|oid| self.function(*oid)) {
                 let types = || function.inputs().map(|p| &p.ty);
-                if !found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types())) {
+                if !is_hidden(function)
+                    && !found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types()))
+                {
                     found.push(function);
                 }
             }

@@ -14,7 +14,7 @@ use super::{
 /// Types that PostgreSQL has and we do not, so that naming one is 0A000 and not "does not exist".
 const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
     anycompatiblerange anymultirange anyrange bit box cid cidr circle cstring datemultirange \
-    daterange event_trigger fdw_handler gtsvector index_am_handler inet int4multirange int4range \
+    daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange int4range \
     int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
     nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
     pg_dependencies pg_lsn pg_mcv_list pg_ndistinct pg_snapshot point polygon refcursor \
@@ -28,13 +28,7 @@ pub(super) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok
 /// A user's type comes back as a shell with just its oid, until [`Catalog::link_types`].
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
     let oid = Oid::deserialize(deserializer)?;
-    let shell = || CompositeType {
-        oid,
-        array_oid: 0,
-        name: String::new(),
-        fields: Arc::new([]),
-        typmods: Vec::new(),
-    };
+    let shell = || CompositeType { oid, array_oid: 0, name: String::new(), fields: Arc::new([]) };
     Ok(Type::from_oid(oid).unwrap_or_else(|| Type::Composite(Arc::new(shell()))))
 }
 
@@ -61,20 +55,15 @@ impl Relation {
         let field = |(_, column): (_, &super::Column)| Field {
             name: column.name.clone(),
             ty: column.ty.clone(),
+            typmod: column.typmod,
         };
         let fields: Arc<[Field]> = self.live_columns().map(field).collect();
         if self.oid < FIRST_USER_OID {
             return Type::record_of(fields);
         }
         let (oid, array_oid) = (self.oid + 1, self.oid + 2);
-        let typmods = self.live_columns().map(|(_, column)| column.typmod).collect();
-        Type::Composite(Arc::new(CompositeType {
-            oid,
-            array_oid,
-            name: self.name.clone(),
-            fields,
-            typmods,
-        }))
+
+        Type::Composite(Arc::new(CompositeType { oid, array_oid, name: self.name.clone(), fields }))
     }
 }
 

@@ -44,7 +44,8 @@ fn resolve(
     name: &RangeVar,
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
     let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
-    if table.view().is_some()
+    cx.refuse_foreign_temporary(table.schema)?;
+    if table.definition().is_some()
         || table.sequence().is_some()
         || (copy.is_from && table.table().is_none())
     {

@@ -17,7 +17,7 @@ use crate::{Context, EngineResult};
 /// PostgreSQL's limit on a name, in bytes.
 pub(super) const MAX_NAME_BYTES: usize = 63;
 
-const NOT_A_RELATION: &str = "a temporary object that was not created as a temporary relation";
+const NOT_A_RELATION: &str = "making this object temporary";
 
 impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
@@ -223,6 +223,12 @@ pub(super) fn refuse_system_schema(schema: &Schema) -> Result<()> {
 
 pub(super) fn table_of(relation: &Relation) -> Result<&Table> {
     relation.table().ok_or_else(|| not_a_table(&relation.name))
+}
+
+/// The same, but not for a materialized view.
+pub(super) fn plain_table_of(relation: &Relation) -> Result<&Table> {
+    let table = relation.table().filter(|table| table.materialized.is_none());
+    table.ok_or_else(|| not_a_table(&relation.name))
 }
 
 pub(super) fn table_mut(relation: &mut Relation) -> Result<&mut Table> {

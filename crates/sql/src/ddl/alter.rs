@@ -7,14 +7,14 @@ use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ConstrType, Constraint, DropBehavior, Node,
 };
 
-use super::access::{table_mut, table_of};
+use super::access::{plain_table_of, table_mut, table_of};
 use super::constraint::{self, Contents};
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
 use super::{column, drop, owner, stored, target};
 use crate::Context;
-use crate::catalog::{Oid, Relation};
+use crate::catalog::{Oid, Relation, RelationKind};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
     let found = target::class(cx, Name::of(required(&statement.relation)?)?, statement.objtype());
@@ -28,7 +28,8 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     };
     let mode = commands.iter().map(|command| lock_mode(command)).max();
     cx.claim(&cx.draft(oid)?, mode.unwrap_or(LockMode::AccessExclusive)).await?;
-    commands.sort_by_key(|command| pass(command.subtype()));
+    commands.sort_by_key(|command| pass(command));
+    column::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
     let before = cx.catalog.clone();
     for command in commands {
         Box::pin(apply(cx, oid, command)).await?;
@@ -67,9 +68,10 @@ fn lock_mode(command: &AlterTableCmd) -> LockMode {
 }
 
 /// PostgreSQL runs one statement's commands in this order, and not as they are written.
-fn pass(kind: AlterTableType) -> u8 {
+fn pass(command: &AlterTableCmd) -> u8 {
     use AlterTableType::*;
-    match kind {
+    match command.subtype() {
+        AtColumnDefault if command.def.is_none() => 0,
         AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity | AtDropExpression => 0,
         AtColumnDefault => 3,
         AtAlterColumnType => 1,
@@ -88,6 +90,10 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
         return owner::change(cx, Item::Relation(oid), role).await;
     }
     refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
+    refuse(table.kind == RelationKind::Composite, "changing the fields of a type")?;
+    if !matches!(command.subtype(), AtSetStatistics | AtSetRelOptions | AtResetRelOptions) {
+        plain_table_of(&table)?;
+    }
     table_of(&table)?;
     match command.subtype() {
         AtAddColumn => column::add(cx, &mut table, command).await?,

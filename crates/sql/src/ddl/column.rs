@@ -4,13 +4,13 @@ use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Coercion, Result, SqlError, Type, Value, Volatility, bail, error, row};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{AlterTableCmd, ColumnDef, Constraint, Node};
+use pg_query::protobuf::{AlterTableCmd, AlterTableType, ColumnDef, Constraint, Node};
 
 use super::access::{column_of, table_mut, table_of};
 use super::constraint::{self, Contents};
 use super::dependency::{Item, dependents};
 use super::rewrite::{self, Rule};
-use super::syntax::{integer_option, options, required};
+use super::syntax::{integer_option, options, refuse, required};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
 use crate::bind::spell;
@@ -132,6 +132,28 @@ pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
     Ok(())
 }
 
+/// In PostgreSQL each `USING` of a statement sees the row as it was. Here they run one by one, so
+/// none may read what an earlier command has changed.
+pub(super) fn confirm_independent(
+    cx: &Context,
+    table: &Relation,
+    commands: &[&AlterTableCmd],
+) -> Result<()> {
+    let mut changed = Vec::new();
+    for command in commands {
+        let retypes = command.subtype() == AlterTableType::AtAlterColumnType;
+        if retypes && let Some(using) = &definition_of(command)?.raw_default {
+            let scalar = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
+            let is_stale = scalar.columns.iter().any(|id| changed.contains(id));
+            refuse(is_stale, "USING a column that the same statement changes")?;
+        }
+        if retypes || command.subtype() == AlterTableType::AtDropColumn {
+            changed.extend(table.column_id(&command.name));
+        }
+    }
+    Ok(())
+}
+
 pub(super) async fn set_type(
     cx: &mut Context,
     table: &mut Relation,
@@ -151,7 +173,7 @@ pub(super) async fn set_type(
     }
     for (dependent, _) in dependents(&cx.catalog, Item::Column(table.oid, id)) {
         let user = match dependent {
-            Item::Relation(oid) if cx.draft(oid)?.view().is_some() => "a view or rule",
+            Item::Relation(oid) if cx.draft(oid)?.definition().is_some() => "a view or rule",
             Item::Trigger(..) => "a trigger definition",
             Item::Column(..) => "a generated column",
             _ => continue,

@@ -184,7 +184,7 @@ async fn adopt_index(
 }
 
 /// Whether no two rows can agree on this index's columns.
-fn is_key(index: &Index) -> bool {
+pub(super) fn is_key(index: &Index) -> bool {
     index.unique && index.valid && index.predicate.is_none() && index.key_columns().is_some()
 }
 
@@ -207,7 +207,7 @@ async fn add_foreign_key(
     refuse(!constraint.is_enforced, "NOT ENFORCED")?;
     let parent = cx.find_relation(Name::of(required(&constraint.pktable)?)?)?;
     refuse_system_relation(&parent)?;
-    if parent.table().is_none() {
+    if parent.table().is_none() || parent.materialized().is_some() {
         bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);
     }
 

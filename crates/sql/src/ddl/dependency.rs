@@ -3,7 +3,9 @@
 
 use ledgerline_value::Type;
 
-use crate::catalog::{Catalog, ColumnId, Function, Namer, Object, Oid, Relation, StoredSql};
+use crate::catalog::{
+    Catalog, ColumnId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
+};
 
 /// Anything that DDL can name. A part of a table comes with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -170,7 +172,10 @@ impl Graph<'_> {
         if let Some((table, id)) = relation.sequence().and_then(|sequence| sequence.owned_by) {
             self.add(item, Item::Column(table, id), Link::Automatic);
         }
-        if let Some(view) = relation.view() {
+        if relation.kind == RelationKind::Composite {
+            relation.live_columns().for_each(|(id, it)| self.ty(Item::Column(oid, id), &it.ty));
+        }
+        if let Some(view) = relation.definition() {
             self.sql(item, &view.query);
             relation.columns.iter().for_each(|column| self.ty(item, &column.ty));
             for source in &view.sources {

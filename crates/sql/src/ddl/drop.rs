@@ -4,7 +4,7 @@ use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 
-use super::access::{refuse_system_relation, table_mut, table_of};
+use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
 use super::{extension, rewrite, sequence, target};
@@ -261,7 +261,7 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         next += 1;
         let table = cx.draft(oid)?;
         refuse_system_relation(&table)?;
-        table_of(&table)?;
+        plain_table_of(&table)?;
         cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
         let children: Vec<Oid> =
             cx.catalog.references_to(oid).iter().map(|key| key.child).collect();

@@ -118,7 +118,7 @@ fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     let users = dependents(&cx.catalog, ty);
     let in_relation = |relation: &Relation| {
         let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
-        relation.view().is_some_and(|view| view.query.sql.contains(&literal))
+        relation.definition().is_some_and(|view| view.query.sql.contains(&literal))
             || uses_type
                 && relation.clone().expressions_mut().iter().any(|e| e.sql.contains(&literal))
     };

@@ -26,7 +26,7 @@ pub(super) async fn create(
     extension: Option<&str>,
 ) -> Result<()> {
     let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
-    let schema = cx.creation_schema(schema)?;
+    let schema = cx.relation_schema(schema, false).await?;
     let options = options(&statement.options)?;
     let (language, body) = language_and_body(statement, &options)?;
     let parameters = each!(statement.parameters, FunctionParameter).map(|p| parameter(cx, p));
@@ -40,6 +40,7 @@ pub(super) async fn create(
         is_procedure: statement.is_procedure,
         parameters: parameters.collect::<Result<_>>()?,
         returns: Type::Void,
+        variadic: false,
         returns_set: statement.return_type.as_ref().is_some_and(|returns| returns.setof),
         language,
         body,
@@ -51,6 +52,7 @@ pub(super) async fn create(
         settings: Vec::new(),
     };
     check_parameters(&function)?;
+    function.variadic = is_variadic(statement, &function)?;
     function.returns = return_type(cx, statement, &function)?;
     for option in options.iter().filter(|option| !matches!(&*option.defname, "as" | "language")) {
         apply_option(cx, &mut function, option)?;
@@ -59,7 +61,10 @@ pub(super) async fn create(
         bound_body::bind(cx, &mut function, body)?;
     }
     match namesake(cx, &function) {
-        None => function.oid = cx.catalog.allocate(1)?,
+        None => {
+            refuse_capture(cx, &function)?;
+            function.oid = cx.catalog.allocate(1)?;
+        }
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {
             cx.require_owner(&*old)?;
@@ -72,6 +77,18 @@ pub(super) async fn create(
     // Saved first, since its body may call it.
     cx.save(function.clone()).await?;
     crate::routine::validate(cx, &function)
+}
+
+/// These two kinds of stored SQL choose among all overloads, so a new one could take their calls.
+fn refuse_capture(cx: &Context, new: &Function) -> Result<()> {
+    let bodies = cx.catalog.functions().flat_map(|it| &it.bound).map(|body| &body.uses);
+    let queries =
+        cx.catalog.relations().filter_map(|it| it.materialized()).map(|it| &it.view.query.uses);
+    let mut used = bodies.chain(queries).flatten().filter_map(|oid| cx.catalog.function(*oid));
+    refuse(
+        used.any(|it| (it.schema, &it.name) == (new.schema, &new.name)),
+        "overloading a function that a materialized view or an unquoted body calls",
+    )
 }
 
 /// The function in the catalog that has the same schema, name and input types.
@@ -116,7 +133,7 @@ fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
         FunctionParameterMode::FuncParamOut => ParameterMode::Out,
         FunctionParameterMode::FuncParamInout => ParameterMode::InOut,
         FunctionParameterMode::FuncParamTable => ParameterMode::Table,
-        FunctionParameterMode::FuncParamVariadic => return Err(SqlError::unsupported("VARIADIC")),
+
         _ => ParameterMode::In,
     };
     let (ty, _) = cx.catalog.resolve_type(&cx.path, required(&given.arg_type)?)?;
@@ -153,6 +170,22 @@ fn check_parameters(function: &Function) -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn is_variadic(statement: &CreateFunctionStmt, function: &Function) -> Result<bool> {
+    let mut modes = each!(statement.parameters, FunctionParameter).map(|it| it.mode());
+    let Some(at) = modes.position(|mode| mode == FunctionParameterMode::FuncParamVariadic) else {
+        return Ok(false);
+    };
+    let (parameter, later) = (&function.parameters[at], &function.parameters[at + 1..]);
+    refuse(function.is_procedure, "VARIADIC in a procedure")?;
+    refuse(parameter.default.is_some(), "a default for a VARIADIC parameter")?;
+    if !matches!(parameter.ty, Type::Array(_)) {
+        bail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be an array");
+    } else if later.iter().any(|it| matches!(it.mode, ParameterMode::In | ParameterMode::InOut)) {
+        bail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be the last input parameter");
+    }
+    Ok(true)
 }
 
 fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function) -> Result<Type> {

@@ -10,7 +10,7 @@ use super::syntax::{argument, each, options, refuse, required, strings};
 use super::target;
 use crate::Context;
 use crate::catalog::{
-    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, denied,
+    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind, denied,
 };
 
 /// What a statement does to each access list.
@@ -69,7 +69,10 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()>
     let change = Change::of(cx, statement)?;
     for mut object in objects(cx, statement)? {
         match &object {
-            Object::Relation(relation) => refuse_system_relation(relation)?,
+            Object::Relation(relation) => {
+                refuse(relation.kind == RelationKind::Composite, "a privilege on a type")?;
+                refuse_system_relation(relation)?
+            }
             Object::Schema(schema) => refuse_system_schema(schema)?,
             Object::Enum(_) => return Err(SqlError::unsupported("a privilege on a type")),
             _ => {}
@@ -104,7 +107,9 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
     let schemas = schemas.collect::<Result<Vec<Oid>>>()?;
     let wanted = |object: &&Object| {
         let of_kind = match (object, kind) {
-            (Object::Relation(relation), ObjectType::ObjectTable) => relation.sequence().is_none(),
+            (Object::Relation(relation), ObjectType::ObjectTable) => {
+                relation.table().is_some() || relation.view().is_some()
+            }
             (Object::Relation(relation), ObjectType::ObjectSequence) => {
                 relation.sequence().is_some()
             }

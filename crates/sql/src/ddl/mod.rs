@@ -18,6 +18,7 @@ mod function;
 mod grant;
 pub(crate) mod index;
 mod maintenance;
+mod materialized;
 mod owner;
 mod rename;
 mod rewrite;
@@ -37,8 +38,9 @@ use ledgerline_value::{Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
-use self::syntax::{refuse, required};
+use self::syntax::required;
 use crate::catalog::Catalog;
+use crate::session::Tag;
 use crate::{Context, Variables};
 
 /// What to call a statement in "… cannot run inside a transaction block", if it is one of those.
@@ -67,7 +69,7 @@ pub fn execute<'a>(
     cx: &'a mut Context,
     statement: &'a NodeEnum,
     arguments: Arguments<'a>,
-) -> BoxFuture<'a, Result<String>> {
+) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
         let tag = tag(statement);
         match statement {
@@ -82,11 +84,11 @@ pub fn execute<'a>(
                 }
                 begin(cx).await?;
                 if let Some(rows) = change(cx, statement, arguments, &tag).await? {
-                    return Ok(format!("SELECT {rows}"));
+                    return Ok(Tag::Counted("SELECT", rows));
                 }
             }
         }
-        Ok(tag)
+        Ok(Tag::Other(tag))
     })
 }
 
@@ -108,8 +110,10 @@ async fn change(
     use NodeEnum::*;
     // One box for each arm keeps the largest statement's state off every caller's stack.
     let work: BoxFuture<Result<()>> = match statement {
+        CreateTableAsStmt(create) if create.objtype() == ObjectType::ObjectMatview => {
+            return Box::pin(materialized::create(cx, create)).await;
+        }
         CreateTableAsStmt(create) => {
-            refuse(create.objtype() != ObjectType::ObjectTable, "a materialized view")?;
             let (into, query) =
                 (required(&create.into)?, required(&required(&create.query)?.node)?);
             return Box::pin(table::create_as(cx, into, query, arguments, create.if_not_exists))
@@ -129,6 +133,8 @@ async fn change(
         }
         CreateStmt(it) => Box::pin(table::create(cx, it)),
         AlterTableStmt(it) => Box::pin(alter::alter(cx, it)),
+        CompositeTypeStmt(it) => Box::pin(table::create_type(cx, it)),
+        RefreshMatViewStmt(it) => Box::pin(materialized::refresh(cx, it)),
         IndexStmt(it) => Box::pin(index::create(cx, it)),
         ReindexStmt(it) => Box::pin(maintenance::reindex(cx, it)),
         ViewStmt(it) => Box::pin(view::create(cx, it)),
@@ -178,7 +184,11 @@ fn tag(statement: &NodeEnum) -> String {
         },
         DefineStmt(it) => return of("CREATE", it.kind()),
         CreateStmt(_) => "CREATE TABLE",
+        CreateTableAsStmt(it) if it.objtype() == ObjectType::ObjectMatview => {
+            "CREATE MATERIALIZED VIEW"
+        }
         CreateTableAsStmt(_) => "CREATE TABLE AS",
+        RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
         SelectStmt(_) => "SELECT INTO",
         IndexStmt(_) => "CREATE INDEX",
         ViewStmt(_) => "CREATE VIEW",
@@ -186,7 +196,7 @@ fn tag(statement: &NodeEnum) -> String {
         CreateSeqStmt(_) => "CREATE SEQUENCE",
         AlterSeqStmt(_) => "ALTER SEQUENCE",
         CreateEnumStmt(_) => "CREATE TYPE",
-        CompositeTypeStmt(_) => "CREATE TYPE for a composite type",
+        CompositeTypeStmt(_) => "CREATE TYPE",
         AlterEnumStmt(_) => "ALTER TYPE",
         CreateFunctionStmt(it) if it.is_procedure => "CREATE PROCEDURE",
         CreateTrigStmt(_) => "CREATE TRIGGER",

@@ -11,9 +11,7 @@ use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation,
 use super::{bound_body, view};
 use crate::bind::LocalLiteral;
 use crate::catalog::mentions::{self, Kind, WALK_STACK};
-use crate::catalog::{
-    Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, RelationKind, StoredSql,
-};
+use crate::catalog::{Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, StoredSql};
 use crate::parse::Mode;
 use crate::{Context, Scalar};
 
@@ -228,7 +226,7 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
     for old in after.relations().filter(|relation| relation.oid >= FIRST_USER_OID) {
         let mut new = Relation::clone(old);
         new.expressions_mut().into_iter().try_for_each(follow)?;
-        if let RelationKind::View(view) = &mut new.kind
+        if let Some(view) = new.definition_mut()
             && view.query.uses.iter().any(|oid| {
                 before.object(*oid) != after.object(*oid) || from.object(*oid) != to.object(*oid)
             })

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use ledgerline_value::{Category, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
-    ColumnDef, ConstrType, Constraint, CreateStmt, IntoClause, Node, OnCommitAction, RangeVar,
-    TableLikeClause, TypeName,
+    ColumnDef, CompositeTypeStmt, ConstrType, Constraint, CreateStmt, IntoClause, Node,
+    OnCommitAction, RangeVar, TableLikeClause, TypeName,
 };
 
 use super::access::table_mut;
 use super::constraint::{self, Contents};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{Arguments, index, sequence, stored};
+use super::{Arguments, enums, index, sequence, stored};
 use crate::catalog::{
     Check, Collation, Column, ColumnId, Identity, Index, Oid, OnCommit, Privileges, Relation,
     RelationKind, Table,
@@ -36,7 +36,7 @@ pub(super) fn new_relation(
 }
 
 /// An empty table that is not saved yet; `None` if `if_not_exists` applies.
-async fn new_table(
+pub(super) async fn new_table(
     cx: &mut Context,
     target: &RangeVar,
     if_not_exists: bool,
@@ -122,6 +122,23 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
     cx.save(table).await
 }
 
+/// `CREATE TYPE … AS (…)`.
+pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt) -> Result<()> {
+    let Name { schema, name } = Name::of(required(&statement.typevar)?)?;
+    let schema = cx.creation_schema(schema)?;
+    enums::check_new_name(cx, schema, name)?;
+    let mut ty = Relation {
+        acl: None,
+        ..new_relation(cx, schema, name, Vec::new(), RelationKind::Composite)?
+    };
+    for definition in each!(statement.coldeflist, ColumnDef) {
+        // Unlike a column, a field cannot be a serial.
+        cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
+        declare_column(cx, &mut ty, definition)?;
+    }
+    cx.save(ty).await
+}
+
 /// The type of a column, and whether it was spelt as a serial.
 pub(super) fn column_type(
     cx: &Context,
@@ -146,7 +163,7 @@ pub(super) fn column_type(
     Ok((ty, typmod, false))
 }
 
-fn check_storable(column: &str, ty: &Type) -> Result<()> {
+pub(super) fn check_storable(column: &str, ty: &Type) -> Result<()> {
     let element = ty.element().unwrap_or(ty);
     refuse(element.category() == Category::Composite, "a column of a composite type")?;
     refuse(element.is_reg(), "a column of an object identifier type")?;
@@ -405,7 +422,7 @@ pub(super) async fn create_as(
     Ok(count)
 }
 
-async fn fill(
+pub(super) async fn fill(
     cx: &mut Context,
     table: &Relation,
     plan: &Arc<Plan>,

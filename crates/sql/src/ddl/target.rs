@@ -34,7 +34,7 @@ pub(super) fn find_or_miss(
     use pg_query::protobuf::ObjectType::*;
     let parts = parts(object);
     match kind {
-        ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
+        ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
             class(cx, Name::from_parts(&parts)?, kind)
         }
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
@@ -45,7 +45,13 @@ pub(super) fn find_or_miss(
             Some(NodeEnum::ObjectWithArgs(function)) => routine(cx, kind, function),
             _ => Err(SqlError::internal("a function without its arguments")),
         },
-        ObjectType | ObjectDomain => enum_type(cx, Name::from_parts(&parts)?, kind),
+        ObjectType | ObjectDomain => {
+            let name = Name::from_parts(&parts)?;
+            match cx.find_relation(name) {
+                Ok(it) if relation_kind(&it) == kind => Ok(Item::Relation(it.oid)),
+                _ => enum_type(cx, name, kind),
+            }
+        }
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase if parts.concat() == cx.catalog.database().name => Ok(Item::Database),
@@ -53,8 +59,8 @@ pub(super) fn find_or_miss(
             bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", parts.concat())
         }
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectMatview
-        | ObjectPolicy | ObjectPublication | ObjectRule | ObjectStatisticExt
+        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
+        | ObjectPublication | ObjectRule | ObjectStatisticExt
             if is_lenient =>
         {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
@@ -90,7 +96,9 @@ pub(super) fn class(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> 
 
 pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     match relation.kind {
+        _ if relation.materialized().is_some() => ObjectType::ObjectMatview,
         RelationKind::Table(_) | RelationKind::System => ObjectType::ObjectTable,
+        RelationKind::Composite => ObjectType::ObjectType,
         RelationKind::View(_) => ObjectType::ObjectView,
         RelationKind::Sequence(_) => ObjectType::ObjectSequence,
     }

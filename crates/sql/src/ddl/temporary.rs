@@ -1,4 +1,4 @@
-//! Temporary tables, views and sequences.
+//! Temporary tables, views, sequences and functions.
 //!
 //! They are ordinary objects in a schema that only one session searches, so they roll back, spill
 //! and are indexed like any other. A schema whose session has gone is dropped by whoever next takes
@@ -41,7 +41,7 @@ impl Context {
         refuse(is_foreign, "access to the temporary tables of other sessions")
     }
 
-    /// The schema for a new relation, which is made if it is the session's first temporary one.
+    /// The schema for a new relation or function, which is made if it is the session's first temporary one.
     pub(super) async fn relation_schema(
         &mut self,
         qualifier: &str,

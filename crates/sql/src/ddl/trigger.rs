@@ -5,7 +5,7 @@ use ledgerline_value::{Result, Type, bail};
 use pg_query::TriggerType;
 use pg_query::protobuf::{CreateTrigStmt, Node};
 
-use super::access::{column_of, refuse_system_relation, table_mut, table_of};
+use super::access::{column_of, plain_table_of, refuse_system_relation, table_mut};
 use super::stored;
 use super::syntax::{Name, refuse, required, strings};
 use crate::catalog::mentions::{self, Kind};
@@ -25,7 +25,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let mut table = Relation::clone(&*cx.find_relation(Name::of(required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
     refuse(table.view().is_some(), "a trigger on a view")?;
-    table_of(&table)?;
+    plain_table_of(&table)?;
     cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 

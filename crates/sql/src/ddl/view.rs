@@ -25,7 +25,30 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
     let name = Name::of(target)?;
 
-    let query = required(&required(&statement.query)?.node)?;
+    let (view, columns) =
+        define(cx, required(&required(&statement.query)?.node)?, &strings(&statement.aliases))?;
+    let temporary = target.relpersistence == "t" || reads_temporary(&view);
+    let schema = cx.relation_schema(name.schema, temporary).await?;
+    let kind = RelationKind::View(view);
+    match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
+        Some(oid) => replace(cx, oid, name.name, columns, kind).await,
+        None => {
+            cx.require_free(schema, name.name)?;
+            let view = new_relation(cx, schema, name.name, columns, kind)?;
+            cx.save(view).await
+        }
+    }
+}
+
+pub(super) fn reads_temporary(view: &View) -> bool {
+    view.sources.iter().any(|source| source.schema.starts_with(TEMPORARY_PREFIX))
+}
+
+pub(super) fn define(
+    cx: &Context,
+    query: &NodeEnum,
+    aliases: &[&str],
+) -> Result<(View, Vec<Column>)> {
     let NodeEnum::SelectStmt(select) = query else {
         bail!(SYNTAX_ERROR, "a view must be a SELECT")
     };
@@ -35,25 +58,12 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     if !plan.param_types.is_empty() {
         bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
     }
-    let aliases = strings(&statement.aliases);
-    let columns = columns_of_query(&plan, &aliases)?;
+    let columns = columns_of_query(&plan, aliases)?;
     let sql = if aliases.is_empty() { deparse(query)? } else { with_names(query, &columns)? };
     let sql = stored::fix_literals(sql, &plan.literals)?;
     let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
-    let is_temporary = |source: &ViewSource| source.schema.starts_with(TEMPORARY_PREFIX);
-    let temporary = target.relpersistence == "t" || sources.iter().any(is_temporary);
-    let schema = cx.relation_schema(name.schema, temporary).await?;
-    let kind = RelationKind::View(View { original: query.sql.clone(), query, sources });
-
-    match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
-        Some(oid) => replace(cx, oid, name.name, columns, kind).await,
-        None => {
-            cx.require_free(schema, name.name)?;
-            let view = new_relation(cx, schema, name.name, columns, kind)?;
-            cx.save(view).await
-        }
-    }
+    Ok((View { original: query.sql.clone(), query, sources }, columns))
 }
 
 fn modifies_data(select: &SelectStmt) -> bool {
@@ -145,9 +155,10 @@ fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
 
 /// Call after changing the name of one of a view's own columns.
 pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
-    if let RelationKind::View(view) = &mut relation.kind {
+    let columns = relation.columns.clone();
+    if let Some(view) = relation.definition_mut() {
         for sql in [&mut view.original, &mut view.query.sql] {
-            *sql = with_names(&required(&parse(sql)?.pop())?.node, &relation.columns)?;
+            *sql = with_names(&required(&parse(sql)?.pop())?.node, &columns)?;
         }
     }
     Ok(())

@@ -42,14 +42,20 @@ pub fn reshape<'a>(
     fields: &[Field],
 ) -> Result<Vec<Value>> {
     let next = |field: &Field| match values.next() {
-        Some((value, ty)) => convert(cx, value, ty, &field.ty),
+        Some((value, ty)) => {
+            apply_typmod(convert(cx, value, ty, &field.ty)?, &field.ty, field.typmod, false)
+        }
         None => Ok(Value::Null),
     };
     fields.iter().map(next).collect()
 }
 
 pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Value> {
-    let field = |column: &ResultColumn| Field { name: column.name.clone(), ty: column.ty.clone() };
+    let field = |column: &ResultColumn| Field {
+        name: column.name.clone(),
+        ty: column.ty.clone(),
+        typmod: column.typmod,
+    };
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 
@@ -108,10 +114,10 @@ impl Frame<'_> {
             let Some(at) = fields.iter().position(|field| field.name == *name) else {
                 bail!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", variable.name);
             };
-            (place, ty, typmod) = (&mut values[at], &fields[at].ty, NO_TYPMOD);
+            (place, ty, typmod) = (&mut values[at], &fields[at].ty, fields[at].typmod);
         }
         if subscripts.is_empty() {
-            *place = convert(cx, value, from, ty)?;
+            *place = apply_typmod(convert(cx, value, from, ty)?, ty, typmod, false)?;
             return Ok(());
         }
         if *ty == Type::Jsonb {

@@ -29,7 +29,7 @@ pub fn output_type(procedure: &Function) -> Type {
     let fields = procedure.outputs().zip(1..).map(|(output, number)| {
         let name =
             if output.name.is_empty() { format!("column{number}") } else { output.name.clone() };
-        Field { name, ty: output.ty.clone() }
+        Field::new(name, output.ty.clone())
     });
     Some(fields.collect::<Vec<_>>())
         .filter(|all| !all.is_empty())

@@ -13,7 +13,7 @@ use super::program::{Into, Query, Target};
 use crate::catalog::Language;
 use crate::ddl::Arguments;
 use crate::parse::parse;
-use crate::session::{check_held_bytes, run_utility};
+use crate::session::{Stream, Tag, check_held_bytes, run_utility};
 use crate::{Command, Context, Plan, ResultColumn, compile};
 
 impl Frame<'_> {
@@ -51,7 +51,8 @@ impl Frame<'_> {
                     let types = &view.parameter_types();
                     let arguments =
                         Arguments { types, values: &self.values, variables: Some(&view) };
-                    return utility(cx, &fragment.node, arguments).await;
+                    self.stream = utility(cx, &fragment.node, arguments).await?;
+                    return Ok(());
                 }
                 Form::Scalar(_) => return Err(SqlError::internal("an expression lost its plan")),
             }
@@ -102,7 +103,7 @@ impl Frame<'_> {
                 },
                 node => {
                     self.stream.close();
-                    utility(
+                    self.stream = utility(
                         cx,
                         node,
                         Arguments { types: &types, values: &params, variables: None },
@@ -321,9 +322,12 @@ impl Frame<'_> {
     }
 }
 
-async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<()> {
+async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) -> Result<Stream> {
     if cx.exec.pinned.is_some() {
         bail!(FEATURE_NOT_SUPPORTED, "this statement is not allowed in a non-volatile function");
     }
-    run_utility(cx, node, arguments, false).await.map(drop)
+    Ok(match run_utility(cx, node, arguments, false).await? {
+        Tag::Counted(_, rows) => Stream::stored(rows),
+        _ => Stream::default(),
+    })
 }

@@ -351,6 +351,6 @@ pub(crate) fn run_utility<'a>(
         }
         let tag = ddl::execute(cx, node, arguments).await;
         cx.resolve_path();
-        tag.map(Tag::Other)
+        tag
     })
 }

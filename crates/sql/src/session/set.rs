@@ -9,7 +9,7 @@ use pg_query::protobuf::{DefElem, Node, VariableSetKind, VariableSetStmt, a_cons
 use super::Severity;
 use super::settings::table::{self, DEFINITIONS, Kind, on_off};
 use super::statement::column;
-use crate::{Context, EngineResult, ResultColumn, Rows};
+use crate::{Context, EngineResult, ResultColumn, Rows, Scalar};
 
 /// As long as a replica may lag before it refuses anyway.
 const MIN_LSN_WAIT: Duration = Duration::from_secs(1);
@@ -30,7 +30,13 @@ impl Context {
         }
         match set.kind() {
             VariableSetKind::VarSetValue => {
-                self.set_setting(name, Some(&joined(name, &set.args)?), set.is_local).await?
+                let value = match &set.args[..] {
+                    [offset @ Node { node: Some(NodeEnum::TypeCast(_)) }] => {
+                        self.hours_of(offset)?
+                    }
+                    arguments => joined(name, arguments)?,
+                };
+                self.set_setting(name, Some(&value), set.is_local).await?
             }
             VariableSetKind::VarSetCurrent => {
                 self.set_setting(name, Some(&self.setting(name)?), set.is_local).await?
@@ -51,6 +57,19 @@ impl Context {
         self.apply_settings();
         let resets = matches!(set.kind(), VariableSetKind::VarReset | VariableSetKind::VarResetAll);
         Ok(if resets { "RESET" } else { "SET" })
+    }
+
+    /// The offset in `SET TIME ZONE INTERVAL …`.
+    fn hours_of(&self, interval: &Node) -> Result<String> {
+        let offset = Scalar::compile_for_table(self, interval, None, "SET")?.eval_now(self, &[]);
+        match offset.transpose()? {
+            Some(Value::Interval(it)) if it.months == 0 && it.days == 0 => {
+                Ok((it.micros as f64 / 3600e6).to_string())
+            }
+            _ => {
+                bail!(INVALID_PARAMETER_VALUE, "a time zone's interval cannot have days or months")
+            }
+        }
     }
 
     /// `None` resets it.
@@ -209,7 +228,10 @@ impl Context {
                 return Ok(self.txn.epoch().map(|epoch| epoch.0.to_string()).unwrap_or_default());
             }
             "ledgerline.lsn" => return Ok(session.node.engine.position().to_string()),
-            _ => settings.get(name).ok_or_else(|| table::unrecognized(name))?,
+            _ => settings
+                .get(name)
+                .or_else(|| settings.was_made(name).then_some(""))
+                .ok_or_else(|| table::unrecognized(name))?,
         };
         Ok(value.to_owned())
     }

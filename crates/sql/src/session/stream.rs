@@ -58,6 +58,11 @@ impl Stream {
         Stream { rows, ..Stream::default() }
     }
 
+    /// For a statement that gave no rows, but stored `count`.
+    pub fn stored(count: u64) -> Stream {
+        Stream { count, ..Stream::default() }
+    }
+
     pub fn close(&mut self) {
         if self.rows.len() > MAX_IDLE_ROWS || self.count > MAX_IDLE_ROWS as u64 {
             self.rows = Rows::default();

@@ -15,7 +15,7 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
             12900,
             "pg_stat_activity",
             "datid oid, datname name, pid int4, leader_pid int4=null, usesysid oid, usename name, \
-             application_name text, client_addr text, client_hostname text=null, client_port int4, \
+             application_name text, client_addr inet, client_hostname text=null, client_port int4, \
              backend_start timestamptz, xact_start timestamptz, query_start timestamptz, \
              state_change timestamptz, wait_event_type text, wait_event text, state text, \
              backend_xid xid=null, backend_xmin xid=null, query_id int8=null, query text, \
@@ -89,7 +89,7 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
     .unzip();
     let time = |micros: Option<i64>| micros.map(Value::TimestampTz);
     let mut private = row![
-        backend.address.map(|address| address.ip().to_string()),
+        backend.address.map(|address| Value::Inet(address.ip().into())),
         backend.address.map(|address| i32::from(address.port())),
         time(Some(backend.started)),
         time(activity.transaction_started),

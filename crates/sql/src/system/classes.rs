@@ -29,7 +29,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
              relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
              relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, \
-             relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, \
+             relforcerowsecurity bool=f, relispopulated bool, relreplident char, \
              relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
              relacl _aclitem, reloptions _text, relpartbound pg_node_tree=null",
             classes,
@@ -81,6 +81,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 
 pub(super) fn relkind(relation: &Relation) -> &'static str {
     match relation.kind {
+        _ if relation.materialized().is_some() => "m",
+        RelationKind::Composite => "c",
         RelationKind::Sequence(_) => "S",
         RelationKind::View(_) => "v",
         RelationKind::System if relation.oid >= FIRST_VIEW_OID => "v",
@@ -117,15 +119,16 @@ fn classes(cx: &Context) -> Vec<Row> {
             relation.schema,
             if has_row_type { relation.oid + 1 } else { 0 },
             relation.owner,
-            if kind == "r" { HEAP } else { 0 },
-            if kind == "v" { 0 } else { relation.oid },
+            if matches!(kind, "r" | "m") { HEAP } else { 0 },
+            if matches!(kind, "v" | "c") { 0 } else { relation.oid },
             relation.indexes().next().is_some(),
             persistence,
             kind,
             relation.columns.len() as i64,
             table.map_or(0, |table| table.checks.len() as i64),
-            relation.view().is_some(),
+            relation.definition().is_some(),
             has_triggers(cx, relation),
+            relation.require_populated().is_ok(),
             if table.is_some() { "d" } else { "n" },
             acl(&cx.catalog, &**relation),
             list(table.into_iter().flat_map(|table| table.options.iter().map(String::as_str))),
@@ -148,6 +151,7 @@ fn classes(cx: &Context) -> Vec<Row> {
                 0,
                 false,
                 false,
+                true,
                 "n",
                 null(),
                 null()
@@ -270,6 +274,6 @@ fn sequences(cx: &Context) -> Vec<Row> {
 fn rules(cx: &Context) -> Vec<Row> {
     cx.catalog
         .relations()
-        .filter_map(|it| Some(row![it.oid, it.oid, &*it.view()?.query.sql]))
+        .filter_map(|it| Some(row![it.oid, it.oid, &*it.definition()?.query.sql]))
         .collect()
 }

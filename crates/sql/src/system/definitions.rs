@@ -81,7 +81,7 @@ pub(super) fn as_written(sql: &str, pretty: bool) -> String {
 }
 
 pub(super) fn view(namer: &Namer, oid: Oid) -> Option<String> {
-    let query = &namer.catalog.relation(oid)?.view()?.query;
+    let query = &namer.catalog.relation(oid)?.definition()?.query;
     let sql = query.translated(Mode::Statements, &Namer::qualifying(&namer.catalog), namer);
     Some(format!(" {};", sql.unwrap_or_else(|_| query.sql.clone())))
 }
@@ -257,6 +257,7 @@ fn named_type(namer: &Namer, parameter: &Parameter) -> String {
 fn arguments(namer: &Namer, function: &Function, with_defaults: bool) -> String {
     let listed = function.parameters.iter().filter_map(|parameter| {
         let mode = match parameter.mode {
+            _ if function.is_variadic(parameter) => "VARIADIC ",
             ParameterMode::In => when(function.is_procedure, "IN "),
             ParameterMode::Out => "OUT ",
             ParameterMode::InOut => "INOUT ",

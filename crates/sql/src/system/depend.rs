@@ -8,7 +8,7 @@ use super::routines::PG_EXTENSION;
 use super::types::PG_TYPE;
 use super::{SystemRelation, row};
 use crate::Context;
-use crate::catalog::{Catalog, DATABASE, Oid};
+use crate::catalog::{Catalog, DATABASE, Oid, RelationKind};
 use crate::ddl::dependency::{Edge, Item, Link, edges};
 use crate::ddl::extension::AVAILABLE;
 
@@ -39,11 +39,17 @@ fn address(item: Item) -> Address {
 /// An edge as PostgreSQL records it, if it does.
 fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
     let (mut from, to) = (address(edge.dependent), address(edge.on));
+    let as_type = |it: Address| match catalog.relation(it.1) {
+        Some(ty) if ty.kind == RelationKind::Composite && it == (PG_CLASS, ty.oid, 0) => {
+            (PG_TYPE, ty.oid + 1, 0)
+        }
+        _ => it,
+    };
     let mut kind = if edge.link == Link::Automatic { "a" } else { "n" };
     let relation = edge.dependent.relation().and_then(|oid| catalog.relation(oid));
     match (edge.dependent, edge.on, relation) {
         (_, Item::Schema(_), _) | (_, _, None) => {}
-        (Item::Relation(oid), _, Some(view)) if view.view().is_some() => {
+        (Item::Relation(oid), _, Some(view)) if view.definition().is_some() => {
             from = (PG_REWRITE, oid, 0)
         }
         (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
@@ -53,7 +59,7 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
         }
         _ => {}
     }
-    Some((from, to, kind))
+    Some((as_type(from), as_type(to), kind))
 }
 
 fn dependencies(cx: &Context) -> Vec<Row> {
@@ -65,9 +71,10 @@ fn dependencies(cx: &Context) -> Vec<Row> {
     }
     for relation in catalog.user_relations().filter(|relation| relation.sequence().is_none()) {
         let (oid, row_type) = (relation.oid, (PG_TYPE, relation.oid + 1, 0));
-        all.push((row_type, (PG_CLASS, oid, 0), "i"));
+        let (class, is_type) = ((PG_CLASS, oid, 0), relation.kind == RelationKind::Composite);
+        all.push(if is_type { (class, row_type, "i") } else { (row_type, class, "i") });
         all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
-        all.extend(relation.view().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
+        all.extend(relation.definition().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
         let defaults =
             relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
         all.extend(

@@ -159,7 +159,7 @@ fn is_visible(cx: &Context, object: &dyn Secured) -> bool {
 }
 
 fn visible_tables(cx: &Context) -> impl Iterator<Item = &Arc<Relation>> {
-    cx.catalog.relations().filter(|it| it.sequence().is_none() && is_visible(cx, &***it))
+    cx.catalog.relations().filter(|it| matches!(relkind(it), "r" | "v") && is_visible(cx, &***it))
 }
 
 fn visible_constraints(cx: &Context) -> impl Iterator<Item = (Row, Constraint<'_>)> {

@@ -47,7 +47,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             PG_PROC,
             "pg_proc",
             "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4=100, \
-             prorows float4, provariadic oid=0, prosupport regproc=-, prokind char, prosecdef bool, \
+             prorows float4, provariadic oid, prosupport regproc=-, prokind char, prosecdef bool, \
              proleakproof bool=f, proisstrict bool, proretset bool, provolatile char, \
              proparallel char=u, pronargs int2, pronargdefaults int2, prorettype oid, \
              proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, \
@@ -199,8 +199,9 @@ fn role_relations() -> Vec<SystemRelation> {
 
 fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> Row {
     let parameters = || function.parameters.iter();
-    let has_outputs = function.outputs().next().is_some();
-    let modes = parameters().filter(|_| has_outputs).map(|parameter| match parameter.mode {
+    let has_modes = function.outputs().next().is_some() || function.variadic;
+    let modes = parameters().filter(|_| has_modes).map(|parameter| match parameter.mode {
+        _ if function.is_variadic(parameter) => "v",
         ParameterMode::In => "i",
         ParameterMode::Out => "o",
         ParameterMode::InOut => "b",
@@ -220,6 +221,11 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
             Language::PlPgSql => PLPGSQL,
         },
         if function.returns_set { 1000_f32 } else { 0.0 },
+        function
+            .inputs()
+            .find(|it| function.is_variadic(it))
+            .and_then(|it| it.ty.element())
+            .map_or(0, |ty| ty.oid()),
         if function.is_procedure {
             "p"
         } else if is_aggregate {
@@ -239,7 +245,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         defaults.len() as i64,
         function.returns.oid(),
         vector(function.inputs().map(|input| input.ty.oid())),
-        list(parameters().filter(|_| has_outputs).map(|parameter| parameter.ty.oid())),
+        list(parameters().filter(|_| has_modes).map(|parameter| parameter.ty.oid())),
         list(modes),
         list(parameters().filter(|_| has_names).map(|parameter| &*parameter.name)),
         (!defaults.is_empty()).then(|| defaults.join(", ")),

@@ -60,6 +60,7 @@ fn describe(
         parameters: parameters.collect(),
         returns: signature.returns.clone(),
         returns_set,
+        variadic: false,
         language: Language::Sql,
         body: name.into(),
         bound: None,

@@ -44,7 +44,7 @@ pub(super) fn functions() -> Vec<Function> {
 }
 
 fn fields<const N: usize>(columns: [(&str, Type); N]) -> Arc<[Field]> {
-    Arc::new(columns.map(|(name, ty)| Field { name: name.into(), ty }))
+    Arc::new(columns.map(|(name, ty)| Field::new(name, ty)))
 }
 
 fn items(array: &Value) -> &[Value] {

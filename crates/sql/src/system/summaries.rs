@@ -35,6 +35,22 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             },
         ),
         SystemRelation::new(
+            12038,
+            "pg_matviews",
+            "schemaname name, matviewname name, matviewowner name, tablespace name=null, \
+             hasindexes bool, ispopulated bool, definition text",
+            |cx| {
+                let rows = cx.catalog.relations().filter_map(|it| {
+                    let flags = row![it.indexes().next().is_some(), it.materialized()?.populated];
+                    Some(
+                        [heading(cx, it), flags, row![definitions::view(&cx.namer(), it.oid)]]
+                            .concat(),
+                    )
+                });
+                rows.collect()
+            },
+        ),
+        SystemRelation::new(
             12043,
             "pg_indexes",
             "schemaname name, tablename name, indexname name, tablespace name=null, indexdef text",
@@ -60,6 +76,20 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              vacuum_count int8=0, autovacuum_count int8=0, analyze_count int8=0, \
              autoanalyze_count int8=0",
             |cx| Box::pin(table_statistics(cx)),
+        ),
+        SystemRelation::new(
+            12160,
+            "pg_statio_all_tables",
+            "relid oid, schemaname name, relname name, heap_blks_read int8=null, \
+             heap_blks_hit int8=null, idx_blks_read int8=null, idx_blks_hit int8=null, \
+             toast_blks_read int8=null, toast_blks_hit int8=null, tidx_blks_read int8=null, \
+             tidx_blks_hit int8=null",
+            |cx| {
+                let tables = cx.catalog.relations().filter(|it| matches!(relkind(it), "r" | "m"));
+                tables
+                    .map(|it| row![it.oid, cx.catalog.schema_name(it.schema), &*it.name])
+                    .collect()
+            },
         ),
     ]
 }

@@ -1,6 +1,6 @@
 //! `pg_type`, and the catalogs of what belongs to types: labels, collations, operator classes.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use ledgerline_value::{Category, Type, Value};
 
@@ -35,12 +35,40 @@ const PATTERN_CLASSES: [(Oid, &str, Type); 3] = [
     (4219, "bpchar_pattern_ops", Type::BpChar),
 ];
 
+/// Those, and the ones of each built-in type, by which some drivers choose how to decode it. These
+/// have oids of our own.
+static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
+    const FIRST_OID: Oid = 6500;
+    let roles = |ty| ["in", "out", "recv", "send"].map(|role| format!("{}{role}", family(ty)));
+    let own = (FIRST_OID..).zip(Type::BUILTIN.iter().flat_map(roles));
+    SUPPORT_FUNCTIONS.iter().map(|&(oid, name)| (oid, name.to_owned())).chain(own).collect()
+});
+
+/// What the names of a type's support functions begin with.
+fn family(ty: &Type) -> String {
+    use Type::*;
+    match ty {
+        Array(_) => "array_".into(),
+        Enum(_) => "enum_".into(),
+        Composite(_) => "record_".into(),
+        Json | Jsonb | Numeric | Uuid | Inet | PgNodeTree => ty.name() + "_",
+        _ if matches!(
+            ty.category(),
+            Category::DateTime | Category::Timespan | Category::Pseudo
+        ) =>
+        {
+            ty.name() + "_"
+        }
+        _ => ty.name(),
+    }
+}
+
 pub(crate) fn support_function_oid(name: &str) -> Option<Oid> {
-    SUPPORT_FUNCTIONS.iter().find(|known| known.1 == name).map(|known| known.0)
+    ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.1 == name).map(|known| known.0)
 }
 
 pub(crate) fn support_function_name(oid: Oid) -> Option<&'static str> {
-    SUPPORT_FUNCTIONS.iter().find(|known| known.0 == oid).map(|known| known.1)
+    ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.0 == oid).map(|known| &*known.1)
 }
 
 pub(super) fn relations() -> Vec<SystemRelation> {
@@ -110,7 +138,7 @@ impl Physical {
                 _ => "i",
             },
             storage: match ty {
-                Type::Numeric => "m",
+                Type::Numeric | Type::Inet => "m",
                 _ if ty.length() == -1 => "x",
                 _ => "p",
             },
@@ -140,15 +168,14 @@ fn types(cx: &Context) -> Vec<Row> {
 
 fn describe(ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(ty);
-    let (kind, family) = match ty {
-        Type::Array(_) => ("b", "array"),
-        Type::Enum(_) => ("e", "enum"),
-        Type::Composite(_) => ("c", "record"),
-        _ if matches!(ty.category(), Category::Pseudo | Category::Unknown) => ("p", ""),
-        _ => ("b", ""),
+    let kind = match ty.category() {
+        Category::Enum => "e",
+        Category::Composite => "c",
+        Category::Pseudo | Category::Unknown => "p",
+        _ => "b",
     };
     let function = |role: &str| {
-        let name = format!("{family}_{role}");
+        let name = family(ty) + role;
         support_function_oid(&name).map_or_else(no_function, |oid| Value::Reg(oid, Arc::new(name)))
     };
     row![

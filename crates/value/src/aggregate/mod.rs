@@ -182,7 +182,7 @@ pub(crate) fn register(r: &mut Registry) {
             _ => add(&format!("avg({ty}) {ty}"), Kind::Fold(Fold::Mean)),
         }
     }
-    let ordered = "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval anyarray anyenum";
+    let ordered = "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval inet anyarray anyenum";
     for ty in ordered.split(' ') {
         add(&format!("min({ty}) {ty}"), Kind::Fold(Fold::Min));
         add(&format!("max({ty}) {ty}"), Kind::Fold(Fold::Max));

@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 20] = [
+const FAMILIES: [&[&str]; 21] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
@@ -15,6 +15,7 @@ const FAMILIES: [&[&str]; 20] = [
     &["bpchar"],
     &["bytea"],
     &["uuid"],
+    &["inet"],
     &["date"],
     &["time"],
     &["timestamp"],

@@ -188,7 +188,7 @@ fn register_extraction<const AS_TEXT: bool>(r: &mut Registry, ty: &str) {
 
 fn each<const AS_TEXT: bool>(object: Node) -> Result<Rows> {
     static SHAPES: LazyLock<[Arc<[Field]>; 3]> = LazyLock::new(|| {
-        let field = |name: &str, ty| Field { name: name.into(), ty };
+        let field = Field::new;
         [Type::Text, Type::Json, Type::Jsonb]
             .map(|ty| [field("key", Type::Text), field("value", ty)].into())
     });
@@ -228,7 +228,7 @@ fn write_without_nulls(json: Raw, out: &mut String) -> Result<()> {
     Ok(())
 }
 
-/// The binder adds `shape`: a record of each column's type modifier. A column that the object
+/// The binder adds `shape`: a record with the result's fields. A column that the object
 /// lacks is taken from `base`.
 fn to_record(
     context: &Context,
@@ -244,12 +244,7 @@ fn to_record(
         let Some((_, node)) = members.iter().rfind(|(key, _)| *key == field.name) else {
             return Ok(base.as_record().and_then(|base| base.values.get(index)).cloned().into());
         };
-        apply_typmod(
-            to_type(context, *node, &field.ty)?,
-            &field.ty,
-            shape.values.int(index)? as i32,
-            false,
-        )
+        apply_typmod(to_type(context, *node, &field.ty)?, &field.ty, field.typmod, false)
     });
     Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
 }

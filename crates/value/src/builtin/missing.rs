@@ -15,8 +15,9 @@ const OPERATORS: &str = "<-> @? @@ ~<=~ ~<~ ~>=~ ~>~ *= *<> *< *> *<= *>=";
 
 /// Only for a name that has no overloads here.
 pub(crate) fn is_missing(name: &str) -> bool {
+    let bare = name.strip_prefix("pg_catalog.").or(name.strip_prefix("information_schema."));
     let mut built_in = FUNCTIONS.split_whitespace().chain(OPERATORS.split(' '));
-    built_in.any(|known| known == name.strip_prefix("pg_catalog.").unwrap_or(name))
+    built_in.any(|known| known == bare.unwrap_or(name))
         || OF_EXTENSIONS.split(' ').any(|known| name.rsplit('.').next() == Some(known))
 }
 
@@ -26,6 +27,11 @@ pub(super) fn register(r: &mut Registry) {
         "~~,!~~(bytea, bytea) bool",
         "like_escape(bytea, bytea) bytea",
         "age(xid) int4",
+        "~(inet) inet",
+        "&,|(inet, inet) inet",
+        "+,-(inet, int8) inet",
+        "+(int8, inet) inet",
+        "-(inet, inet) int8",
         "length(bytea, name) int4",
         "has_column_privilege(text, int2, text) bool",
         "has_column_privilege(name, text, text, text) bool",

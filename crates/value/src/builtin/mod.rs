@@ -15,6 +15,7 @@ mod integer;
 mod json_build;
 mod json_read;
 mod missing;
+mod network;
 mod number_format;
 mod pattern;
 mod regex;
@@ -144,6 +145,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time_fields::register,
         time_format::register,
         number_format::register,
+        network::register,
         json_read::register,
         json_build::register,
         array::register,

@@ -46,7 +46,7 @@ impl Registry {
             declaration.leak().split_once('(').expect("a declaration has parameters");
         let (params, result) = rest.split_once(") ").expect("a declaration has a result");
         let columns: Vec<Field> = (result.split(' ').filter_map(|column| column.split_once(':')))
-            .map(|(name, ty)| Field { name: name.into(), ty: parse_type(ty) })
+            .map(|(name, ty)| Field::new(name, parse_type(ty)))
             .collect();
         let signature = Signature {
             params: params.split_terminator(", ").map(parse_type).collect(),

@@ -151,6 +151,7 @@ pub(super) fn shown(context: &Context, values: &[Value]) -> impl Iterator<Item =
 pub(super) fn as_text(context: &Context, value: &Value) -> String {
     match value {
         Value::Bool(value) => value.to_string(),
+        Value::Inet(address) => format!("{address:#}"),
         Value::BpChar(text) => unpadded(text).into(),
         _ => wire::to_text(context, value),
     }

@@ -70,7 +70,9 @@ impl TimeZone {
     /// What `SET TIME ZONE` accepts. Displays as `SHOW` should give it.
     pub fn parse(name: &str) -> Result<TimeZone> {
         match name.parse::<f64>() {
-            Ok(hours) if hours.is_finite() => TimeZone::east_of_utc((hours * 3600.0) as i64),
+            Ok(hours) if hours.is_finite() => {
+                TimeZone::east_of_utc((hours * 3600.0).round() as i64)
+            }
             _ => TimeZone::named(name),
         }
         .ok_or_else(|| {

@@ -31,6 +31,10 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Numeric => read_numeric(input)?.into(),
         Type::Bytea => Value::Bytea(std::mem::take(input).into()),
         Type::Uuid => Value::Uuid(take(input)?),
+        Type::Inet => match crate::Inet::from_bytes(std::mem::take(input)) {
+            Some(address) => Value::Inet(address),
+            None => crate::bail!(INVALID_BINARY_REPRESENTATION, "invalid external \"inet\" value"),
+        },
         Type::Date => Value::Date(match i32::from_be_bytes(take(input)?) {
             infinite @ (i32::MIN | i32::MAX) => infinite,
             days => datetime::check_date(days.into())?,
@@ -151,6 +155,7 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
         Value::Numeric(number) => write_numeric(number, out),
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Uuid(bytes) => out.extend(bytes),
+        Value::Inet(address) => out.extend(address.to_bytes()),
         Value::Date(days) => out.extend(days.to_be_bytes()),
         Value::Time(n) | Value::Timestamp(n) | Value::TimestampTz(n) => out.extend(n.to_be_bytes()),
         Value::Interval(interval) => {

@@ -46,7 +46,7 @@ pub struct Expressions {
 impl Expressions {
     pub fn new() -> Expressions {
         let names = "bool int2 int4 int8 oid numeric float4 float8 text varchar bpchar name bytea uuid date time \
-                     timestamp timestamptz interval json jsonb _int4 _int8 _text _numeric _timestamptz";
+                     timestamp timestamptz interval json jsonb inet _int4 _int8 _text _numeric _timestamptz";
         let types: Vec<_> = names.split(' ').filter_map(Type::from_name).collect();
         let can_make = |ty: &Type| {
             types.contains(ty) || *ty == Type::Any || (ty.is_polymorphic() && *ty != Type::AnyEnum)

@@ -105,6 +105,8 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
         "SELECT has_type_privilege('int4', 'usage')",
         "CREATE VIEW v AS SELECT timestamptz '2020-01-01' AS a, '2020-01-01' AS b",
         "ALTER TABLE t ALTER v TYPE int USING v::int",
+        "ALTER TABLE t ALTER w TYPE int8 USING x, ALTER x TYPE int8 USING w",
+        "CREATE TABLE u (system_user int)",
     ] {
         pair.theirs.batch_execute(sql).await.expect(sql);
         let refusal = run(&pair.ours, sql, Format::Text).await.expect_err(sql);

@@ -19,6 +19,8 @@ pub fn literal(rng: &mut SmallRng, ty: &Type) -> String {
             return pick(rng, r"|\x00|\x0001ff|abc|\xDEADbeef|a\\b\001|\x6|\x5c27|b").into();
         }
         Type::Uuid => return uuid(rng),
+        Type::Inet => return pick(rng, "10.1.2.3|10.1.2.3/8|10.0.0.0/8|10.1.0.0/16|0.0.0.0/0|192.168.0.1/31|::1|::|::/0|\
+                2001:DB8::1/32|2001:db8:0:0:1:0:0:1|::ffff:1.2.3.4|::1.2.3.4/120|1.2.3.256|1.2.3.4/33|x").into(),
         Type::Text | Type::Varchar | Type::BpChar | Type::Name => return text(rng),
         Type::Json | Type::Jsonb if !rng.random_ratio(1, 20) => return json(rng, 3),
         Type::Json | Type::Jsonb => {

@@ -328,8 +328,19 @@ impl Compiler<'_> {
         let Some((text, visible)) = &cursor.query else {
             bail!(SYNTAX_ERROR, "cursor \"{}\" is not bound to a query", cursor.name);
         };
-        for (index, &slot) in cursor.parameters.iter().enumerate() {
+        let mut unset = cursor.parameters.clone();
+        for index in 0..cursor.parameters.len() {
             self.tokens.expect(if index == 0 { "(" } else { "," })?;
+            let at = match self.tokens.peek(1) {
+                ":=" => {
+                    let (name, variables) =
+                        (self.tokens.name()?, &self.program.namespace.variables);
+                    self.tokens.expect(":=")?;
+                    unset.iter().position(|&slot| variables[slot].name == name)
+                }
+                _ => unset.iter().position(|&slot| slot == cursor.parameters[index]),
+            };
+            let slot = unset.remove(at.ok_or_else(|| self.tokens.unexpected())?);
             let value = self.expression(&[",", ")"])?;
             self.emit(Op::Assign(Target::whole(slot), Some(value)));
         }

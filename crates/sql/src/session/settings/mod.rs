@@ -2,7 +2,7 @@
 
 pub mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,8 @@ pub struct Settings {
     at_login: Arc<Values>,
     /// Counts changes, so that whatever is derived from settings knows when to look again.
     version: u64,
+    /// A custom setting, once made, goes on existing: empty, if its transaction has ended.
+    custom: BTreeSet<String>,
 }
 
 impl Values {
@@ -136,7 +138,7 @@ impl Settings {
             role: None,
         });
         let now = Mark { current: values.clone(), lasting: values.clone() };
-        Settings { now, before: None, at_login: values, version: 0 }
+        Settings { now, before: None, at_login: values, version: 0, custom: BTreeSet::new() }
     }
 
     pub fn version(&self) -> u64 {
@@ -149,14 +151,20 @@ impl Settings {
         let (name, value) = match table::find(name) {
             Some(known) => (known.name.to_owned(), known.normalize(value.unwrap_or(&reset()))?),
             None if name.contains('.') && !name.starts_with("ledgerline.") => {
-                if self.text.len() >= MAX_CUSTOM_SETTINGS && self.get(name).is_none() {
+                if self.custom.len() >= MAX_CUSTOM_SETTINGS && !self.was_made(name) {
                     bail!(PROGRAM_LIMIT_EXCEEDED, "too many custom settings");
                 }
-                (name.to_ascii_lowercase(), value.map_or_else(reset, str::to_owned))
+                let value = value.map_or_else(reset, str::to_owned);
+                self.custom.insert(name.to_ascii_lowercase());
+                (name.to_ascii_lowercase(), value)
             }
             None => return Err(table::unrecognized(name)),
         };
         self.change(local, |values| values.store(&name, &value))
+    }
+
+    pub(super) fn was_made(&self, name: &str) -> bool {
+        self.custom.contains(&name.to_ascii_lowercase())
     }
 
     pub(super) fn set_roles(&mut self, session: Oid, role: Option<Oid>, local: bool) -> Result<()> {
@@ -171,12 +179,7 @@ impl Settings {
         let at_login = self.at_login.clone();
         self.change(false, |values| {
             let Values { session_role, role, .. } = *values;
-            let old =
-                std::mem::replace(values, Values { session_role, role, ..(*at_login).clone() });
-            // A custom setting, once made, goes on existing.
-            for name in old.text.into_keys().filter(|name| table::find(name).is_none()) {
-                values.text.entry(name).or_default();
-            }
+            *values = Values { session_role, role, ..(*at_login).clone() };
             Ok(())
         })
     }

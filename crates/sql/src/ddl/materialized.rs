@@ -1,0 +1,85 @@
+//! Materialized views. A refresh fills new trees, so a query that has begun keeps the old rows.
+
+use std::sync::Arc;
+
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, bail};
+use pg_query::protobuf::{CreateTableAsStmt, RefreshMatViewStmt};
+
+use super::access::table_mut;
+use super::constraint::is_key;
+use super::syntax::{Name, refuse, required, strings};
+use super::{rewrite, table, view};
+use crate::catalog::{Materialized, Oid};
+use crate::parse::parse;
+use crate::{Context, compile};
+
+/// Returns the number of rows, if any were asked for.
+pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> Result<Option<u64>> {
+    let into = required(&statement.into)?;
+    table::refuse_placement(&into.table_space_name, &into.access_method)?;
+    let (target, lenient) = (required(&into.rel)?, statement.if_not_exists);
+    let new = table::new_table(cx, target, lenient, &into.options, into.on_commit()).await?;
+    let Some(mut relation) = new else { return Ok(None) };
+    let view;
+    (view, relation.columns) =
+        view::define(cx, required(&required(&statement.query)?.node)?, &strings(&into.col_names))?;
+    refuse(
+        view::reads_temporary(&view) || cx.catalog.is_temporary(relation.schema),
+        "a temporary object in a materialized view",
+    )?;
+    relation
+        .columns
+        .iter()
+        .try_for_each(|column| table::check_storable(&column.name, &column.ty))?;
+    table_mut(&mut relation)?.materialized = Some(Materialized { view, populated: false });
+    let oid = relation.oid;
+    cx.save(relation).await?;
+    if into.skip_data { Ok(None) } else { refill(cx, oid, true).await.map(Some) }
+}
+
+pub(super) async fn refresh(cx: &mut Context, statement: &RefreshMatViewStmt) -> Result<()> {
+    let relation = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
+    let Some(Materialized { populated, .. }) = relation.materialized() else {
+        bail!(FEATURE_NOT_SUPPORTED, "\"{}\" is not a materialized view", relation.name);
+    };
+    if statement.concurrent {
+        refuse(!populated, "CONCURRENTLY for a materialized view that is not populated")?;
+        if statement.skip_data {
+            bail!(SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+        } else if !relation.indexes().any(is_key) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot refresh \"{}\" concurrently without a unique index",
+                relation.name
+            );
+        }
+    }
+    let mode = if statement.concurrent { LockMode::Exclusive } else { LockMode::AccessExclusive };
+    cx.claim(&relation, mode).await?;
+    refill(cx, relation.oid, !statement.skip_data).await.map(drop)
+}
+
+async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
+    let old = cx.draft(oid)?;
+    let mut new = old.clone();
+    rewrite::renew_trees(cx, &mut new).await?;
+    let mut count = 0;
+    if let Some(view) = old.definition().filter(|_| with_data) {
+        let query = required(&parse(&view.query.sql)?.pop())?.node.clone();
+        let fill = async |cx: &mut Context| {
+            let plan = Arc::new(compile(cx, &query, &[], None)?);
+            let types = plan.columns.iter().flatten().map(|column| &column.ty);
+            refuse(
+                !types.eq(new.columns.iter().map(|it| &it.ty)),
+                "a query whose types have changed",
+            )?;
+            table::fill(cx, &new, &plan, &[]).await
+        };
+        count = cx.as_owner(old.owner, fill).await?;
+    }
+    refuse(cx.draft(oid)? != old, "changing a materialized view while it is refreshed")?;
+    table_mut(&mut new)?.materialized.iter_mut().for_each(|it| it.populated = with_data);
+    rewrite::drop_trees(cx, &old).await?;
+    cx.save(new).await.map(|()| count)
+}
