@@ -257,3 +257,20 @@ async fn temporary_tables_are_one_sessions_and_go_with_it_or_with_its_writer() {
     catch_up(&writer, &other).await;
     assert!(query(&second, "TABLE t").await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_session_finds_another_waiting_behind_ddl_and_cancels_it() {
+    let cluster = Cluster::up(SMALL).await;
+    let (altering, waiting, operator) =
+        (cluster.writer().await, cluster.writer().await, cluster.writer().await);
+    query(&altering, "CREATE TABLE t (n int)").await.unwrap();
+    query(&altering, "BEGIN; ALTER TABLE t ADD m int").await.unwrap();
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid)
+                  WHERE relation = 't'::regclass AND NOT granted AND query LIKE 'INSERT%'";
+    let found = async || query(&operator, cancel).await.ok().filter(|done| done == "t");
+    let (ended, _) =
+        tokio::join!(state(&waiting, "INSERT INTO t VALUES (1)"), until("it waits", found));
+    assert_eq!(ended, Some(SqlState::QUERY_CANCELED));
+    query(&altering, "COMMIT").await.unwrap();
+    assert_eq!(query(&waiting, "SELECT count(*) FROM t").await.unwrap(), "0");
+}
