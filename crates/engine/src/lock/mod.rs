@@ -11,7 +11,7 @@ mod wait;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_host::Host;
@@ -37,6 +37,8 @@ pub(crate) struct Locks {
     /// Locked before any owner's state, which is locked before the table.
     owners: Mutex<BTreeMap<u32, Arc<Owner>>>,
     next_owner: AtomicU32,
+    /// Until when, by the host's clock, a deadlock counts as recent.
+    wary_until: AtomicU64,
     /// Whether a holder can run while someone spins.
     parallel: bool,
 }
@@ -60,6 +62,7 @@ struct OwnerState {
     named: Vec<Named>,
     /// With the number of times each was taken.
     session: BTreeMap<(LockName, LockMode), (Named, usize)>,
+    /// Taken away, to make the owner give up, by whoever finds it on a cycle.
     waiting: Option<Waiting>,
     waits: u64,
     timeout: Option<Duration>,
@@ -108,6 +111,7 @@ impl Locks {
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
             owners: Mutex::default(),
             next_owner: AtomicU32::new(0),
+            wary_until: AtomicU64::new(0),
         }
     }
 
@@ -158,7 +162,7 @@ impl Locks {
     }
 
     pub fn is_awaited(&self, row: HeldRow) -> bool {
-        self.table.has_waiters(row.key)
+        self.table.count_waiters(row.key) > 0
     }
 
     /// Takes a lock for the transaction, if that needs neither the table nor a wait.

@@ -222,8 +222,11 @@ impl Table {
         ledgerline_log::prefetch::for_writing(self.guarded(key));
     }
 
-    pub fn has_waiters(&self, key: u64) -> bool {
-        matches!(self.shard(key).lock().get(key), Some(Lock::Shared(it)) if !it.waiters.is_empty())
+    pub fn count_waiters(&self, key: u64) -> usize {
+        match self.shard(key).lock().get(key) {
+            Some(Lock::Shared(queue)) => queue.waiters.len(),
+            _ => 0,
+        }
     }
 
     /// Changes whenever the lock is released, and now and then for another lock.

@@ -22,6 +22,9 @@ const MAX_SETBACKS: usize = 8;
 /// Checks are spaced out up to the second figure. A cycle is usually found by the waiter that closed
 /// it, as the others have backed off.
 const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
+/// For this long after a deadlock, every wait begins with a check. Behind one cycle on a busy row,
+/// everyone queues with a lock in hand, and so makes the next.
+const WARY_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(super) struct Waiting {
@@ -102,11 +105,17 @@ impl Locks {
         let (mut interval, mut next_check) = (DEADLOCK_CHECKS[0], started + DEADLOCK_CHECKS[0]);
         let mut setbacks = 0;
         let mut outcome = self.table.attempt(owner, request, stance, false);
+        let is_queued = matches!(outcome, Outcome::Busy | Outcome::Behind);
+        if is_queued && started.as_nanos() < self.wary_until.load(Relaxed) {
+            self.check_holders(&self.owners.lock(), owner);
+        }
         while matches!(outcome, Outcome::Busy | Outcome::Behind) {
             owner.check_cancelled()?;
+            self.check_not_victim(owner)?;
             let alarm = deadline.map_or(next_check, |deadline| deadline.min(next_check));
             let nap = alarm.since(self.host.now());
             if self.host.timeout(nap, owner.wake.notified()).await.is_some() {
+                self.check_not_victim(owner)?;
                 outcome = self.spin(owner, request, true);
                 if matches!(outcome, Outcome::Granted | Outcome::AlreadyHeld) {
                     break;
@@ -121,7 +130,7 @@ impl Locks {
                 return Err(Error::LockTimeout);
             }
             if now >= next_check {
-                if self.check_for_deadlock(owner)? {
+                if self.check_for_deadlock(owner) {
                     stance = Stance::Jump;
                 }
                 interval = (interval * 2).min(DEADLOCK_CHECKS[1]);
@@ -133,20 +142,43 @@ impl Locks {
         Ok(outcome)
     }
 
-    /// Fails if the owner waits for itself through holders. True if it does so only through the
-    /// order of a queue, which can be changed.
-    fn check_for_deadlock(&self, owner: &Owner) -> Result<bool> {
-        // Held throughout, so that two members of a cycle do not both give up.
+    fn check_not_victim(&self, owner: &Owner) -> Result<()> {
+        if owner.state.lock().waiting.is_some() {
+            return Ok(());
+        }
+        self.counters.deadlocks.inc();
+        Err(Error::Deadlock)
+    }
+
+    /// True if the owner waits for itself only through the order of a queue, which can be changed.
+    fn check_for_deadlock(&self, owner: &Owner) -> bool {
         let owners = self.owners.lock();
+        self.check_holders(&owners, owner) && self.find_cycle(&owners, owner.id, true).is_some()
+    }
+
+    /// True if the owner is on no cycle through holders. One that it is on is broken, by ending a
+    /// member's wait. `owners` is locked throughout, so that two do not both give up.
+    fn check_holders(&self, owners: &BTreeMap<u32, Arc<Owner>>, owner: &Owner) -> bool {
         // The search is not atomic. But owners that were in the same waits during two searches
         // released nothing in between, so a cycle that is found twice is real.
-        let cycle = self.find_cycle(&owners, owner.id, false);
-        if cycle.is_some() && cycle == self.find_cycle(&owners, owner.id, false) {
-            owner.state.lock().waiting = None;
-            self.counters.deadlocks.inc();
-            return Err(Error::Deadlock);
+        let cycle = self.find_cycle(owners, owner.id, false);
+        if let Some(members) = &cycle
+            && cycle == self.find_cycle(owners, owner.id, false)
+        {
+            // Whoever is in the longest queue gives up, so that the holder of a busy row gets on.
+            // The last member, which is this owner, loses a tie.
+            let queue = |member: &&Arc<Owner>| {
+                let waiting = member.state.lock().waiting;
+                waiting.map(|waiting| self.table.count_waiters(waiting.request.key))
+            };
+            let (victim, serial) = (members.iter().map(|(id, serial)| (&owners[id], *serial)))
+                .max_by_key(|(member, _)| queue(member))
+                .expect("a cycle has members");
+            victim.state.lock().waiting.take_if(|waiting| waiting.serial == serial);
+            victim.wake.notify_one();
+            self.wary_until.store((self.host.now() + WARY_FOR).as_nanos(), Relaxed);
         }
-        Ok(cycle.is_none() && self.find_cycle(&owners, owner.id, true).is_some())
+        cycle.is_none()
     }
 
     /// The owners on a cycle through `start`, each with the serial of its wait.

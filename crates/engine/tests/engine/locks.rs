@@ -48,6 +48,23 @@ async fn a_deadlock_fails_exactly_one_transaction() {
 }
 
 #[tokio::test]
+async fn a_deadlock_spares_the_holder_of_the_busier_row() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let [mut holder, mut rival] = [begin(&engine), begin(&engine)];
+    holder.put(tree, b"busy", b"").await.unwrap();
+    rival.put(tree, b"quiet", b"").await.unwrap();
+    let want_busy =
+        |mut it: Transaction| tokio::spawn(async move { it.put(tree, b"busy", b"").await });
+    let (rival, bystander) = (want_busy(rival), want_busy(begin(&engine)));
+    waiters(&engine, 2).await;
+    holder.put(tree, b"quiet", b"").await.unwrap();
+    assert_eq!(rival.await.unwrap(), Err(Error::Deadlock));
+    drop(holder);
+    bystander.await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_strong_table_lock_waits_for_weak_ones_and_is_not_overtaken() {
     let engine = testing::writer();
     let mut early = begin(&engine);
