@@ -43,8 +43,8 @@ functions be cached by thread, so their reference counts are not fought over.
 did not. That one long poll means a long statement: on a busy machine it often means preemption, and
 2% of the writer's samples were payments in the slow lane. It now takes several polls.
 
-**Not measured:** any of this on a quiet machine, where options 2 and 3 might show in the tail; and
-turning literals into parameters, to spare the simple protocol its parsing.
+**Not measured:** any of this on a quiet machine, where options 2 and 3 might show in the tail. The
+simple protocol has since been [spared its parsing](literals.md).
 
 `pgwire`'s message types are not used after all, only its SCRAM. They allocate for each field, and
 replace bytes that are not UTF-8 where PostgreSQL gives an error.

@@ -46,5 +46,5 @@ was the parser's encoding of its tree as protobuf (5.9% of samples under TPC-B),
 so a batch is now also bounded by bytes. That a greedy join order is always quick to find: 900 tables took
 over 15 s, which could not be cancelled, so the search now looks only 24 tables ahead.
 
-**Not tried:** columnar batches; parallel scans; turning the literals of simple-protocol statements into
-parameters, which would let them share plans.
+**Not tried:** columnar batches; parallel scans. Statements with literals have since come to
+[share plans](literals.md).
