@@ -7,8 +7,9 @@ Six of the loads are kept in `workloads/assorted`; their rates are in
 
 ## sysbench is bound by the kernel and by its client
 
-**Wrong guess:** that its reads waited for storage under R2. The build that had given 5,800 a second gave
-15,681 on a quiet machine, with six storage nodes and one replica. Why it was slower before is not known.
+**Wrong guess:** that its reads waited for storage under R2. It had given 5,800 a second, but a build from
+before these changes gave 15,681 on a quiet machine, with six storage nodes and one replica. Why it was
+slower before is not known.
 
 In that run a transaction's twenty round trips took the writer 413 µs of user and 368 µs of system time,
 and sysbench itself about 950 µs. No function outside the kernel had over 3.5% of the writer's samples.
