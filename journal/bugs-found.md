@@ -21,6 +21,10 @@ Each test failed before its mend.
 |---|---|---|---|
 | Commits all but stopped when a batch touched more leaves than the cache holds. The applier asked for them side by side, lost them to eviction before their turn, and read each again, one at a time. Transfers waited up to 13 s, and fewer than 100 committed in two minutes. No answer was wrong. | `--seed 3 --cache-mb 1 --riders 200000` | The leaves are pinned when they are asked for. | `a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_for` |
 
+Two faults of the audit were found by planting bugs. Its proxy read `/proc/net/tcp` to tell who had made a
+connection, which took 0.7 s on a busy machine. That slowed recovery enough to hide a successor that opens within the
+old lease. And a run whose cluster was stuck could wait for ever to read the ledger.
+
 One failure was the audit's own. It took the epoch in `ledgerline.lsn` for the writer's, but until a new
 writer's first commit that names its predecessor's last, so two nodes seemed to write in one epoch. The
 first mend noted an epoch only from a position that moved within the transaction. A review found that
@@ -90,6 +94,7 @@ deep, which a few kilobytes of mutated text seldom are.
 | One report that named a batch of the claimant's own epoch became the cut, and stopped the claimant. | `frames` | Such a report is ignored. | `a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut` |
 | A record that inserted no cells, at any slot, applied. Its undo did not, which would have stopped a replica. | `pages` | It is malformed. | `inserting_no_cells_is_malformed_since_it_could_not_be_undone` |
 | A scan over keys that were out of order went round for ever. | `trees` | A step that gets nowhere is `XX001`. | `a_scan_over_keys_that_are_out_of_order_fails_and_does_not_go_round_for_ever` |
+| A page that passed its check and contradicted itself made the writer panic, when the record that was planned from it did not fit. | `files`, `trees` | The writer halts and names the page, as for any damaged tree. | `a_writer_whose_record_does_not_fit_a_damaged_page_stops_and_names_it` |
 | Arrays and records could be small in memory and without bound to print, compare or cast: 40 nested `ROW`s double every quote 40 times. | By hand | Their extent is bounded when they are built. | `a_value_too_large_or_too_deep_to_print_is_never_built` |
 | A parameter's default that called its own function recursed on an ever growing stack. | By hand | Defaults nest 16 deep. | `a_default_that_calls_its_own_function_is_an_error` |
 | A query string of 2 MB took 1 GB, and one of 256 MB was let in. | By hand | Two million tokens at most. | `a_text_whose_tree_would_fill_the_memory_is_refused` |

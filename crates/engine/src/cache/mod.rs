@@ -290,9 +290,14 @@ impl Cache {
         if let Some(Entry { state: State::Ready(frame), .. }) =
             bucket.iter_mut().find(|entry| entry.id == record.page)
         {
-            self.apply_to(frame, (lsn, turn), record.change)
-                .expect("a record fits the page it was planned for");
+            let applied = self.apply_to(frame, (lsn, turn), record.change);
             frame.release();
+            drop(bucket);
+            // It was planned from this page, which must then contradict itself.
+            if let Err(error) = applied {
+                let reason = format!("cannot apply commits to page {}: {error}", record.page.0);
+                self.host.runtime.halt(&reason);
+            }
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
