@@ -11,6 +11,9 @@ use rustc_hash::FxHashMap;
 
 use crate::changes::Changes;
 
+/// In items, so that a short tail is not moved for every slice.
+const LEAST_GROWTH: usize = 64;
+
 #[derive(Default)]
 pub struct Tail {
     /// The slice before the first.
@@ -83,6 +86,8 @@ impl Tail {
     #[inline]
     pub fn push(&mut self, lsn: Lsn, records: &[u8]) {
         debug_assert!(lsn > self.end());
+        make_room(&mut self.bytes, records.len());
+        make_room(&mut self.slices, 1);
         self.bytes.extend_from_slice(records);
         self.slices.push((lsn, self.bytes.len()));
     }
@@ -135,9 +140,8 @@ impl Tail {
         if base <= self.base {
             return;
         }
-        // Room for as much again is kept, but not what a past burst needed.
-        self.bytes.shrink_to(self.bytes.len() * 3 / 2);
-        self.slices.shrink_to(self.slices.len() * 3 / 2);
+        give_up_room(&mut self.bytes);
+        give_up_room(&mut self.slices);
         let count = self.count_upto(base);
         let dropped = self.start(count);
         self.bytes.drain(..dropped);
@@ -172,6 +176,7 @@ impl Tail {
             let PageIndex { newest, places, .. } = &mut self.index;
             while let Some(Ok(record)) = rest.next() {
                 let previous = newest.insert(record.page, places.len() as u32).unwrap_or(u32::MAX);
+                make_room(places, 1);
                 places.push(Place { lsn, offset: offset as u32, previous });
                 offset = end - rest.0.len();
             }
@@ -190,6 +195,21 @@ impl Tail {
             varint::put_bytes(out, records);
             previous = lsn;
         }
+    }
+}
+
+/// Tails are most of a node's memory, so they grow by a quarter and not by doubling.
+#[inline]
+fn make_room<T>(items: &mut Vec<T>, more: usize) {
+    if items.capacity() - items.len() < more {
+        items.reserve_exact(more.max(items.len() / 4).max(LEAST_GROWTH));
+    }
+}
+
+/// Gives up what a past burst needed. Under a steady load a tail stays where it is.
+fn give_up_room<T>(items: &mut Vec<T>) {
+    if items.capacity() > 2 * items.len() {
+        items.shrink_to(items.len() * 5 / 4);
     }
 }
 

@@ -5,6 +5,7 @@
 //! has pinned, stays whatever the cache's size. So nobody ever waits for room, and half-served
 //! commits cannot deadlock over it. R3 bounds the excess.
 
+use std::iter::successors;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
@@ -13,9 +14,9 @@ use super::behind::Behind;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
-pub(super) const SWEEP_BUCKETS: usize = u16::BITS as usize;
+pub(super) const SWEEP_BUCKETS: usize = u64::BITS as usize;
 /// Sweeps that are tried for each page of room that is wanted.
-const SWEEPS_PER_PAGE: usize = 64;
+const SWEEPS_PER_PAGE: usize = 16;
 /// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
 /// if it takes less. About what a read from storage costs, in packings and unpackings.
 const STORAGE_PASSES: usize = 48;
@@ -47,6 +48,12 @@ impl Frame {
             *self.credit.get_mut() = 0;
         }
     }
+}
+
+/// Of the bits that are set.
+fn places_of(bits: u64) -> impl Iterator<Item = usize> {
+    let rests = successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
+    rests.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize)
 }
 
 impl Cache {
@@ -106,7 +113,7 @@ impl Cache {
         let framed = &shelf.framed[first % SHELF_BUCKETS / SWEEP_BUCKETS];
         let marked = framed.load(Relaxed);
         let buckets = &shelf.buckets[first % SHELF_BUCKETS..][..SWEEP_BUCKETS];
-        let due = || (0..SWEEP_BUCKETS).filter(move |at| ages_packed || marked >> at & 1 == 1);
+        let due = || places_of(if ages_packed { u64::MAX } else { marked });
         due().for_each(|at| prefetch::for_writing(&buckets[at]));
         let mut freed = 0;
         for at in due() {

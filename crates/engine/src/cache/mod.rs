@@ -12,7 +12,7 @@ mod packed;
 mod undo;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use base::{Ahead, Base};
@@ -55,7 +55,7 @@ pub(crate) type Latched<'a> = MappedRwLockReadGuard<'a, Frame>;
 struct Shelf {
     buckets: [Bucket; SHELF_BUCKETS],
     /// A bit for each bucket that may have a frame. The clock comes to the others less often.
-    framed: [AtomicU16; SHELF_BUCKETS / SWEEP_BUCKETS],
+    framed: [AtomicU64; SHELF_BUCKETS / SWEEP_BUCKETS],
 }
 
 struct Entry {
@@ -149,7 +149,7 @@ impl Cache {
         durable: ReadPoint,
     ) -> Arc<Self> {
         let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
-        let buckets = ((bytes / PAGE_SIZE).max(MIN_PAGES) * BUCKETS_PER_PAGE).next_power_of_two();
+        let buckets = (bytes / PAGE_SIZE * BUCKETS_PER_PAGE).max(SWEEP_BUCKETS).next_power_of_two();
         let capacity =
             bytes.saturating_sub(undo_bytes + buckets * BUCKET_BYTES).max(MIN_PAGES * PAGE_SIZE);
         Arc::new(Self {
