@@ -114,7 +114,7 @@ class Etcd:
 class Cluster(Ledgerline):
     def __init__(self, args, folder, switch, etcd):
         super().__init__(args, folder)
-        self.switch, self.etcd = switch, etcd
+        self.switch, self.etcd, self.started = switch, etcd, time.time()
         if etcd:
             self.up += ["--etcd", ",".join(etcd.urls), "--insecure"]
 

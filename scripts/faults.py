@@ -46,7 +46,8 @@ def spread(figures):
 
 
 def latest(cluster, event):
-    return max(it["unix_ms"] for it in cluster.status()["events"] if event in it["text"]) / 1e3
+    """Only the last few are kept, so none means the cluster's start."""
+    return max((it["unix_ms"] / 1e3 for it in cluster.status()["events"] if event in it["text"]), default=cluster.started)
 
 
 def failover(cluster, args, strike, mend):

@@ -77,22 +77,28 @@ pub struct Budget {
     bytes_per_second: u64,
     /// The usual longest wait of a period without copying, or with as little as there can be.
     usual: Duration,
+    /// The same of the last few periods, with copying or without.
+    lately: Duration,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes_per_second: 2 * LEAST_BUDGET, usual: Duration::ZERO }
+        Self { bytes_per_second: 2 * LEAST_BUDGET, usual: Duration::ZERO, lately: Duration::ZERO }
     }
 }
 
 impl Budget {
     /// Takes the longest that a batch waited to be durable in the last period.
     pub fn adjust(&mut self, longest_wait: Duration, copying: bool) -> u64 {
+        let blend = |mean: Duration| (mean * 15 + longest_wait.min(LONGEST_USUAL_WAIT)) / 16;
+        self.lately = blend(self.lately);
         // A holder that took over during a rebuild, or whose load has since risen, has no other way
         // to learn that the waits are not the copying's doing.
         if !copying || self.bytes_per_second == LEAST_BUDGET {
-            self.usual = (self.usual * 15 + longest_wait.min(LONGEST_USUAL_WAIT)) / 16;
+            self.usual = blend(self.usual);
         }
+        // Otherwise a bad moment just before the copying would excuse bad waits all through it.
+        self.usual = self.usual.min(self.lately);
         if !copying {
             self.bytes_per_second = Self::default().bytes_per_second;
         } else if longest_wait > TOLERABLE_WAIT.max(self.usual * 3 / 2) {

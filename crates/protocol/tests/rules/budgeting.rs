@@ -29,3 +29,11 @@ fn a_stall_is_not_taken_for_the_usual_wait() {
     settle(&mut budget, false, |_| 5000);
     assert!(settle(&mut budget, true, |speed| if speed > 100 { 500 } else { 10 }) <= 102);
 }
+
+#[test]
+fn a_bad_moment_before_copying_does_not_excuse_bad_waits_all_through_it() {
+    let mut budget = Budget::default();
+    settle(&mut budget, false, |_| 40);
+    let speed = settle(&mut budget, true, |speed| if speed > 100 { 30 } else { 10 });
+    assert!((70..=102).contains(&speed), "{speed}");
+}
