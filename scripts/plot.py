@@ -14,6 +14,7 @@ FIGURES = Path(__file__).resolve().parent.parent / "docs/figures"
 FAULTS = {
     "kill": "The writer is killed",
     "pause": "The writer is paused",
+    "partition": "The writer is cut off",
     "switchover": "Switchover",
     "slow-disks": "Two disks take 100 ms for each fsync",
     "zone-dies": "A zone dies",
@@ -51,7 +52,9 @@ def series(name, x, y, x_label, y_label, target, x_scale="log"):
 
 
 def timelines():
-    figure, grid = plt.subplots(len(FAULTS) // 2, 2, figsize=(12, 12))
+    figure, grid = plt.subplots((len(FAULTS) + 1) // 2, 2, figsize=(12, 14))
+    for unused in grid.flat[len(FAULTS):]:
+        unused.remove()
     for axes, (name, title) in zip(grid.flat, FAULTS.items()):
         rows = table(name)
         seconds = column(rows, "second")

@@ -63,7 +63,8 @@ fn a_writer_that_is_cut_off_either_way_is_replaced_within_the_budget_and_knows_i
             successor_of(stage, &old).await;
             stage.commit().await;
             stage.until("it knows", || old.database().unwrap().volume.is_cut_off()).await;
-            assert!(stage.sim.now() - start < 3 * SECOND, "{:?}", stage.sim.now() - start);
+            // Of the three seconds, clients need the rest to find the successor.
+            assert!(stage.sim.now() - start < 2500 * MILLISECOND, "{:?}", stage.sim.now() - start);
         });
     }
 }
