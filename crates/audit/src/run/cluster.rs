@@ -40,7 +40,6 @@ pub struct Node {
     pub zone: Option<usize>,
     port: u16,
     process: Option<Child>,
-    /// Lasts as long as the process.
     write_cache: Option<Mounted>,
 }
 
@@ -63,7 +62,6 @@ struct NodeStatus {
 pub struct Cluster {
     binary: PathBuf,
     dir: PathBuf,
-    power_cuts: bool,
     pub nodes: Vec<Node>,
     pub network: Arc<Network>,
     _proxies: JoinSet<()>,
@@ -88,7 +86,8 @@ impl Cluster {
             process: None,
             write_cache: None,
         };
-        let nodes: Vec<_> = databases.chain(stores).chain([meta]).zip(ports).map(node).collect();
+        let mut nodes: Vec<_> =
+            databases.chain(stores).chain([meta]).zip(ports).map(node).collect();
 
         let (network, mut proxies) = (Arc::<Network>::default(), JoinSet::new());
         for (at, node) in nodes.iter().enumerate() {
@@ -98,9 +97,15 @@ impl Cluster {
         let (binary, dir) = (std::env::current_exe()?, std::path::absolute(&args.dir)?);
         std::fs::create_dir_all(dir.join("logs"))?;
         std::fs::create_dir_all(dir.join("data"))?;
+        for node in nodes.iter_mut().filter(|node| matches!(node.role, Role::Storage | Role::Meta))
+        {
+            let [data, cached] = ["data", CACHED].map(|parent| dir.join(parent).join(&node.name));
+            node.write_cache =
+                args.power_cuts.then(|| write_cache::mount(&data, &cached)).transpose()?;
+        }
         std::fs::write(dir.join("cluster.toml"), configuration(args, &nodes))?;
         succeed(Command::new(&binary).args(["certs", "--out"]).arg(dir.join("secrets"))).await?;
-        Ok(Self { binary, dir, power_cuts: args.power_cuts, nodes, network, _proxies: proxies })
+        Ok(Self { binary, dir, nodes, network, _proxies: proxies })
     }
 
     pub fn select(&self, wanted: impl Fn(&Node) -> bool) -> Nodes {
@@ -144,16 +149,13 @@ impl Cluster {
             ]);
             command.args(["--advertise-client-urls", &url(port + 3)]);
         }
-        let cached = self.power_cuts && matches!(role, Role::Storage | Role::Meta);
-        let mount = || write_cache::mount(&self.data(at), &self.dir.join(CACHED).join(name));
-        let write_cache = cached.then(mount).transpose()?;
+        self.nodes[at].write_cache.iter().try_for_each(Mounted::power_on)?;
         let log = self.dir.join(format!("logs/{name}.log"));
         let log = File::options().create(true).append(true).open(log)?;
         // In a group of its own, so that Ctrl-C reaches only the audit.
         let process = command.stdout(Stdio::null()).stderr(log).process_group(0).spawn()?;
         process.id().inspect(|&id| self.network.started(at, id));
         self.nodes[at].process = Some(process);
-        self.nodes[at].write_cache = write_cache;
         Ok(())
     }
 
@@ -169,8 +171,8 @@ impl Cluster {
         for &at in nodes {
             if let Some(mut process) = self.nodes[at].process.take() {
                 process.wait().await?;
+                self.nodes[at].write_cache.iter().try_for_each(Mounted::cut_power)?;
             }
-            self.nodes[at].write_cache.take().map_or(Ok(()), Mounted::cut_power)?;
         }
         Ok(())
     }
@@ -180,7 +182,7 @@ impl Cluster {
         let ended = |node: &mut Node| {
             let status = node.process.as_mut()?.try_wait().ok()??;
             node.process = None;
-            node.write_cache.take().map(Mounted::cut_power);
+            node.write_cache.as_ref().map(Mounted::cut_power);
             Some(format!("{} ({status})", node.name))
         };
         self.nodes.iter_mut().filter_map(ended).collect()

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use fuser::{
@@ -22,30 +23,45 @@ use parking_lot::Mutex;
 
 /// What a disk writes whole or not at all.
 const BLOCK: u64 = 4096;
-/// Nothing else changes the folder while it is mounted.
-const VALID_FOR: Duration = Duration::from_secs(60);
+/// The folder may be wiped or restored while the power is off, so the kernel is to remember no name.
+const VALID_FOR: Duration = Duration::ZERO;
 /// The kernel's own cache would hide writes from this one.
 const UNCACHED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
-pub struct Mounted(BackgroundSession);
+/// It stays mounted through power cuts, since an unmount waits for any namespace that has a copy.
+pub struct Mounted {
+    cache: WriteCache,
+    _session: BackgroundSession,
+}
 
-/// Shows `folder` at `mount_point`. Needs root, or `fusermount3`.
+/// Shows `folder` at `mount_point`, once it has power. Needs root, or `fusermount3`.
 pub fn mount(folder: &Path, mount_point: &Path) -> io::Result<Mounted> {
-    fs::create_dir_all(folder)?;
     fs::create_dir_all(mount_point)?;
-    let mut files = Files::default();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        files.add(entry.file_name(), File::options().read(true).write(true).open(entry.path())?)?;
-    }
-    let cache = WriteCache { folder: folder.to_owned(), files: Mutex::new(files) };
-    fuser::spawn_mount(cache, mount_point, &fuser::Config::default()).map(Mounted)
+    let cache = WriteCache { folder: folder.to_owned(), files: Arc::default() };
+    let session = fuser::spawn_mount(cache.clone(), mount_point, &fuser::Config::default())?;
+    Ok(Mounted { cache, _session: session })
 }
 
 impl Mounted {
-    /// The process that used the folder must have ended.
-    pub fn cut_power(self) -> io::Result<()> {
-        self.0.umount_and_join()
+    pub fn power_on(&self) -> io::Result<()> {
+        let mut files = self.cache.files.lock();
+        fs::create_dir_all(&self.cache.folder)?;
+        for entry in fs::read_dir(&self.cache.folder)? {
+            let entry = entry?;
+            let stored = File::options().read(true).write(true).open(entry.path())?;
+            files.add(entry.file_name(), stored)?;
+        }
+        Ok(())
+    }
+
+    /// Half of the files lose all that is unsynced, and the others some of it. The process that
+    /// used the folder must have ended.
+    pub fn cut_power(&self) -> io::Result<()> {
+        let mut files = self.cache.files.lock();
+        files.names.clear();
+        let mut torn =
+            std::mem::take(&mut files.by_number).into_values().filter(|_| rand::random());
+        torn.try_for_each(|mut file| file.write_back(rand::random))
     }
 }
 
@@ -154,9 +170,10 @@ impl Files {
     }
 }
 
+#[derive(Clone)]
 struct WriteCache {
     folder: PathBuf,
-    files: Mutex<Files>,
+    files: Arc<Mutex<Files>>,
 }
 
 fn answer(reply: ReplyEmpty, outcome: io::Result<()>) {
@@ -167,13 +184,6 @@ fn answer(reply: ReplyEmpty, outcome: io::Result<()>) {
 }
 
 impl Filesystem for WriteCache {
-    /// The power cut. Half of the files lose all that is unsynced, and the others some of it.
-    fn destroy(&self) {
-        for file in self.files.lock().by_number.values_mut().filter(|_| rand::random()) {
-            _ = file.write_back(rand::random);
-        }
-    }
-
     fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         answer(reply, self.files.lock().get(number).and_then(|file| file.write_back(|| true)));
     }
