@@ -43,3 +43,9 @@ p99 in ms, before and after 27b59f2:
 Much of that is noise. But in a calm stretch the p99 was about 5 ms during the report and 37 ms in the
 second that it seemed to end. The applier freed at once all the commits that its snapshot had kept, and
 now frees a few each round.
+
+On a nearly quiet machine at 60,000 a second (`scripts/benchmark.py beside-index`) an index build raised
+the p99 from 7.5 to 18.2 ms in a `quick` build, and from 3.1 to 6.5 in a release build. Steps of a third
+of the size while others are committing (84d28bf) gave 4.6 and 7.9 ms, and the build took 5.3 s where it
+had taken 2.9, so they were taken out again. The p99.9 is near 30 ms either way, which points at the
+build's start or end and not at its steps; that has not been looked into.

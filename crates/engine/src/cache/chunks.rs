@@ -21,10 +21,16 @@ pub(super) const MAX_CHAIN_BYTES: usize = MAX_CHUNKS * CHUNK_BYTES - LIST_BYTES;
 /// Each pool has a lock, and some blocks that are partly empty.
 const LEAST_POOL_BYTES: usize = 4 << 20;
 const MAX_POOLS: usize = 64;
+/// Even holes of one size are not all filled again, since the allocator passes over runs that are
+/// nearly full. A large cache is charged up to this fraction for them...
+const HOLES_SHARE: usize = 6;
+/// ...but not for its first bytes, whose holes fit in the process's allowance.
+const UNCHARGED_BYTES: usize = 2 << 30;
 
 pub(super) struct Chunks {
     pools: Box<[Padded<Mutex<Pool>>]>,
     blocks: Padded<AtomicUsize>,
+    most_hole_bytes: usize,
 }
 
 #[derive(Default)]
@@ -71,12 +77,17 @@ impl Chain {
 impl Chunks {
     pub fn new(cache_bytes: usize) -> Self {
         let pools = (cache_bytes / LEAST_POOL_BYTES).clamp(1, MAX_POOLS);
-        Self { pools: (0..pools).map(|_| Padded::default()).collect(), blocks: Padded::default() }
+        Self {
+            pools: (0..pools).map(|_| Padded::default()).collect(),
+            blocks: Padded::default(),
+            most_hole_bytes: cache_bytes.saturating_sub(UNCHARGED_BYTES) / HOLES_SHARE,
+        }
     }
 
-    /// Of whole blocks.
+    /// Of whole blocks, and of the holes that packing may have left.
     pub fn bytes(&self) -> usize {
-        self.blocks.load(Relaxed) * PAGE_SIZE
+        let bytes = self.blocks.load(Relaxed) * PAGE_SIZE;
+        bytes + self.most_hole_bytes.min(bytes / 2)
     }
 
     pub fn write(&self, owner: PageId, parts: &[&[u8]]) -> Chain {

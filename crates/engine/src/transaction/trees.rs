@@ -11,8 +11,6 @@ use crate::{Result, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
-/// Others' commits are in the same rounds, so while there are any a spill is this many times smaller.
-const SPILL_SHARE_IN_COMPANY: usize = 3;
 /// What a buffered write costs beyond its key and value, roughly.
 const WRITE_OVERHEAD: usize = 64;
 /// Leaves that are logged ahead in one step, which costs the applier about half a millisecond.
@@ -40,11 +38,6 @@ impl Trees {
         if let Some(Some(buffered)) = self.own.get_mut(&tree) {
             *buffered += bytes + WRITE_OVERHEAD;
         }
-    }
-
-    fn spill_bytes(&self) -> usize {
-        let alone = self.spills[1] <= self.spills[0] + 1;
-        if alone { SPILL_BYTES } else { SPILL_BYTES / SPILL_SHARE_IN_COMPANY }
     }
 
     pub fn into_suspects(self) -> impl Iterator<Item = Arc<OnceLock<TreeId>>> {
@@ -81,11 +74,9 @@ impl Transaction {
     /// free. Snapshots that are already open must not read `tree` afterwards.
     #[inline]
     pub async fn spill(&mut self, tree: TreeId) -> Result<()> {
-        let Some(trees) = &self.trees else { return Ok(()) };
-        let buffered = trees.own.get(&tree).copied().flatten();
+        let buffered = self.trees.as_ref().and_then(|trees| *trees.own.get(&tree)?);
         // A spill copies the other trees' writes, so it must be worth that.
-        if buffered.is_some_and(|bytes| bytes >= trees.spill_bytes().max(self.writes.memory() / 8))
-        {
+        if buffered.is_some_and(|bytes| bytes >= SPILL_BYTES.max(self.writes.memory() / 8)) {
             Box::pin(self.spill_now(tree)).await?;
         }
         Ok(())
