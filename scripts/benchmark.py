@@ -31,6 +31,7 @@ WARMUP = 3
 # Options for `ledgerline bench`. A flat-out scenario gets --clients unless it names its own.
 SCENARIOS = {
     "steady": "--rate {rate} --clients 1000 --lookup-rate {lookups} --lookup-clients 450 --lag",
+    "steady-wide": "--rate {rate} --clients 2500 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "open": "--rate {rate}",
     "overload": "--rate {rate} --pipeline 1024 --give-up",
