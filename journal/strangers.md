@@ -32,3 +32,11 @@ Details now need `SELECT`, and so does naming a conflict target.
 
 Reading it again found two more. A renewed certificate forgot etcd's addresses unless they were given
 again. And the recipe for a leak left the leaked password in force.
+
+## Metadata lost during a repair could never be rebuilt
+One rehearsal in three failed at `rebuild-metadata`, and had not kept the reason. The likely one was
+then shown on purpose: lose the store during a drain, and the rebuild refused for good, because any
+newcomer made it refuse. A newcomer may indeed have been seated unheard, and counted for commits. But
+if four of the six old voters hold all that it holds, those commits are on four of them anyway. So the
+rebuild now checks that, and drops the newcomer. It still refuses if a newcomer is ahead, or if seven
+segments say that they vote.

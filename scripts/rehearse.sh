@@ -1,7 +1,7 @@
 #!/bin/bash
 # Follows docs/operations.md on sixteen Debian containers, each with its own systemd, disk and
 # address, on a network that reaches nothing else. The commands are taken from the guide itself.
-# Then it plays out the runbook, and expects each alert to fire and to clear. Takes about ten minutes.
+# Then it plays out the runbook, and expects each alert to fire and to clear. Takes about five minutes.
 #
 #   sudo scripts/rehearse.sh [BINARY]
 #
@@ -51,8 +51,8 @@ on() {
 # within SECONDS WHAT COMMAND...
 within() {
     local deadline=$((SECONDS + $1))
-    until "${@:3}" >/dev/null 2>&1; do
-        ((SECONDS < deadline)) || { say "FAILED: $2"; status; firing; return 1; }
+    until "${@:3}" &>"$run/last-try"; do
+        ((SECONDS < deadline)) || { say "FAILED: $2"; cat "$run/last-try"; status; firing; return 1; }
         sleep 0.5
     done
 }

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_host::real::Folder;
-use ledgerline_log::Epoch;
-use ledgerline_protocol::NodeId;
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_protocol::{NodeId, SegmentId};
 use ledgerline_storage::Inspection;
 use ledgerline_volume::admin::{self, Witness};
 use serde::Deserialize;
@@ -69,6 +69,13 @@ async fn witness(source: &Path) -> anyhow::Result<Witness> {
     struct Disk {
         id: NodeId,
         epoch: Epoch,
+        segments: Vec<Held>,
+    }
+
+    #[derive(Deserialize)]
+    struct Held {
+        segment: SegmentId,
+        complete: Lsn,
     }
 
     if source.is_dir() {
@@ -78,12 +85,14 @@ async fn witness(source: &Path) -> anyhow::Result<Witness> {
             id: inspection.id,
             epoch: inspection.epoch,
             description: inspection.description(),
+            complete: inspection.segments.iter().map(|it| (it.segment, it.complete)).collect(),
         });
     }
     let parse = || -> anyhow::Result<_> {
         let json = std::fs::read(source)?;
-        let Disk { id, epoch } = serde_json::from_slice(&json)?;
-        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)? })
+        let Disk { id, epoch, segments } = serde_json::from_slice(&json)?;
+        let complete = segments.iter().map(|it| (it.segment, it.complete)).collect();
+        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)?, complete })
     };
     parse().with_context(|| {
         format!("cannot read {} as the output of `inspect --json`", source.display())

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_log::{Epoch, GroupId};
+use ledgerline_log::{Epoch, GroupId, Lsn};
 
-use crate::layout::{COPIES, Seat, Seats, Segment};
+use crate::layout::{Seat, Seats, Segment, WRITE_QUORUM};
 use crate::message::{Assign, Description};
 use crate::metadata::{Claimant, Registration, VolumeState, boots_before};
 use crate::{Layout, NodeId, SegmentId, placement};
@@ -23,6 +23,8 @@ pub struct Witness {
     pub id: NodeId,
     pub epoch: Epoch,
     pub description: Description,
+    /// The complete point of each segment on the disk.
+    pub complete: BTreeMap<SegmentId, Lsn>,
 }
 
 #[derive(Clone, Debug)]
@@ -105,37 +107,52 @@ pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 
-/// A voter's zone, the voter, and the peers that it names.
-type Member<'a> = (&'a str, Segment, &'a [NodeId]);
+/// A segment that says that it votes.
+#[derive(Clone)]
+struct Member<'a> {
+    zone: &'a str,
+    voter: Segment,
+    peers: &'a [NodeId],
+    complete: Lsn,
+}
 
-/// Each group's seats, if exactly six nodes say that they vote in it and all name the same six.
-/// A change needs its newcomer to have been assigned, so none can have been recorded unseen.
+/// Each group's seats, if exactly six segments say that they vote in it and each names the others.
+///
+/// Newcomers are dropped. One may have been seated without any node hearing of it, and then counted
+/// for commits; so four of the six must hold all that it holds, which keeps every durable point on
+/// four of them. A change needs its newcomer to have been assigned, so there is no other kind.
 fn seats<'a>(
     assigned: impl Iterator<Item = (&'a Witness, &'a Assign)>,
 ) -> Result<Vec<Seats>, Unsafe> {
     let mut groups: BTreeMap<GroupId, Vec<Member<'_>>> = BTreeMap::new();
+    let mut on_newcomers: BTreeMap<GroupId, Lsn> = BTreeMap::new();
     for (witness, assign) in assigned {
         for segment in &assign.segments {
-            if !segment.voting {
-                return Err(Unsafe::Changing(segment.group));
+            let complete = witness.complete.get(&segment.segment).copied().unwrap_or(Lsn::ZERO);
+            let members = groups.entry(segment.group).or_default();
+            if segment.voting {
+                let voter = Segment { id: segment.segment, node: witness.id };
+                let (zone, peers) = (&witness.description.zone, &segment.peers);
+                members.push(Member { zone, voter, peers, complete });
+            } else {
+                let highest = on_newcomers.entry(segment.group).or_insert(complete);
+                *highest = complete.max(*highest);
             }
-            let voter = Segment { id: segment.segment, node: witness.id };
-            groups.entry(segment.group).or_default().push((
-                &witness.description.zone,
-                voter,
-                &segment.peers,
-            ));
         }
     }
     let settle = |group: GroupId| {
         let mut members = groups.get(&group).cloned().unwrap_or_default();
-        members.sort_by_key(|(zone, voter, _)| (*zone, voter.id));
-        let is_member = |node: &NodeId| members.iter().any(|(_, voter, _)| voter.node == *node);
-        let agreed = members
-            .iter()
-            .all(|(.., peers)| peers.len() == COPIES - 1 && peers.iter().all(is_member));
+        members.sort_by_key(|it| (it.zone, it.voter.id));
+        let names_the_others = |member: &Member<'_>| {
+            members
+                .iter()
+                .all(|it| it.voter == member.voter || member.peers.contains(&it.voter.node))
+        };
+        let needed = on_newcomers.get(&group).copied().unwrap_or(Lsn::ZERO);
+        let agreed = members.iter().all(names_the_others)
+            && members.iter().filter(|it| it.complete >= needed).count() >= WRITE_QUORUM;
         let seats: Vec<Seat> =
-            members.iter().map(|&(_, voter, _)| Seat { voter, newcomer: None }).collect();
+            members.iter().map(|it| Seat { voter: it.voter, newcomer: None }).collect();
         Seats::try_from(seats).ok().filter(|_| agreed).ok_or(Unsafe::Changing(group))
     };
     (0..groups.len() as u32).map(GroupId).map(settle).collect()

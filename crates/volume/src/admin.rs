@@ -15,7 +15,7 @@ pub enum Error {
     NoSuchNode(String),
     #[error("{0} still holds segments; drain it first")]
     StillSeated(String),
-    #[error("the metadata cannot be rebuilt safely: {0}")]
+    #[error("the metadata cannot be rebuilt safely")]
     Unsafe(#[from] rebuild::Unsafe),
     #[error("the metadata store already holds a volume")]
     NotEmpty,

@@ -2,7 +2,7 @@
 
 use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{Answer, Ask};
-use ledgerline_protocol::rebuild::Witness;
+use ledgerline_protocol::rebuild::{Unsafe, Witness, rebuild};
 use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
@@ -220,6 +220,21 @@ fn a_hole_below_what_every_peer_has_folded_is_filled_by_a_copy() {
     });
 }
 
+async fn witnesses(stage: &Stage) -> Vec<Witness> {
+    let mut witnesses = Vec::new();
+    for node in stage.of_kind(Kind::Storage) {
+        let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();
+        witnesses.push(Witness {
+            id: disk.id,
+            epoch: disk.epoch,
+            description: disk.description(),
+            complete: disk.segments.iter().map(|it| (it.segment, it.complete)).collect(),
+        });
+        node.kill();
+    }
+    witnesses
+}
+
 #[test]
 fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
     play(disjoint_groups, async |stage| {
@@ -232,16 +247,45 @@ fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
         stage.wipe(&stage.nodes("meta"));
         stage.referee().forget_metadata();
 
-        let mut witnesses = Vec::new();
-        for node in stage.of_kind(Kind::Storage) {
-            let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();
-            witnesses.push(Witness {
-                id: disk.id,
-                epoch: disk.epoch,
-                description: disk.description(),
-            });
-            node.kill();
+        let witnesses = witnesses(stage).await;
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        admin::rebuild_metadata(&*stage.bystander, &witnesses).await.unwrap();
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
+    });
+}
+
+#[test]
+fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_the_voters() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        admin::drain(&*stage.bystander, stage.voters(0)[0].name()).await.unwrap();
+        let has_newcomer = || {
+            let layout = stage.recorded().unwrap().layout.clone();
+            layout.groups.iter().flatten().any(|seat| seat.newcomer.is_some())
+        };
+        stage.until("a newcomer is recorded", has_newcomer).await;
+        stage.wait(10 * MILLISECOND).await;
+        stage.power_off(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        let acknowledged = stage.commit().await;
+        stage.wait(SECOND).await;
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+
+        let witnesses = witnesses(stage).await;
+        let mut ahead = witnesses.clone();
+        for Witness { description, complete, .. } in &mut ahead {
+            for it in
+                description.assignment.iter().flat_map(|it| &it.segments).filter(|it| !it.voting)
+            {
+                complete.insert(it.segment, acknowledged.next());
+            }
         }
+        assert!(matches!(rebuild(&ahead), Err(Unsafe::Changing(_))));
+
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
         admin::rebuild_metadata(&*stage.bystander, &witnesses).await.unwrap();
