@@ -103,7 +103,7 @@ impl Frame {
 pub(crate) struct Cache {
     host: Host,
     pages: Arc<dyn Pages>,
-    counters: Arc<Counters>,
+    pub(crate) counters: Arc<Counters>,
     shelves: Box<[OnceLock<Box<Shelf>>]>,
     /// A power of two.
     buckets: usize,

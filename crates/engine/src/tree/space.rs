@@ -77,6 +77,7 @@ impl Space {
             }
             if self.longest[index] >= pages {
                 if let Some(offset) = self.region(index).await?.take(pages as usize) {
+                    self.cache.counters.pages_taken.inc_by(pages.into());
                     return Ok(PageId((index * REGION_PAGES + offset) as u64));
                 }
                 self.longest[index] = pages - 1;
@@ -127,6 +128,7 @@ impl Space {
         for Extent { first, pages } in std::mem::take(&mut self.freed) {
             let (index, offset) = locate(first);
             self.region(index).await?.give_back(offset, pages as usize)?;
+            self.cache.counters.pages_freed.inc_by(pages.into());
             self.reopen(index).await?;
         }
         for (index, mut region) in std::mem::take(&mut self.regions) {
@@ -135,6 +137,7 @@ impl Space {
         }
         let dropped = self.reservations.extract_if(.., |(owner, _)| owner.strong_count() == 0);
         for page in dropped.flat_map(|(_, pages)| pages).collect::<Vec<_>>() {
+            self.cache.counters.pages_freed.inc();
             self.reopen(locate(page).0).await?;
         }
 

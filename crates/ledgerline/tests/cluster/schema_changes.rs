@@ -8,7 +8,7 @@ use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Cluster, connect, query, until};
+use crate::harness::{Cluster, connect, metric, query, until};
 
 const SMALL: &str = "--storage-nodes 6 --groups 8 --replicas 1";
 
@@ -163,6 +163,35 @@ async fn rewrites_lose_no_update_and_replicas_never_see_half_of_one() {
     readers.finish().await;
     let added = query(&client, "SELECT sum(a - u) FROM t").await.unwrap();
     assert_eq!(added, updates.load(Relaxed).to_string());
+}
+
+#[tokio::test]
+async fn dropping_and_truncating_give_pages_back() {
+    /// The catalog's own tree and the roots of empty tables.
+    const KEPT_PAGES: f64 = 20.0;
+    let cluster = Cluster::up(SMALL).await;
+    let (status, client) = (cluster.until_healthy().await, cluster.writer().await);
+    let in_use = async || {
+        metric(status.writer(), "engine_pages_taken_total").await
+            - metric(status.writer(), "engine_pages_freed_total").await
+    };
+    let at_first = in_use().await;
+    let fill = "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY, a text UNIQUE, large text);
+                INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 20000) g;
+                INSERT INTO t SELECT 0, '', string_agg(a, '') FROM t";
+    for (before, removal) in [
+        ("", "TRUNCATE t"),
+        ("", "DROP TABLE t"),
+        ("CREATE SCHEMA s; SET search_path = s;", "DROP SCHEMA s CASCADE"),
+    ] {
+        query(&client, &format!("{before}{fill}")).await.unwrap();
+        query(&client, &format!("BEGIN; {removal}; ROLLBACK")).await.unwrap();
+        assert_eq!(query(&client, "SELECT count(*) FROM t").await.unwrap(), "20001");
+        assert!(in_use().await > at_first + 10.0 * KEPT_PAGES);
+        query(&client, removal).await.unwrap();
+        let freed = async || (in_use().await <= at_first + KEPT_PAGES).then_some(());
+        until(&format!("{removal} frees the pages"), freed).await;
+    }
 }
 
 #[tokio::test]

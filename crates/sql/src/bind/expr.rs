@@ -10,6 +10,7 @@ use pg_query::protobuf::{
     SqlValueFunctionOp, TypeCast, a_const,
 };
 
+use super::doomed::divides_literals;
 use super::hoist::wants_constants;
 use super::scope::{field_of, fields_of, is_star};
 use super::{Binder, MAX_PARAMETERS, Place, each, inner, naming, required, strings};
@@ -53,7 +54,15 @@ impl Binder<'_> {
     pub fn expr(&mut self, node: &Node) -> Result<Expr> {
         let (node, location) = (inner(node)?, naming::location(node));
         self.count_nodes(1)?;
+        self.expression_depth += 1;
         let bound = crate::parse::with_stack(|| self.expr_of_kind(node));
+        self.expression_depth -= 1;
+        if let Ok(expr) = &bound
+            && self.expression_depth == 0
+            && !self.failing.is_empty()
+        {
+            self.note_failure(expr);
+        }
         bound.map(|expr| expr.at(location)).map_err(|error| error.at(location))
     }
 
@@ -88,6 +97,11 @@ impl Binder<'_> {
                 self.literal(constant).map(|literal| self.hoist(constant.location, literal))
             }
             NodeEnum::ParamRef(param) => self.param(param.number),
+            NodeEnum::AExpr(operation) if divides_literals(operation) => {
+                let division = self.without_hoisting(|binder| binder.operation(operation))?;
+                self.note_division(&division);
+                Ok(division)
+            }
             NodeEnum::AExpr(operation) if wants_constants(operation) => {
                 self.without_hoisting(|binder| binder.operation(operation))
             }

@@ -3,6 +3,7 @@
 
 mod call;
 mod coerce;
+mod doomed;
 mod expr;
 mod from;
 mod group;
@@ -75,6 +76,9 @@ pub struct Binder<'a> {
     /// Leaves in the casts that change no value, for an expression that is to be written back.
     keeps_casts: bool,
     hoisting: Hoisting<'a>,
+    /// How many expressions enclose this point, and the divisions in them that cannot succeed.
+    expression_depth: usize,
+    failing: Vec<(Expr, SqlError)>,
     pub found: Found,
 }
 
@@ -103,6 +107,8 @@ pub struct Found {
     pub calls_stable_routines: bool,
     /// Set if binding stopped at something that a lone expression cannot hold.
     pub needs_plan: bool,
+    /// What every run must fail with, whatever the rows.
+    pub failure: Option<SqlError>,
 }
 
 /// A literal whose meaning depends on the time zone or the clock.
@@ -152,6 +158,8 @@ impl<'a> Binder<'a> {
             stored_uses: None,
             keeps_casts: false,
             hoisting: Hoisting::default(),
+            expression_depth: 0,
+            failing: Vec::new(),
             found: Found { params, ..Found::default() },
         }
     }

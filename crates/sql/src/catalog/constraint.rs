@@ -24,6 +24,8 @@ pub struct Index {
     pub predicate: Option<StoredSql>,
     /// The PRIMARY KEY or UNIQUE constraint that it enforces.
     pub constraint: Option<Oid>,
+    /// `WITH (fillfactor = …)` and the like, which are only kept for dumps.
+    pub options: Vec<String>,
     pub comment: Option<String>,
     pub constraint_comment: Option<String>,
 }

@@ -34,6 +34,29 @@ pub struct Function {
     pub security_definer: bool,
     /// `SET name = value` clauses, in force during a call.
     pub settings: Vec<(String, String)>,
+    pub advice: Advice,
+}
+
+/// What PostgreSQL's planner would be told. It changes no answer, and is only kept for dumps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Advice {
+    pub cost: f32,
+    /// Only of a function that returns a set.
+    pub rows: f32,
+    pub parallel: Parallel,
+    pub leakproof: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parallel {
+    Safe,
+    Restricted,
+    Unsafe,
+}
+
+impl Advice {
+    pub const DEFAULT: Advice =
+        Advice { cost: 100.0, rows: 1000.0, parallel: Parallel::Unsafe, leakproof: false };
 }
 
 /// The function's text is its statements, in which users' objects are schema-qualified.

@@ -20,7 +20,7 @@ pub use constraint::{
     Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
 };
 pub use default_grants::{DefaultGrants, ObjectClass};
-pub use function::{BoundBody, Function, Language, Parameter, ParameterMode};
+pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use names::Namer;
 pub(crate) use names::schema_and_name;
 pub use object::{Database, EnumLabel, EnumType, Object, Schema};

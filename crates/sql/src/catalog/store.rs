@@ -17,7 +17,7 @@ use super::{
 use crate::EngineResult;
 
 /// Raise this when a stored struct changes: the encoding is positional.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// Sorts before every object, whose key is its oid.
 const HEADER_KEY: &[u8] = &[0];
 /// Held by a transaction from its first DDL to its end, so changes to the catalog never merge.

@@ -126,7 +126,7 @@ async fn add_key(
 ) -> Result<()> {
     refuse(constraint.deferrable, "a deferrable unique constraint")?;
     refuse(constraint.without_overlaps, "WITHOUT OVERLAPS")?;
-    index::check_placement(&constraint.indexspace, &constraint.options)?;
+    let options = index::storage_options(&constraint.indexspace, &constraint.options)?;
     let primary = constraint.contype() == ConstrType::ConstrPrimary;
     if !constraint.indexname.is_empty() {
         return adopt_index(cx, table, constraint, primary).await;
@@ -143,6 +143,7 @@ async fn add_key(
         unique: true,
         nulls_not_distinct: constraint.nulls_not_distinct,
         constraint: Some(0),
+        options,
         ..index::unbuilt(&constraint.conname, keys)
     };
     index::add(cx, table, index, primary, contents).await

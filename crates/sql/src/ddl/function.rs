@@ -15,7 +15,9 @@ use super::syntax::{
 };
 use super::{bound_body, stored, target};
 use crate::Context;
-use crate::catalog::{Column, Function, Language, ObjectClass, Parameter, ParameterMode};
+use crate::catalog::{
+    Advice, Column, Function, Language, ObjectClass, Parallel, Parameter, ParameterMode,
+};
 
 /// PostgreSQL's limit.
 const MAX_PARAMETERS: usize = 100;
@@ -50,6 +52,7 @@ pub(super) async fn create(
         strict: false,
         security_definer: false,
         settings: Vec::new(),
+        advice: Advice::DEFAULT,
     };
     check_parameters(&function)?;
     function.variadic = is_variadic(statement, &function)?;
@@ -234,11 +237,41 @@ fn apply_option(cx: &Context, function: &mut Function, option: &DefElem) -> Resu
                 _ => Volatility::Volatile,
             }
         }
-        // Advice to PostgreSQL's planner, which can change no answer.
-        ("cost" | "rows" | "parallel" | "leakproof", _) => {}
+        ("cost", _) => function.advice.cost = estimate(option)?,
+        ("rows", _) if !function.returns_set => {
+            bail!(
+                INVALID_PARAMETER_VALUE,
+                "ROWS is not applicable when function does not return a set"
+            )
+        }
+        ("rows", _) => function.advice.rows = estimate(option)?,
+        ("parallel", _) => {
+            function.advice.parallel = match text_option(option).as_deref() {
+                Some("safe") => Parallel::Safe,
+                Some("restricted") => Parallel::Restricted,
+                Some("unsafe") => Parallel::Unsafe,
+                _ => bail!(
+                    SYNTAX_ERROR,
+                    "parameter \"parallel\" must be SAFE, RESTRICTED, or UNSAFE"
+                ),
+            }
+        }
+        ("leakproof", _) => {
+            function.advice.leakproof = flag_option(option);
+            let is_superuser = cx.catalog.role(cx.path.role).is_some_and(|role| role.superuser);
+            if function.advice.leakproof && !is_superuser {
+                bail!(INSUFFICIENT_PRIVILEGE, "only superuser can define a leakproof function");
+            }
+        }
         (other, _) => return Err(SqlError::unsupported(format_args!("function option {other}"))),
     }
     Ok(())
+}
+
+fn estimate(option: &DefElem) -> Result<f32> {
+    let value = text_option(option).and_then(|text| text.parse().ok()).filter(|value| *value > 0.0);
+    let name = option.defname.to_uppercase();
+    value.ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "{name} must be positive"))
 }
 
 /// Views and expressions that call the old function must still make sense.

@@ -7,7 +7,7 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
-use super::syntax::{Name, each, options, refuse, required, strings};
+use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::{concurrently, rewrite, stored};
 use crate::bind::output_name;
 use crate::catalog::{Collation, ColumnId, Index, IndexKey, KeySource, Relation};
@@ -30,6 +30,7 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         valid: true,
         predicate: None,
         constraint: None,
+        options: Vec::new(),
         comment: None,
         constraint_comment: None,
     }
@@ -51,12 +52,27 @@ fn plain_key(source: KeySource, ty: Type) -> IndexKey {
 }
 
 /// `fillfactor` and `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
-pub(super) fn check_placement(tablespace: &str, storage: &[Node]) -> Result<()> {
+pub(super) fn storage_options(tablespace: &str, storage: &[Node]) -> Result<Vec<String>> {
     refuse(!matches!(tablespace, "" | "pg_default"), "TABLESPACE")?;
-    for name in options(storage)?.iter().map(|option| option.defname.as_str()) {
-        if !matches!(name, "fillfactor" | "deduplicate_items") {
-            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+    let mut kept = Vec::new();
+    for option in options(storage)? {
+        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        match name.as_str() {
+            "fillfactor" => check_fillfactor(&value)?,
+            "deduplicate_items" => refuse(
+                !matches!(&*value.to_lowercase(), "on" | "off" | "true" | "false" | "1" | "0"),
+                "this value of deduplicate_items",
+            )?,
+            _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
         }
+        kept.push(format!("{name}={value}"));
+    }
+    Ok(kept)
+}
+
+pub(super) fn check_fillfactor(value: &str) -> Result<()> {
+    if !value.trim().parse().is_ok_and(|percent: f64| (10.0..=100.0).contains(&percent.round())) {
+        bail!(INVALID_PARAMETER_VALUE, "value {value} out of bounds for option \"fillfactor\"");
     }
     Ok(())
 }
@@ -68,7 +84,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
             statement.access_method
         )));
     }
-    check_placement(&statement.table_space, &statement.options)?;
+    let options = storage_options(&statement.table_space, &statement.options)?;
     let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
     cx.claim(&found, mode).await?;
@@ -77,6 +93,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
 
     let keys = each!(statement.index_params, IndexElem).map(|element| key(cx, &table, element));
     let mut index = unbuilt(&statement.idxname, keys.collect::<Result<_>>()?);
+    index.options = options;
     index.unique = statement.unique;
     index.nulls_not_distinct = statement.nulls_not_distinct;
     index.valid = !statement.concurrent;

@@ -69,6 +69,10 @@ pub(super) fn storage_options(list: &[Node]) -> Result<Vec<String>> {
         let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
         match name.as_str() {
             "oids" => refuse(value != "false", "WITH OIDS")?,
+            "fillfactor" if option.arg.is_some() => {
+                super::index::check_fillfactor(&value)?;
+                kept.push(format!("{name}={value}"));
+            }
             "fillfactor" | "parallel_workers" => kept.push(format!("{name}={value}")),
             _ if name.starts_with("autovacuum_") => kept.push(format!("{name}={value}")),
             _ => return Err(SqlError::unsupported(format_args!("storage parameter \"{name}\""))),

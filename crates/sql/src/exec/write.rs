@@ -15,7 +15,7 @@ use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Found, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
-use crate::table::{Conflict, Target, Writing, changed_by_trigger, lock_newest};
+use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger, lock_newest};
 use crate::{EngineResult, Rows, engine_error};
 
 /// The buffers that a statement needs.
@@ -78,7 +78,7 @@ impl WritePlan {
     ) -> Result<u64> {
         if self.has_statement_triggers() {
             for target in [&self.target].into_iter().chain(self.other_targets()) {
-                Box::pin(target.fire_for_statement(run, true)).await?;
+                Box::pin(target.begin(run, &mut scratch.writing.after)).await?;
             }
         }
         scratch.new.resize_with(self.target.layout.width, Value::default);
@@ -106,10 +106,38 @@ impl WritePlan {
     #[inline]
     pub async fn finish(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
         run.cx.catalog.confirm_in_place(&self.target.relation)?;
-        if scratch.writing.is_settled() && !self.has_statement_triggers() {
+        let after = &mut scratch.writing.after;
+        if after.is_empty() && !self.has_statement_triggers() {
             return Ok(());
         }
-        Box::pin(self.target.finish(run, &mut scratch.writing, self.other_targets())).await
+        Box::pin(async {
+            self.end(run, after).await?;
+            after.drain(run.cx).await
+        })
+        .await
+    }
+
+    /// Writes the rows as one part of a statement, which must then drain `after`.
+    pub async fn run_as_part(
+        &self,
+        run: &mut Run<'_>,
+        after: &mut AfterQueue,
+        returned: Option<&mut Spool>,
+    ) -> Result<u64> {
+        let mut scratch = Scratch::take();
+        std::mem::swap(after, &mut scratch.writing.after);
+        let count = self.run(run, &mut scratch, returned).await?;
+        std::mem::swap(after, &mut scratch.writing.after);
+        scratch.put_back();
+        self.end(run, after).await?;
+        Ok(count)
+    }
+
+    async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+        for target in self.other_targets().iter().rev().chain([&self.target]) {
+            target.end(run, after).await?;
+        }
+        Ok(())
     }
 
     fn has_statement_triggers(&self) -> bool {

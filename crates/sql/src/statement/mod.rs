@@ -75,6 +75,8 @@ pub struct Plan {
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
     needs_snapshot: bool,
+    /// See [`Found::failure`].
+    failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
     modifies: Option<&'static str>,
     /// The writes in `WITH`, each with its CTE's id, in the order in which they run.
@@ -230,6 +232,7 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
+        failure: found.failure.take(),
         modifies: found.modifies,
         recipes: foresight::recipes(&writes, &body),
         writes,

@@ -12,6 +12,7 @@ use ledgerline_value::{Result, Value, bail};
 use super::{Body, Expectations, Plan};
 use crate::exec::{self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader};
 use crate::plan::{Node, Op, WritePlan};
+use crate::table::AfterQueue;
 use crate::{Context, EngineResult, Rows};
 
 pub enum Outcome {
@@ -64,20 +65,16 @@ pub(crate) fn execute_on_latest<'a>(
     cx: &'a mut Context,
     plan: &'a Plan,
     params: &'a [Value],
+    after: &'a mut AfterQueue,
 ) -> BoxFuture<'a, Result<Option<u64>>> {
-    /// A cascade through a table that refers to itself nests once for each row of a chain.
-    const MAX_NESTED_STATEMENTS: usize = 1000;
     let mut future = Box::pin(async move {
         let mut state = RunState::default();
         state.open = Some(cx.exec.open_statement());
-        if cx.exec.open_statements() > MAX_NESTED_STATEMENTS {
-            return Err(crate::parse::too_deep());
-        }
         if !plan.admit(cx, &mut state).await? {
             return Ok(None);
         }
         state.snapshot = Some(cx.txn.latest().sql()?);
-        plan.run_to_end(&mut Run::new(cx, params, &mut state), None).await.map(Some)
+        plan.write_all(&mut Run::new(cx, params, &mut state), after, None).await.map(Some)
     });
     Box::pin(std::future::poll_fn(move |task| {
         crate::parse::with_stack(|| future.as_mut().poll(task))
@@ -116,7 +113,10 @@ impl Plan {
                 Box::pin(cx.catalog.confirm_unaltered(&mut cx.txn, *oid)).await?;
             }
         }
-        Ok(self.is_current(cx))
+        match (self.is_current(cx), &self.failure) {
+            (true, Some(error)) => Err(error.clone()),
+            (is_current, _) => Ok(is_current),
+        }
     }
 
     /// Makes all of the statement's writes, and only then checks their foreign keys and fires their
@@ -124,22 +124,33 @@ impl Plan {
     pub(super) async fn run_to_end(
         &self,
         run: &mut Run<'_>,
+        result: Option<&mut Spool>,
+    ) -> Result<u64> {
+        let mut after = AfterQueue::default();
+        let count = self.write_all(run, &mut after, result).await?;
+        if !after.is_empty() {
+            Box::pin(after.drain(run.cx)).await?;
+        }
+        Ok(count)
+    }
+
+    async fn write_all(
+        &self,
+        run: &mut Run<'_>,
+        after: &mut AfterQueue,
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
-        let mut unfinished = Vec::new();
         let (early, late) = self.writes.split_at(self.early_writes);
         for (id, write) in early {
-            let (mut scratch, mut returned) = (Scratch::take(), Spool::new(run.cx));
-            write.run(run, &mut scratch, Some(&mut returned)).await?;
+            let mut returned = Spool::new(run.cx);
+            write.run_as_part(run, after, Some(&mut returned)).await?;
             run.state.store(*id, Vec::new(), returned.finish()?);
-            unfinished.push((write, scratch));
         }
-        let mut count = 0;
+        let (mut count, mut main) = (0, None);
         match &self.body {
             Body::Write(write) => {
-                let mut scratch = Scratch::take();
-                count = write.run(run, &mut scratch, result).await?;
-                unfinished.push((write, scratch));
+                count = write.run_as_part(run, after, result).await?;
+                main = Some(&**write);
             }
             Body::Query(node) => {
                 let (mut source, mut batch) = (Source::open(node), Rows::default());
@@ -153,13 +164,11 @@ impl Plan {
             }
         }
         for (_, write) in late {
-            let (mut scratch, mut unread) = (Scratch::take(), Spool::new(run.cx));
-            write.run(run, &mut scratch, Some(&mut unread)).await?;
-            unfinished.push((write, scratch));
+            let mut unread = Spool::new(run.cx);
+            write.run_as_part(run, after, Some(&mut unread)).await?;
         }
-        for (write, mut scratch) in unfinished {
-            write.finish(run, &mut scratch).await?;
-            scratch.put_back();
+        for write in self.writes.iter().map(|(_, write)| write).chain(main) {
+            run.cx.catalog.confirm_in_place(&write.target.relation)?;
         }
         Ok(count)
     }

@@ -135,7 +135,7 @@ fn classes(cx: &Context) -> Vec<Row> {
         ]);
         rows.extend(relation.indexes().map(|index| {
             let (oid, columns) = (index.oid, (index.keys.len() + index.include.len()) as i64);
-            let (schema, owner, null) = (relation.schema, relation.owner, || Value::Null);
+            let (schema, owner) = (relation.schema, relation.owner);
             row![
                 oid,
                 &*index.name,
@@ -153,8 +153,8 @@ fn classes(cx: &Context) -> Vec<Row> {
                 false,
                 true,
                 "n",
-                null(),
-                null()
+                Value::Null,
+                list(index.options.iter().map(String::as_str))
             ]
         }));
     }

@@ -12,8 +12,8 @@ use super::{Function as Builtin, builtins, routines};
 use crate::Context;
 use crate::bind::spell;
 use crate::catalog::{
-    ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parameter, ParameterMode,
-    ReferentialAction, Relation, Trigger,
+    Advice, ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parallel,
+    Parameter, ParameterMode, ReferentialAction, Relation, Trigger,
 };
 use crate::parse::{Mode, parse_expression};
 
@@ -125,6 +125,16 @@ fn included(table: &Relation, index: &Index) -> String {
     }
 }
 
+fn storage_options(index: &Index) -> String {
+    let options = index.options.iter().filter_map(|option| option.split_once('='));
+    let options = options.map(|(name, value)| match quote_ident(value) == value {
+        true => format!("{name}={value}"),
+        false => format!("{name}={}", quote_literal(value)),
+    });
+    let list = options.collect::<Vec<_>>().join(", ");
+    if list.is_empty() { list } else { format!(" WITH ({list})") }
+}
+
 fn when(condition: bool, text: &str) -> &str {
     if condition { text } else { "" }
 }
@@ -149,13 +159,14 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
         .as_ref()
         .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
-        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
         when(index.unique, "UNIQUE "),
         quote_ident(&index.name),
         table_name(namer, table, pretty),
         keys.collect::<Vec<_>>().join(", "),
         included(table, index),
         when(index.nulls_not_distinct, " NULLS NOT DISTINCT"),
+        storage_options(index),
         predicate.map(|predicate| format!(" WHERE {predicate}")).unwrap_or_default(),
     )
 }
@@ -289,11 +300,17 @@ fn function(namer: &Namer, function: &Function) -> String {
     sql.extend(result(namer, function).map(|result| format!(" RETURNS {result}\n")));
     sql +=
         if function.language == Language::Sql { " LANGUAGE sql\n" } else { " LANGUAGE plpgsql\n" };
+    let Advice { cost, rows, parallel, leakproof } = function.advice;
     let attributes = [
         when(function.volatility == Volatility::Immutable, " IMMUTABLE"),
         when(function.volatility == Volatility::Stable, " STABLE"),
+        when(parallel == Parallel::Safe, " PARALLEL SAFE"),
+        when(parallel == Parallel::Restricted, " PARALLEL RESTRICTED"),
         when(function.strict, " STRICT"),
         when(function.security_definer, " SECURITY DEFINER"),
+        when(leakproof, " LEAKPROOF"),
+        when(cost != Advice::DEFAULT.cost, &format!(" COST {cost}")),
+        when(rows != Advice::DEFAULT.rows, &format!(" ROWS {rows}")),
     ]
     .concat();
     sql += &format!("{attributes}{}", when(!attributes.is_empty(), "\n"));

@@ -13,7 +13,7 @@ use super::types::PG_TYPE;
 use super::{SystemRelation, definitions, row};
 use crate::Context;
 use crate::catalog::{
-    Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG,
+    Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG, Parallel,
     ParameterMode, Role, Schema,
 };
 use crate::ddl::extension::AVAILABLE;
@@ -34,7 +34,9 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "oid oid, nspname name, nspowner oid, nspacl _aclitem",
             |cx| {
                 let schemas = cx.catalog.schemas();
-                schemas.map(|it| row![it.oid, &*it.name, it.owner, acl(&cx.catalog, &**it)]).collect()
+                schemas
+                    .map(|it| row![it.oid, &*it.name, it.owner, acl(&cx.catalog, &**it)])
+                    .collect()
             },
         ),
         SystemRelation::new(
@@ -46,18 +48,20 @@ pub(super) fn relations() -> Vec<SystemRelation> {
         SystemRelation::new(
             PG_PROC,
             "pg_proc",
-            "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4=100, \
+            "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4, \
              prorows float4, provariadic oid, prosupport regproc=-, prokind char, prosecdef bool, \
-             proleakproof bool=f, proisstrict bool, proretset bool, provolatile char, \
-             proparallel char=u, pronargs int2, pronargdefaults int2, prorettype oid, \
+             proleakproof bool, proisstrict bool, proretset bool, provolatile char, \
+             proparallel char, pronargs int2, pronargdefaults int2, prorettype oid, \
              proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, \
              proargdefaults pg_node_tree, protrftypes _oid=null, prosrc text, probin text=null, \
              prosqlbody pg_node_tree, proconfig _text, proacl _aclitem",
             |cx| {
                 let namer = cx.namer();
                 let built_in = BUILT_IN.iter().map(|(function, aggregate)| (function, *aggregate));
-let all = built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
-all.map(|(function, aggregate)| describe_function(&namer, function, aggregate)).collect()
+                let all =
+                    built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
+                all.map(|(function, aggregate)| describe_function(&namer, function, aggregate))
+                    .collect()
             },
         ),
         SystemRelation::new(
@@ -65,11 +69,20 @@ all.map(|(function, aggregate)| describe_function(&namer, function, aggregate)).
             "pg_language",
             "oid oid, lanname name, lanowner oid=10, lanispl bool, lanpltrusted bool, \
              lanplcallfoid oid=0, laninline oid=0, lanvalidator oid=0, lanacl _aclitem=null",
-            |_| vec![row![INTERNAL, "internal", false, false], row![SQL, "sql", false, true], row![PLPGSQL, "plpgsql", true, true]],
+            |_| {
+                vec![
+                    row![INTERNAL, "internal", false, false],
+                    row![SQL, "sql", false, true],
+                    row![PLPGSQL, "plpgsql", true, true],
+                ]
+            },
         ),
-        SystemRelation::new(2601, "pg_am", "oid oid, amname name, amhandler regproc=-, amtype char", |_| {
-            vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]]
-        }),
+        SystemRelation::new(
+            2601,
+            "pg_am",
+            "oid oid, amname name, amhandler regproc=-, amtype char",
+            |_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]],
+        ),
         SystemRelation::new(
             1213,
             "pg_tablespace",
@@ -104,10 +117,15 @@ all.map(|(function, aggregate)| describe_function(&namer, function, aggregate)).
                 local.map(|it| row![it.object, it.class, it.column, it.text]).collect()
             },
         ),
-        SystemRelation::new(2396, "pg_shdescription", "objoid oid, classoid oid, description text", |cx| {
-            let shared = comments(&cx.catalog).into_iter().filter(Comment::is_shared);
-            shared.map(|it| row![it.object, it.class, it.text]).collect()
-        }),
+        SystemRelation::new(
+            2396,
+            "pg_shdescription",
+            "objoid oid, classoid oid, description text",
+            |cx| {
+                let shared = comments(&cx.catalog).into_iter().filter(Comment::is_shared);
+                shared.map(|it| row![it.object, it.class, it.text]).collect()
+            },
+        ),
     ]
     .into_iter()
     .chain(role_relations())
@@ -220,7 +238,8 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
             Language::Sql => SQL,
             Language::PlPgSql => PLPGSQL,
         },
-        if function.returns_set { 1000_f32 } else { 0.0 },
+        function.advice.cost,
+        if function.returns_set { function.advice.rows } else { 0.0 },
         function
             .inputs()
             .find(|it| function.is_variadic(it))
@@ -234,12 +253,18 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
             "f"
         },
         function.security_definer,
+        function.advice.leakproof,
         function.strict,
         function.returns_set,
         match function.volatility {
             Volatility::Immutable => "i",
             Volatility::Stable => "s",
             Volatility::Volatile => "v",
+        },
+        match function.advice.parallel {
+            Parallel::Safe => "s",
+            Parallel::Restricted => "r",
+            Parallel::Unsafe => "u",
         },
         function.inputs().count() as i64,
         defaults.len() as i64,

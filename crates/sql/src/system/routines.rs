@@ -7,7 +7,7 @@ use ledgerline_value::{Body, Signature, Volatility, builtin};
 use super::{FUNCTIONS, SystemRelation, row};
 use crate::Context;
 use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, Function, Language, Oid, PG_CATALOG, Parameter, ParameterMode,
+    Advice, BOOTSTRAP_SUPERUSER, Function, Language, Oid, PG_CATALOG, Parameter, ParameterMode,
 };
 use crate::ddl::extension::AVAILABLE;
 
@@ -69,6 +69,7 @@ fn describe(
         strict,
         security_definer: false,
         settings: Vec::new(),
+        advice: Advice::DEFAULT,
     }
 }
 

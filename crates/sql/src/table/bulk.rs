@@ -36,7 +36,8 @@ impl TableWriter {
             let name = LockName::Object(key.parent.into());
             cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
         }
-        writer.target.fire_for_statement(&mut Run::new(cx, &[], &mut writer.state), true).await?;
+        let run = &mut Run::new(cx, &[], &mut writer.state);
+        writer.target.begin(run, &mut writer.writing.after).await?;
         Ok(writer)
     }
 
@@ -99,7 +100,8 @@ impl TableWriter {
         if self.in_catalog {
             cx.catalog.confirm_in_place(&self.target.relation)?;
         }
-        self.target.finish(&mut Run::new(cx, &[], &mut self.state), &mut self.writing, &[]).await
+        self.target.end(&mut Run::new(cx, &[], &mut self.state), &mut self.writing.after).await?;
+        self.writing.after.drain(cx).await
     }
 }
 

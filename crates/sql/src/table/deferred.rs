@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_value::{Result, Value, bail};
 
+use super::AfterQueue;
 use super::foreign_key::{Obligation, meet};
 use crate::catalog::{ForeignKey, Oid, Relation, Trigger};
 use crate::exec::Budget;
@@ -32,6 +33,8 @@ struct Event {
     command: Command,
     /// The old row and the new.
     rows: [Option<Vec<Value>>; 2],
+    /// How many obligations were put off before it, and so are met before it.
+    follows: usize,
     is_fired: bool,
 }
 
@@ -112,6 +115,7 @@ impl Context {
             trigger,
             command,
             rows,
+            follows: deferred.obligations.len(),
             is_fired: false,
         });
         deferred.budget.get_or_insert(fresh).require(bytes)
@@ -173,9 +177,11 @@ impl Context {
         let (mut met, mut passed) = (0, 0);
         loop {
             let count = self.exec.deferred.obligations.len();
-            for at in std::mem::replace(&mut met, count)..count {
+            let due = self.exec.deferred.events.get(passed).map_or(count, |event| event.follows);
+            for at in std::mem::replace(&mut met, due)..due {
                 let obligation = self.exec.deferred.obligations[at].clone();
-                meet(self, obligation, may_defer).await?;
+                // Only checks are put off, and nothing follows a check.
+                meet(self, obligation, may_defer, &mut AfterQueue::default()).await?;
                 self.exec.deferred.obligations.truncate(count);
             }
             let Some(event) = self.exec.deferred.events.get(passed).cloned() else { return Ok(()) };

@@ -15,7 +15,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
 use rustc_hash::FxHashMap;
 
-use super::{lock_newest, violation};
+use super::{AfterQueue, lock_newest, violation};
 use crate::catalog::{ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
 use crate::statement::{Plan, compile_trusted, execute_on_latest};
 use crate::{Context, EngineResult, parse};
@@ -138,7 +138,13 @@ async fn lock_parent(
 }
 
 /// Meets an obligation, or if `may_defer` and its constraint is deferred, keeps it for the commit.
-pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> Result<()> {
+/// What must follow its action is left in `after`.
+pub async fn meet(
+    cx: &mut Context,
+    obligation: Obligation,
+    may_defer: bool,
+    after: &mut AfterQueue,
+) -> Result<()> {
     cx.breathe().await?;
     let Some(child) = cx.catalog.relation(obligation.child).cloned() else { return Ok(()) };
     let mut keys = child.table().into_iter().flat_map(|table| &table.foreign_keys);
@@ -182,7 +188,7 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
         _ => None,
     };
     if let Some(sql) = change {
-        run(cx, sql, &types, &params).await?;
+        run(cx, sql, &types, &params, after).await?;
         // A default may be the very key that is gone.
         if action != ReferentialAction::SetDefault {
             return Ok(());
@@ -195,7 +201,7 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
         return Ok(());
     }
     let sql = format!("SELECT FROM {table} WHERE {matching} LIMIT 1 FOR KEY SHARE");
-    match run(cx, sql, &types, values).await? {
+    match run(cx, sql, &types, values, after).await? {
         0 => Ok(()),
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
         _ => Err(violation::still_referenced(cx, tables, key, values)),
@@ -203,7 +209,13 @@ pub async fn meet(cx: &mut Context, obligation: Obligation, may_defer: bool) -> 
 }
 
 /// `params` are of `types`, once or twice over.
-async fn run(cx: &mut Context, sql: String, types: &[Type], params: &[Value]) -> Result<u64> {
+async fn run(
+    cx: &mut Context,
+    sql: String,
+    types: &[Type],
+    params: &[Value],
+    after: &mut AfterQueue,
+) -> Result<u64> {
     let types = || types.iter().cycle().take(params.len());
     loop {
         let cached = (cx.exec.action_plans.get(&sql))
@@ -222,7 +234,7 @@ async fn run(cx: &mut Context, sql: String, types: &[Type], params: &[Value]) ->
         };
         // In PostgreSQL this is a trigger's work.
         cx.exec.trigger_depth += 1;
-        let count = execute_on_latest(cx, &plan, params).await;
+        let count = execute_on_latest(cx, &plan, params, after).await;
         cx.exec.trigger_depth -= 1;
         if let Some(count) = count? {
             return Ok(count);

@@ -1,6 +1,7 @@
 //! A table's rows in its trees. Here a row is one value for each of the relation's columns, by
 //! [`crate::catalog::ColumnId`], with null for those that were dropped.
 
+mod after;
 mod backfill;
 mod bulk;
 mod deferred;
@@ -11,6 +12,7 @@ mod target;
 mod violation;
 mod write;
 
+pub use after::AfterQueue;
 pub use backfill::backfill_index;
 pub use bulk::{TableReader, TableWriter, build_index, validate_foreign_key};
 pub use deferred::{Deferred, DeferredMark};

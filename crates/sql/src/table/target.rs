@@ -17,8 +17,6 @@ use crate::{Command, Context};
 /// foreign keys of the others. Expressions are over the table's row.
 pub struct Target {
     pub relation: Arc<Relation>,
-    /// For triggers.
-    pub row_type: Type,
     pub layout: Layout,
     pub event: Command,
     pub generated: Vec<(ColumnId, Expr)>,
@@ -27,9 +25,9 @@ pub struct Target {
     pub indexes: Vec<IndexRule>,
     pub parents: Vec<ForeignKey>,
     pub children: Vec<ForeignKey>,
-    pub before_row: Vec<TriggerRule>,
-    pub after_row: Vec<TriggerRule>,
-    pub per_statement: Vec<TriggerRule>,
+    pub before_row: Vec<Arc<TriggerRule>>,
+    pub after_row: Vec<Arc<TriggerRule>>,
+    pub per_statement: Vec<Arc<TriggerRule>>,
     /// Whether an update may change the row's key.
     pub moves_rows: bool,
     /// What to take on a row before changing it.
@@ -50,6 +48,9 @@ pub struct IndexRule {
 
 pub struct TriggerRule {
     pub trigger: Trigger,
+    pub relation: Arc<Relation>,
+    pub row_type: Type,
+    pub event: Command,
     /// Over the old row followed by the new.
     pub condition: Option<Expr>,
 }
@@ -79,7 +80,13 @@ impl Target {
                 (false, _) => &mut per_statement,
             };
             let condition = condition.map(|condition| lower_over_table(cx, &condition));
-            list.push(TriggerRule { trigger: trigger.clone(), condition });
+            list.push(Arc::new(TriggerRule {
+                trigger: trigger.clone(),
+                relation: relation.clone(),
+                row_type: relation.row_type(),
+                event,
+                condition,
+            }));
         }
 
         let touches = |id: ColumnId| {
@@ -119,6 +126,9 @@ impl Target {
             let all = cx.catalog.references_to(relation.oid).into_iter();
             children.extend(all.filter(|key| touches_any(&key.parent_columns)).cloned());
         }
+        // PostgreSQL takes keys in the order in which they were made.
+        parents.sort_by_key(|key: &ForeignKey| key.oid);
+        children.sort_by_key(|key: &ForeignKey| key.oid);
 
         let moves_rows = touches_any(&layout.key);
         let mut indexes = Vec::new();
@@ -130,7 +140,6 @@ impl Target {
         }
         Ok(Target {
             relation: relation.clone(),
-            row_type: relation.row_type(),
             layout,
             event,
             generated,

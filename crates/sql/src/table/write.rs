@@ -7,10 +7,10 @@ use ledgerline_value::{Result, SqlError, Value};
 
 use super::foreign_key::{self, Obligation};
 use super::target::{IndexRule, TriggerRule};
-use super::{Target, violation};
+use super::{AfterQueue, Target, violation};
 use crate::exec::{Run, eval};
 use crate::expr::identical;
-use crate::{EngineResult, routine};
+use crate::{Context, EngineResult, routine};
 
 /// The engine's counter from which all tables without a primary key draw their rows' keys. It is
 /// beyond the OIDs, which name the counters of sequences.
@@ -26,16 +26,7 @@ pub struct Writing {
     value: Vec<u8>,
     old_entry: Vec<u8>,
     new_entry: Vec<u8>,
-    obligations: Vec<Obligation>,
-    events: Vec<AfterEvent>,
-}
-
-struct AfterEvent {
-    event: crate::Command,
-    /// A position in that event's [`Target::after_row`].
-    trigger: usize,
-    old: Option<Vec<Value>>,
-    new: Option<Vec<Value>>,
+    pub after: AfterQueue,
 }
 
 /// The row that stood in the way of an insert.
@@ -58,15 +49,8 @@ pub(super) enum Entry {
 }
 
 impl Writing {
-    /// Whether nothing is left for [`Target::finish`].
-    pub fn is_settled(&self) -> bool {
-        self.obligations.is_empty() && self.events.is_empty()
-    }
-
     pub fn buffer_bytes(&self) -> usize {
-        self.value.capacity()
-            + self.obligations.capacity() * size_of::<Obligation>()
-            + self.events.capacity() * size_of::<AfterEvent>()
+        self.value.capacity() + self.after.buffer_bytes()
     }
 }
 
@@ -238,8 +222,7 @@ impl Target {
         new: Option<&[Value]>,
         done: &[TreeId],
     ) -> Result<()> {
-        let Writing { key: old_key, moved_key, old_entry, new_entry, obligations, events, .. } =
-            writing;
+        let Writing { key: old_key, moved_key, old_entry, new_entry, after, .. } = writing;
         let moved = old.is_some() && new.is_some() && !moved_key.is_empty();
         let new_key = if moved { &*moved_key } else { &*old_key };
         for index in self.indexes.iter().filter(|index| !done.contains(&index.tree)) {
@@ -274,21 +257,20 @@ impl Target {
             (Some(old), Some(new)) => columns.iter().any(|&id| !identical(&old[id], &new[id])),
             _ => true,
         };
+        let mut keys = after.len();
         if let Some(old) = old {
             for key in self.children.iter().filter(|key| changed(&key.parent_columns)) {
-                obligations.extend(Obligation::to_children(key, old, new));
+                after.push_key(Obligation::to_children(key, old, new));
             }
         }
         if let Some(new) = new {
             for key in self.parents.iter().filter(|key| changed(&key.columns)) {
-                obligations
-                    .extend(foreign_key::find_parent(run.cx, &self.relation, key, new).await?);
+                after.push_key(foreign_key::find_parent(run.cx, &self.relation, key, new).await?);
             }
         }
-        for (trigger, rule) in self.after_row.iter().enumerate() {
+        for rule in &self.after_row {
             if self.applies(run, rule, old, new).await? {
-                let (old, new) = (old.map(<[_]>::to_vec), new.map(<[_]>::to_vec));
-                events.push(AfterEvent { event: self.event, trigger, old, new });
+                after.push_row(rule, [old, new], &mut keys);
             }
         }
         Ok(())
@@ -317,7 +299,7 @@ impl Target {
             if !self.applies(run, rule, old, new.as_deref()).await? {
                 continue;
             }
-            let Some(result) = self.fire(run, rule, old, new.as_deref()).await? else {
+            let Some(result) = rule.fire(run.cx, old, new.as_deref()).await? else {
                 return Ok(false);
             };
             if let Some(new) = new.as_deref_mut() {
@@ -334,57 +316,43 @@ impl Target {
         Ok(true)
     }
 
-    fn fire<'a>(
+    /// Fires the `BEFORE` statement triggers.
+    pub async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+        if self.per_statement.is_empty() || !after.begin_writes(self.relation.oid, self.event) {
+            return Ok(());
+        }
+        for rule in self.per_statement.iter().filter(|rule| rule.trigger.before) {
+            if self.applies(run, rule, None, None).await? {
+                rule.fire(run.cx, None, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the `AFTER` statement triggers.
+    pub async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+        let mut rules = Vec::new();
+        for rule in self.per_statement.iter().filter(|rule| !rule.trigger.before) {
+            if self.applies(run, rule, None, None).await? {
+                rules.push(rule.clone());
+            }
+        }
+        if !rules.is_empty() {
+            after.end_writes(self.relation.oid, self.event, rules);
+        }
+        Ok(())
+    }
+}
+
+impl TriggerRule {
+    pub(super) fn fire<'a>(
         &'a self,
-        run: &'a mut Run<'_>,
-        rule: &'a TriggerRule,
+        cx: &'a mut Context,
         old: Option<&'a [Value]>,
         new: Option<&'a [Value]>,
     ) -> BoxFuture<'a, Result<Option<Vec<Value>>>> {
-        Box::pin(routine::fire_trigger(
-            run.cx,
-            (&self.relation, &self.row_type),
-            &rule.trigger,
-            self.event,
-            old,
-            new,
-        ))
-    }
-
-    pub async fn fire_for_statement(&self, run: &mut Run<'_>, before: bool) -> Result<()> {
-        for rule in self.per_statement.iter().filter(|rule| rule.trigger.before == before) {
-            if self.applies(run, rule, None, None).await? {
-                self.fire(run, rule, None, None).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// What follows a statement's last row: foreign keys, then `AFTER` triggers. `others` are the
-    /// targets of its other kinds of write.
-    pub async fn finish(
-        &self,
-        run: &mut Run<'_>,
-        writing: &mut Writing,
-        others: &[Target],
-    ) -> Result<()> {
-        for obligation in writing.obligations.drain(..) {
-            foreign_key::meet(run.cx, obligation, true).await?;
-        }
-        for AfterEvent { event, trigger, old, new } in writing.events.drain(..) {
-            let target = others.iter().find(|other| other.event == event).unwrap_or(self);
-            let rule = &target.after_row[trigger];
-            if run.cx.exec.deferred.defers_trigger(&rule.trigger) {
-                run.cx.defer_trigger(&self.relation, rule.trigger.oid, event, [old, new])?;
-                continue;
-            }
-            target.fire(run, rule, old.as_deref(), new.as_deref()).await?;
-            run.cx.breathe().await?;
-        }
-        for target in others.iter().rev().chain([self]) {
-            target.fire_for_statement(run, false).await?;
-        }
-        Ok(())
+        let table = (&*self.relation, &self.row_type);
+        Box::pin(routine::fire_trigger(cx, table, &self.trigger, self.event, old, new))
     }
 }
 

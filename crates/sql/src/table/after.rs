@@ -1,0 +1,125 @@
+//! What follows a statement's writes: foreign keys and `AFTER` triggers.
+//!
+//! PostgreSQL enforces foreign keys with triggers, so the two take turns in one queue: row by row,
+//! and for each row by name. A key's action is a statement too, but has no queue of its own. What
+//! follows its writes joins the end of this one, so a cascade goes level by level and never nests.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Value};
+
+use super::foreign_key::{self, Obligation};
+use super::target::TriggerRule;
+use crate::catalog::Oid;
+use crate::{Command, Context};
+
+/// How the names of PostgreSQL's triggers for foreign keys begin.
+const KEY_TRIGGERS: &str = "RI_ConstraintTrigger";
+
+#[derive(Default)]
+pub struct AfterQueue {
+    steps: VecDeque<Step>,
+    statements: Vec<Writes>,
+}
+
+enum Step {
+    Key(Obligation),
+    /// With the old row and the new.
+    Row(Arc<TriggerRule>, [Option<Vec<Value>>; 2]),
+    /// With [`Writes::ended`] as it was. A later write of the same kind takes its place.
+    Statement(Arc<TriggerRule>, u64),
+}
+
+/// All of a statement's writes of one kind to one table share their statement triggers.
+struct Writes {
+    table: Oid,
+    event: Command,
+    has_begun: bool,
+    ended: u64,
+}
+
+impl AfterQueue {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.statements.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn len(&self) -> usize {
+        self.steps.len()
+    }
+
+    #[inline]
+    pub(super) fn buffer_bytes(&self) -> usize {
+        self.steps.capacity() * size_of::<Step>()
+    }
+
+    #[inline]
+    pub(super) fn push_key(&mut self, obligation: Option<Obligation>) {
+        if let Some(obligation) = obligation {
+            self.steps.push_back(Step::Key(obligation));
+        }
+    }
+
+    /// `keys` is where this row's foreign keys begin. A row's triggers must come in name order.
+    pub(super) fn push_row(
+        &mut self,
+        rule: &Arc<TriggerRule>,
+        rows: [Option<&[Value]>; 2],
+        keys: &mut usize,
+    ) {
+        let step = Step::Row(rule.clone(), rows.map(|row| row.map(<[_]>::to_vec)));
+        if rule.trigger.name.as_str() < KEY_TRIGGERS {
+            self.steps.insert(*keys, step);
+            *keys += 1;
+        } else {
+            self.steps.push_back(step);
+        }
+    }
+
+    /// Whether `BEFORE` statement triggers are yet to fire for this kind of write.
+    pub(super) fn begin_writes(&mut self, table: Oid, event: Command) -> bool {
+        !std::mem::replace(&mut self.writes(table, event).has_begun, true)
+    }
+
+    /// Queues `AFTER` statement triggers, in place of any that this kind of write has queued.
+    pub(super) fn end_writes(&mut self, table: Oid, event: Command, rules: Vec<Arc<TriggerRule>>) {
+        let writes = self.writes(table, event);
+        writes.ended += 1;
+        let ended = writes.ended;
+        self.steps.extend(rules.into_iter().map(|rule| Step::Statement(rule, ended)));
+    }
+
+    fn writes(&mut self, table: Oid, event: Command) -> &mut Writes {
+        let found = self.statements.iter().position(|it| (it.table, it.event) == (table, event));
+        let at = found.unwrap_or_else(|| {
+            self.statements.push(Writes { table, event, has_begun: false, ended: 0 });
+            self.statements.len() - 1
+        });
+        &mut self.statements[at]
+    }
+
+    /// Takes every step, and those that they add.
+    pub async fn drain(&mut self, cx: &mut Context) -> Result<()> {
+        while let Some(step) = self.steps.pop_front() {
+            match step {
+                Step::Key(obligation) => foreign_key::meet(cx, obligation, true, self).await?,
+                Step::Row(rule, rows) if cx.exec.deferred.defers_trigger(&rule.trigger) => {
+                    cx.defer_trigger(&rule.relation, rule.trigger.oid, rule.event, rows)?;
+                }
+                Step::Row(rule, [old, new]) => {
+                    rule.fire(cx, old.as_deref(), new.as_deref()).await?;
+                    cx.breathe().await?;
+                }
+                Step::Statement(rule, ended) => {
+                    if self.writes(rule.relation.oid, rule.event).ended == ended {
+                        rule.fire(cx, None, None).await?;
+                    }
+                }
+            }
+        }
+        self.statements.clear();
+        Ok(())
+    }
+}
