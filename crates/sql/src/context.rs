@@ -107,6 +107,15 @@ impl Context {
         self.env.names = Some(Arc::new(self.namer()));
     }
 
+    /// Whether a `READ ONLY` transaction forbids writing to this relation: all but temporary ones.
+    pub(crate) fn is_read_only(&self, relation: Oid) -> bool {
+        self.exec.read_only
+            && !self
+                .catalog
+                .relation(relation)
+                .is_some_and(|it| self.catalog.is_temporary(it.schema))
+    }
+
     /// Names objects as this session would.
     pub fn namer(&self) -> Namer {
         Namer { catalog: self.catalog.clone(), path: self.path.clone() }

@@ -60,6 +60,13 @@ SELECT c.email, sum(cents(i.total)) AS cents
 FROM customers c JOIN invoices i ON i.customer = c.id
 WHERE i.status IN ('open', 'void') GROUP BY c.email;
 CREATE VIEW most_owed AS SELECT * FROM owed ORDER BY cents DESC, email LIMIT 3;
+-- A dump must leave this until the primary key is there.
+CREATE VIEW invoiced AS
+SELECT c.id, c.email, count(*) FROM customers c JOIN invoices i ON i.customer = c.id GROUP BY c.id;
+
+CREATE TABLE tuned (id int PRIMARY KEY WITH (fillfactor = 80), a int) WITH (fillfactor = 60);
+CREATE INDEX ON tuned (a) WITH (fillfactor = 70);
+CREATE FUNCTION few() RETURNS SETOF int LANGUAGE sql COST 5 ROWS 2 PARALLEL SAFE AS 'VALUES (1), (2)';
 
 CREATE TYPE crypto_key AS (id int, origin inet);
 CREATE FUNCTION newest_key() RETURNS crypto_key LANGUAGE sql AS $$SELECT 1, inet '10.0.0.1'$$;

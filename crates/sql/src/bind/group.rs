@@ -191,6 +191,10 @@ impl Binder<'_> {
         let primary = table.and_then(|table| table.indexes.first()).filter(|index| index.primary);
         let grouped = |(key, _): &(Expr, _)| key.as_column().is_some_and(|key| keys.contains(&key));
         if primary.is_some_and(|index| index.keys.iter().all(grouped)) {
+            let key = table.and_then(|table| table.relation.table()?.primary_key.as_ref());
+            if let Some(oid) = key.map(|key| key.oid) {
+                self.note_use(oid);
+            }
             return Ok(());
         }
         for item in &self.level().items {

@@ -39,7 +39,7 @@ impl Sequence {
 
 /// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.
 async fn open(cx: &mut Context, oid: Oid, function: &str) -> Result<(Arc<Relation>, Sequence)> {
-    if cx.exec.read_only || cx.txn.check_writable().is_err() {
+    if cx.is_read_only(oid) || cx.txn.check_writable().is_err() {
         bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {function}() in a read-only transaction");
     }
     cx.txn.lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block).await.sql()?;

@@ -145,15 +145,15 @@ async fn lock_target(
     copy: &CopyStmt,
     name: &RangeVar,
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
-    if cx.exec.read_only {
-        bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
-    }
     cx.txn.check_writable().sql()?;
     let mut locked = None;
     loop {
         cx.refresh_catalog().await?;
         let (table, ids) = resolve(cx, copy, name)?;
         cx.catalog.require(cx.path.role, &*table, Privileges::INSERT)?;
+        if cx.is_read_only(table.oid) {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
+        }
         if locked.replace(table.oid) == Some(table.oid) {
             cx.catalog.confirm_unaltered(&mut cx.txn, table.oid).await?;
             return Ok((table, ids));

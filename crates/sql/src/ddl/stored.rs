@@ -56,7 +56,9 @@ pub(super) fn freeze(
             if bare { name + "::regclass" } else { name }
         }))
     })?;
-    uses.extend(bound.iter().filter(|oid| cx.catalog.function(**oid).is_some()));
+    // No name tells which overload was meant, or which primary key a `GROUP BY` relies on.
+    let unnamed = |oid: Oid| cx.catalog.function(oid).is_some() || cx.catalog.index(oid).is_some();
+    uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
     uses.sort_unstable();
     uses.dedup();
     Ok(StoredSql { sql, uses, columns: Vec::new() })

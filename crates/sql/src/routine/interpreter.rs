@@ -104,7 +104,10 @@ impl<'a> Frame<'a> {
             at = match self.step(cx, &step.op).await {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
-                Ok(Flow::Jump(to)) => cx.breathe().await.map(|()| to)?,
+                Ok(Flow::Jump(to)) => match cx.breathe().await {
+                    Ok(()) => to,
+                    Err(error) => self.catch(cx, error)?,
+                },
                 Ok(Flow::Return(value)) => {
                     routine.habits.note(ran);
                     return Ok(value);
@@ -377,6 +380,12 @@ impl<'a> Frame<'a> {
             conditions
                 .any(|condition| condition.map_or(by_others, |state| error.state.is_within(state)))
         };
+        // Only a handler that names it catches a cancel, and that ends the cancel.
+        if error.state == state::QUERY_CANCELED
+            && self.protected.iter().any(|block| block.handlers.iter().any(|it| matches(&it)))
+        {
+            cx.session.backend.forget_cancel();
+        }
         while let Some(block) = self.protected.pop()
             && cx.session.check_interrupt().is_ok()
         {

@@ -145,7 +145,7 @@ impl Backend {
 
     /// A cancel that comes between statements means nothing. An order to end stands.
     #[inline]
-    pub(super) fn forget_cancel(&self) {
+    pub(crate) fn forget_cancel(&self) {
         let why = self.interrupt.load(Ordering::SeqCst);
         if why != 0
             && why < Interrupt::Terminate as u8

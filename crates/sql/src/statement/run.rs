@@ -88,7 +88,11 @@ impl Plan {
             if cx.exec.pinned.is_some() {
                 bail!(FEATURE_NOT_SUPPORTED, "{name} is not allowed in a non-volatile function");
             }
-            if cx.exec.read_only || cx.txn.check_writable().is_err() {
+            let forbidden =
+                |&(oid, mode): &(_, _)| mode != LockMode::AccessShare && cx.is_read_only(oid);
+            if cx.exec.read_only && self.locks.iter().any(forbidden)
+                || cx.txn.check_writable().is_err()
+            {
                 bail!(
                     READ_ONLY_SQL_TRANSACTION,
                     "cannot execute {name} in a read-only transaction"

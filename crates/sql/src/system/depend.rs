@@ -38,7 +38,7 @@ fn address(item: Item) -> Address {
 
 /// An edge as PostgreSQL records it, if it does.
 fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
-    let (mut from, to) = (address(edge.dependent), address(edge.on));
+    let (mut from, mut to) = (address(edge.dependent), address(edge.on));
     let as_type = |it: Address| match catalog.relation(it.1) {
         Some(ty) if ty.kind == RelationKind::Composite && it == (PG_CLASS, ty.oid, 0) => {
             (PG_TYPE, ty.oid + 1, 0)
@@ -50,7 +50,10 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
     match (edge.dependent, edge.on, relation) {
         (_, Item::Schema(_), _) | (_, _, None) => {}
         (Item::Relation(oid), _, Some(view)) if view.definition().is_some() => {
-            from = (PG_REWRITE, oid, 0)
+            from = (PG_REWRITE, oid, 0);
+            if let Item::Index(_, key) = edge.on {
+                to = catalog.index(key)?.1.constraint.map_or(to, |oid| (PG_CONSTRAINT, oid, 0));
+            }
         }
         (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
         (Item::Column(..), Item::Relation(_) | Item::Column(..), _) => return None,

@@ -219,6 +219,11 @@ impl Settings {
                 "role" | "session_authorization" => {
                     self.set_roles(outer.session_role, outer.role, true)?
                 }
+                // A plain `SET` in the body outlasts the call.
+                name if self.now.lasting.get(name) != mark.lasting.get(name) => {
+                    let lasting = self.now.lasting.clone();
+                    self.set(name, lasting.get(name), true)?
+                }
                 name => self.set(name, outer.get(name), true)?,
             }
         }
