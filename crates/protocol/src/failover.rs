@@ -31,6 +31,9 @@ const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
 /// The start that a replica of last resort gives the others.
 const DEFERENCE: Duration = Duration::from_millis(500);
+/// It gives that start anew while the metadata store is in trouble, since the others cannot use it
+/// then; but a store that is merely slow must not leave the volume without a writer.
+const MOST_DEFERENCE: Duration = Duration::from_secs(30);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
 
@@ -46,6 +49,7 @@ pub struct Suspicion {
     /// For each node: when we asked, and how long it had not heard the holder.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
+    store_trouble: Option<Instant>,
     last_resort: bool,
 }
 
@@ -59,6 +63,7 @@ impl Suspicion {
             surveyed: None,
             answers: BTreeMap::new(),
             guilty_since: None,
+            store_trouble: None,
             last_resort,
         }
     }
@@ -67,6 +72,11 @@ impl Suspicion {
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
         (self.heard, self.absent) = (now, false);
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
+    }
+
+    /// The metadata store has failed us, or is keeping us waiting.
+    pub fn handle_store_trouble(&mut self, now: Instant) {
+        self.store_trouble = Some(now);
     }
 
     /// The holder's port is closed, or the process there holds no epoch.
@@ -138,7 +148,11 @@ impl Suspicion {
             });
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
         let evidence = if silent { Duration::ZERO } else { STUCK_EVIDENCE };
-        let deference = if self.last_resort { DEFERENCE } else { Duration::ZERO };
+        let deference = match self.store_trouble {
+            _ if !self.last_resort => Duration::ZERO,
+            Some(at) if now.since(at) < DEFERENCE => MOST_DEFERENCE,
+            _ => DEFERENCE,
+        };
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 

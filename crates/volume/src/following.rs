@@ -25,6 +25,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often to read the metadata store while the writer is in doubt, at first and later on.
 const LOOK_EVERY: Duration = Duration::from_millis(40);
 const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
+/// A store that takes longer is probably choosing a leader of its own.
+const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
@@ -60,7 +62,7 @@ struct Follower<'a> {
     leader: Option<Leader>,
     inputs: mpsc::UnboundedSender<Input>,
     /// One look at the metadata store, or one claim, runs at a time.
-    looking: bool,
+    looking_since: Option<Instant>,
     claiming: bool,
     uneasy_since: Option<Instant>,
     next_look: Instant,
@@ -76,7 +78,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         reader: node.host.random(),
         leader: None,
         inputs,
-        looking: false,
+        looking_since: None,
         claiming: false,
         uneasy_since: None,
         next_look: Instant::default(),
@@ -110,7 +112,10 @@ impl Follower<'_> {
                 Err(cause) => self.complain(now, &format!("the writer sent a {cause}")),
             },
             Input::Looked(outcome) => {
-                self.looking = false;
+                self.looking_since = None;
+                if let (Err(_), Some(leader)) = (&outcome, &mut self.leader) {
+                    leader.suspicion.handle_store_trouble(now);
+                }
                 match outcome {
                     Ok(Some(state)) => self.handle_state(now, *state),
                     Ok(None) if self.node.reader.map().is_none() => {
@@ -232,7 +237,7 @@ impl Follower<'_> {
     fn watch(&mut self, now: Instant) {
         let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now));
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
-        if let Some(since) = self.uneasy_since.filter(|_| !self.looking && now >= self.next_look) {
+        if let Some(since) = self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look) {
             let hurried = now.since(since) < HURRY_FOR;
             self.next_look = now + if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
             self.look(!hurried);
@@ -266,7 +271,7 @@ impl Follower<'_> {
 
     /// `thoroughly` also finds storage nodes that have moved while there was no writer.
     fn look(&mut self, thoroughly: bool) {
-        self.looking = true;
+        self.looking_since = Some(self.node.host.now());
         let (node, inputs) = (self.node.clone(), self.inputs.clone());
         self.node.host.spawn(async move {
             let look = async {
@@ -288,6 +293,9 @@ impl Follower<'_> {
 
     fn consider_claim(&mut self, now: Instant) {
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
+        if self.looking_since.is_some_and(|since| now.since(since) > SLOW_LOOK) {
+            leader.suspicion.handle_store_trouble(now);
+        }
         if leader.suspicion.should_claim(now, &map.layout) && now >= self.replica.abstains_until {
             let epoch = leader.epoch;
             self.claim(Some(epoch), false);

@@ -176,6 +176,23 @@ fn a_replica_of_last_resort_gives_the_others_a_start() {
 }
 
 #[test]
+fn that_start_is_given_anew_when_the_metadata_store_comes_back_but_not_for_ever() {
+    let mut suspicion = Suspicion::new(at(0), true);
+    let mut claims = |millis, store_in_trouble| {
+        (0..6).for_each(|node| {
+            suspicion.handle_hearing(NodeId(node), at(millis), Duration::from_millis(millis));
+        });
+        if store_in_trouble {
+            suspicion.handle_store_trouble(at(millis));
+        }
+        suspicion.should_claim(at(millis), &layout(6, 4))
+    };
+    assert!(!claims(1500, true) && !claims(4000, true) && !claims(4400, false));
+    assert!(claims(4500, false));
+    assert!(claims(40_000, true));
+}
+
+#[test]
 fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
     let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
     assert!(suspicion.poll_inquiry(at(5000), &layout).len() <= 36);
