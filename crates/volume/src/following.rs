@@ -237,7 +237,9 @@ impl Follower<'_> {
     fn watch(&mut self, now: Instant) {
         let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now));
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
-        if let Some(since) = self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look) {
+        if let Some(since) =
+            self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
+        {
             let hurried = now.since(since) < HURRY_FOR;
             self.next_look = now + if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
             self.look(!hurried);

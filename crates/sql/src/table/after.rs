@@ -110,11 +110,13 @@ impl AfterQueue {
                 }
                 Step::Row(rule, [old, new]) => {
                     rule.fire(cx, old.as_deref(), new.as_deref()).await?;
+                    cx.catalog.confirm_in_place(&rule.relation)?;
                     cx.breathe().await?;
                 }
                 Step::Statement(rule, ended) => {
                     if self.writes(rule.relation.oid, rule.event).ended == ended {
                         rule.fire(cx, None, None).await?;
+                        cx.catalog.confirm_in_place(&rule.relation)?;
                     }
                 }
             }
