@@ -4,22 +4,25 @@
 seeded tests of bad input mutate blindly. [`fuzz/`](../fuzz) adds libFuzzer's coverage guidance.
 
 ## Runs
-Each target's last run, after the last fix that it led to. None of these found anything. They were
-built without a sanitizer or overflow checks, and ran on a busy machine; CPU time is the kernel's
-count for the fuzzer and its children.
+Each target's last runs, after the last fix that it led to: at 1ba40ee, and the last three at db8b230. None
+of these found anything. They were built without a sanitizer, and with overflow checks only in `sql` and
+`value`. They ran on a busy machine, which paused them at times, so the timeout was 150 s; each input that was
+reported as slow took under 0.2 s when run again. CPU time is the kernel's count.
 
-| Target | Executions | CPU seconds | Found before that |
-|---|---:|---:|---|
-| `client` | 1,058,227 | 610 | Nothing |
-| `sql` | 50,660 | 607 | Nothing; but see below |
-| `frames` | 21,072 | 1,085 | Two panics of the claimant, and the deliberate stop below |
-| `files` | 21,613 | 633 | One of the same two |
-| `pages` | 11,307,329 | 632 s on a core; 584 of the first 597 were counted | A record that could not be undone |
-| `trees` | 475,927 | 631 | A scan that never ended |
+| Door | Target | Executions | CPU seconds | Found before that |
+|---|---|---:|---:|---|
+| Client protocol | `client` | 972,503 | 924 | Nothing |
+| SQL text | `sql` | 40,924 | 669 | Nothing; but see below |
+| | `expressions` | 204,757 | 752 | Nothing |
+| Frames | `frames` | 9,490 | 750 | Two panics of the claimant, and the deliberate stop below |
+| | `requests` | 100,784 | 765 | Nothing |
+| | `replies` | 710,566 | 766 | Nothing |
+| Files | `files` | 161,179 | 961 | One of the same two; a panic of the writer on a damaged page |
+| | `trees` | 445,663 | 945 | A scan that never ended; the same panic |
+| | `pages` | 43,308,712 | 975 | A record that could not be undone |
 
-[bugs-found.md](bugs-found.md) has each bug and its test. Coverage was still rising in every target,
-so these runs are a floor. `sql`, `frames` and `files` are thin: an execution is a whole database or
-cluster.
+[bugs-found.md](bugs-found.md) has each bug and its test. Coverage was still rising, slowly, so these runs are
+a floor.
 
 Mutated SQL of 3 KB found nothing. Some ninety statements written by hand to be large, deep or
 self-referring found five bugs, and suggested a sixth.
@@ -28,6 +31,9 @@ self-referring found five bugs, and suggested a sixth.
 - **Edits to a live cluster, not free bytes.** A frame does nothing unless its addressee, view and
   links are right for that moment. So an input says which message to change, and how. The price is
   some twenty executions a second.
+- **One node alone as well.** `requests`, `replies` and most inputs of `files` leave the cluster out, and
+  run eight to seventy times as many inputs. Their messages come from a `serde` format that draws ids and
+  positions near the real ones, so it follows the messages' definitions as they change.
 - **A blind checksum, not recomputed ones.** A layer's checksums nest (block, index, manifest) and
   depend on keys. Recomputing them means a second parser of each format, which must itself understand
   the damage. Swapping the crate needs no line in the product.

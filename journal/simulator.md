@@ -8,26 +8,27 @@ durable, when a cut or a set of voters is proposed, when a disk acknowledges. Cl
 for the engine. The executor is our own and small, because the product already reaches the machine
 only through `Host`, and the disk model was the larger part; `turmoil` was not tried.
 
-**Planted bugs** (`crates/sim/planted/run`, at fac7f48). Seeds run from 0 until ten had failed; those
-already under way finished, hence counts above ten.
+**Planted bugs** (`crates/sim/planted/run`, at 0874d2b; under six minutes on four cores). Seeds run from 0
+until three had failed; those already under way finished, hence counts above three.
 
 | Bug | Seeds run | Failures, by check |
 |---|---|---|
-| 01-acknowledge-at-three | 16 | FourCopies 16 |
-| 02-skip-fsync | 16 | AcknowledgedIsSynced 16 |
-| 03-skip-epoch-check | 102 | CutKeepsCommits 10, OneLease 4 |
-| 04-read-tails-before-fencing | 326 | CutKeepsCommits 10 |
-| 05-record-cut-before-copying | 93 | CopiedBeforeRecorded 16 |
-| 06-let-an-empty-disk-vote | 848 | SixCopies 11, CutKeepsCommits 1 |
-| 07-count-a-newcomer-early | 126 | NewcomerCaughtUp 12 |
-| 08-reply-before-durability | 86 | Monotonic 8, RepliesStayTrue 5, Freshness 3 |
-| 09-apply-half-a-batch | 31 | WholeTransactions 7, Freshness 5, PageBytes 2, RepliesStayTrue 1, Monotonic 1 |
-| 10-skip-staleness-check | 149 | Freshness 11 |
-| 11-open-within-the-old-lease | 243 | OneLease 13 |
-| 12-trust-a-restarted-disk | 937 | CutKeepsCommits 9, ReplicaFeed 1 |
-| 13-take-a-lost-slice-for-an-idle-group | 1025 | CopiedBeforeRecorded 10 |
-| 14-keep-annulled-slices | 733 | Progress 7, PageBytes 2, SixCopies 1, ReplicaFeed 1 |
-| 15-read-without-a-lease | 1581 | Freshness 10 |
+| 01-acknowledge-at-three | 6 | FourCopies 6 |
+| 02-skip-fsync | 6 | AcknowledgedIsSynced 6 |
+| 03-skip-epoch-check | 49 | CutKeepsCommits 3, OneLease 2 |
+| 04-read-tails-before-fencing | 76 | CutKeepsCommits 4 |
+| 05-record-cut-before-copying | 28 | CopiedBeforeRecorded 6 |
+| 06-let-an-empty-disk-vote | 301 | SixCopies 4 |
+| 07-count-a-newcomer-early | 50 | NewcomerCaughtUp 6 |
+| 08-reply-before-durability | 20 | Freshness 3, RepliesStayTrue 1, ReplicaFeed 1, Monotonic 1 |
+| 09-apply-half-a-batch | 11 | WholeTransactions 3, Freshness 2, PageBytes 1 |
+| 10-skip-staleness-check | 53 | Freshness 5 |
+| 11-open-within-the-old-lease | 55 | OneLease 6 |
+| 12-trust-a-restarted-disk | 300 | CutKeepsCommits 3 |
+| 13-take-a-lost-slice-for-an-idle-group | 492 | CopiedBeforeRecorded 3 |
+| 14-keep-annulled-slices | 173 | Progress 2, ReplicaFeed 1 |
+| 15-read-without-a-lease | 147 | Freshness 3 |
+| 16-trust-what-is-in-the-pages | 92 | Freshness 2, RepliesStayTrue 1, Monotonic 1 |
 
 **A wrong guess.** Independent random faults were expected to find all of these. Bug 12 escaped
 2,000 seeds: it needs a zone that missed the last commits, a disk that lost them, a dead writer and

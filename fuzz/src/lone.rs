@@ -1,5 +1,5 @@
 //! One storage node, on the disk that a busy cluster's power cut left it, with nobody else but the
-//! metadata store. It runs some tens of times as many inputs as a whole cluster does.
+//! metadata store. It runs about ten times as many inputs as a whole cluster does.
 
 use std::sync::{Arc, LazyLock};
 
