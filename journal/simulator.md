@@ -43,6 +43,7 @@ as deep may be missing, and even now the rarest planted bugs fail only about one
 | 180cf0e | 72,000, stopped before the totals were printed | 1 | | |
 | 6dffaf3 | 35,000 | 5 | 75,830 | 168 h |
 | 1e8835b | 100,000 | 1, the referee's own | 215,342 | 479 h |
+| 0874d2b | 100,000 | 0 | 216,657 | 480 h |
 
 Each failure is in `bugs-found.md`. A small seed took about 0.16 s of CPU in a release build at
 180cf0e (the mean of 80), and one with 1,000 nodes takes from five seconds up.
