@@ -55,7 +55,7 @@ class Switch:
     This process must be in a namespace of its own. Pulling a cable loses packets without a word.
     """
 
-    ADDRESS = "10.77.0.1"
+    ADDRESS = "198.18.0.1"
 
     def __init__(self):
         self.holders = {}
@@ -71,7 +71,7 @@ class Switch:
         """Returns the node's address. Its namespace lasts as long as this process."""
         holder = self.holders[name] = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         holder.stdout.readline()
-        address = f"10.77.0.{len(self.holders) + 1}"
+        address = f"198.18.0.{len(self.holders) + 1}"
         self.ip(f"link add name {name} type veth peer name eth0 netns {holder.pid}", f"link set {name} master hub up")
         self.ip("link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up", inside=name)
         return address
