@@ -40,3 +40,9 @@ time is the firmer figure. *Hard* is 80,000 payments and 130,000 look-ups a seco
 
 **Not tried:** profile-guided builds, which suit so flat a profile but need a profile kept in step
 with the code.
+
+**Outcome.** Ten minutes had a p99 of 11.9 ms on the faster machine and 21.9 on a rented one
+([all the runs](../docs/performance.md)). One more lesson came from the bad runs: 1,000 connections that
+each wait for their reply cannot carry 60,000 a second once a payment takes over 16 ms, so a slow spell
+becomes a backlog in the client. On a host that withheld cores, p99 was 107 to 725 ms with 1,000 and 33
+to 61 with 2,500.
