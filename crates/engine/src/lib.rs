@@ -21,7 +21,9 @@ pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use lock::{LockInfo, LockMode, LockName, RowLock, Wait};
 pub use transaction::{Counter, Cursor, Isolation, Savepoint, Transaction};
-pub use tree::{Direction, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, TreeId, TreeSize};
+pub use tree::{
+    BadPage, Direction, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId, TreeSize,
+};
 pub use view::Snapshot;
 
 /// A row's value. Short ones need no allocation.

@@ -10,7 +10,7 @@ use clap::{Parser, Subcommand};
 
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags};
 use crate::status::{Health, Observer};
-use crate::{admin, audit, clients, demo, local, node, offline, secrets};
+use crate::{admin, audit, clients, demo, local, node, offline, secrets, verify};
 
 /// A relational database that ships only its log. Clients speak PostgreSQL.
 #[derive(Parser)]
@@ -86,6 +86,8 @@ pub enum Command {
     /// Check the promises from outside, against what clients see while nodes fail
     #[command(subcommand)]
     Audit(audit::Command),
+    /// Check, online, that every index equals its table and that every constraint is true
+    Verify(Box<verify::Args>),
     /// Make a replica the writer
     Switchover {
         /// [default: the one that is furthest along]
@@ -218,6 +220,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             clients::bench(args, observer).await
         }
         Command::Audit(command) => audit::run(command).await,
+        Command::Verify(args) => verify::run(*args).await,
         Command::Switchover { to, cluster } => admin::switchover(&observe(cluster)?, to).await,
         Command::Drain { name, cancel: true, cluster, .. } => {
             admin::undrain(&observe(cluster)?, &name).await

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use crate::commit::{Commit, Large, RowKey, Task, Writes};
-use crate::tree::{Graft, Hint, estimate_size};
-use crate::{Result, TreeId, TreeSize};
+use crate::tree::{Graft, Hint, check_stretch, estimate_size};
+use crate::{Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
@@ -86,6 +86,23 @@ impl Transaction {
     pub async fn tree_size(&mut self, tree: TreeId) -> Result<TreeSize> {
         self.refresh()?;
         estimate_size(&self.view.base, tree).await
+    }
+
+    /// Checks the order of the pages that hold about `entries` keys, from `from` on.
+    pub async fn check_pages(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        from: &[u8],
+        entries: usize,
+    ) -> Result<Stretch> {
+        self.pause().await?;
+        // A tree that this transaction made is in commits that the snapshot may not have.
+        if self.owns(tree) {
+            self.refresh()?;
+            return check_stretch(&self.view.base, tree, from, entries).await;
+        }
+        check_stretch(&snapshot.view.base, tree, from, entries).await
     }
 
     #[inline]

@@ -4,6 +4,7 @@
 //! nothing. A root never moves. Leaves have no links to their siblings, so a split or an emptied
 //! leaf touches only the page and its parent.
 
+mod check;
 mod external;
 mod foresight;
 mod graft;
@@ -15,6 +16,8 @@ mod space;
 mod split;
 mod survey;
 
+pub(crate) use check::check_stretch;
+pub use check::{BadPage, Stretch};
 pub(crate) use external::External;
 pub use foresight::Foresight;
 pub(crate) use graft::{Anchored, Graft, Reservation};

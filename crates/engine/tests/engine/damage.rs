@@ -73,3 +73,45 @@ fn a_writer_whose_record_does_not_fit_a_damaged_page_stops_and_names_it() {
     });
     assert!(machine.halted().is_some_and(|reason| reason.contains("page 1")));
 }
+
+/// A root with the fences `h`, `p` and `x`, over four leaves. The second is out of order, and the
+/// third has a key of the fourth's.
+struct MisplacedKeys;
+
+impl Pages for MisplacedKeys {
+    fn read(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let children = [100u32, 101, 102, 103].map(u32::to_le_bytes);
+        let keys: &[&[u8]] = match id.0 {
+            1 => &[b"", b"h", b"p", b"x"],
+            100 => &[b"a", b"b"],
+            101 => &[b"k", b"i"],
+            102 => &[b"q", b"y"],
+            _ => &[b"z"],
+        };
+        let (mut page, mut change) = (Page::zeroed(), Vec::new());
+        Change(&mut change).format(TreeId::CATALOG.0, (id.0 == 1).into());
+        let cells = keys.iter().zip(&children).map(|(key, child)| Cell::new(key, child));
+        Change(&mut change).insert(0, cells);
+        page.apply(Lsn(1), &change).unwrap();
+        Box::pin(async { Ok(page) })
+    }
+}
+
+#[tokio::test]
+async fn a_check_of_the_pages_names_each_that_is_out_of_order_and_goes_on() {
+    let engine =
+        Engine::new(ledgerline_host::real::host(None), TINY_CACHE, Arc::new(MisplacedKeys));
+    engine.skip(ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: Vec::new() })), None);
+    engine.fresh(Instant::from_nanos(u64::MAX - 1));
+    let mut transaction = begin(&engine);
+    let snapshot = transaction.latest().unwrap();
+    let (mut next, mut stretches) = (Some(Vec::new()), Vec::new());
+    while let Some(from) = next {
+        let stretch =
+            transaction.check_pages(&snapshot, TreeId::CATALOG, &from, 100).await.unwrap();
+        stretches.push((String::from_utf8(from).unwrap(), stretch.bad_page.map(|page| page.id.0)));
+        next = stretch.end;
+    }
+    let expected = [("", None), ("h", Some(101)), ("p", Some(102)), ("x", None)];
+    assert_eq!(stretches, expected.map(|(from, page)| (from.to_owned(), page)));
+}

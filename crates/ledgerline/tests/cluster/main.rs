@@ -16,3 +16,4 @@ mod repair;
 mod replicas;
 mod schema_changes;
 mod tools;
+mod verify;

@@ -11,3 +11,4 @@ mod raw;
 mod roles;
 mod scripts;
 mod seating;
+mod verify;

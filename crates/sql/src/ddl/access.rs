@@ -113,7 +113,7 @@ impl Context {
 
     /// Runs `work` as a table's owner. Its indexes may call the owner's functions, which must not
     /// get the rights of a superuser who only came to build one.
-    pub(super) async fn as_owner<T>(
+    pub(crate) async fn as_owner<T>(
         &mut self,
         owner: Oid,
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,

@@ -58,6 +58,7 @@ static FUNCTIONS: LazyLock<FxHashMap<&str, Vec<Function>>> = LazyLock::new(|| {
         rights::functions(),
         sets::functions(),
         crate::session::functions(),
+        crate::table::verify::functions(),
     ];
     for function in all.into_iter().flatten() {
         by_name.entry(function.name).or_default().push(function);

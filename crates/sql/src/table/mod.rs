@@ -9,6 +9,7 @@ mod foreign_key;
 mod layout;
 mod moves;
 mod target;
+pub(crate) mod verify;
 mod violation;
 mod write;
 

@@ -1,0 +1,134 @@
+//! Checking that a tree's pages are in order, a stretch of keys at a time.
+//!
+//! A scan cannot do this: it trusts the order, and so passes over a misplaced key in silence.
+
+use std::collections::VecDeque;
+
+use ledgerline_log::{Page, PageId};
+
+use super::{TreeId, child, route};
+use crate::cache::{Ahead, Base};
+use crate::{Error, Key, Result};
+
+const READ_AHEAD_LEAVES: usize = 16;
+
+/// The keys from where a check began up to `end`. Its pages are all sound, or it is one bad page.
+#[derive(Debug)]
+pub struct Stretch {
+    /// The first key beyond it, which is above the key that it began at. `None` at the tree's end.
+    pub end: Option<Vec<u8>>,
+    pub bad_page: Option<BadPage>,
+}
+
+#[derive(Debug)]
+pub struct BadPage {
+    pub id: PageId,
+    pub fault: &'static str,
+}
+
+/// A page that the check has yet to read, and what its parent says of it.
+struct Expected {
+    id: PageId,
+    parent_level: Option<u8>,
+    /// Its keys are at least `low`, and below `high`.
+    low: Key,
+    high: Option<Key>,
+    ahead: Option<Option<Ahead>>,
+}
+
+enum Verdict {
+    Leaf { entries: usize },
+    Inner { children: Vec<Expected> },
+    Bad(&'static str),
+}
+
+/// Checks the leaves from the one for `from` on, and the pages above them, until they have held
+/// `entries` keys. A bad page ends the stretch before it, and is the whole of the next one.
+pub(crate) async fn check_stretch(
+    base: &Base,
+    tree: TreeId,
+    from: &[u8],
+    entries: usize,
+) -> Result<Stretch> {
+    let root =
+        Expected { id: tree.root(), parent_level: None, low: Key::new(), high: None, ahead: None };
+    let (mut unread, mut seen) = (VecDeque::from([root]), 0);
+    while let Some(mut expected) = unread.pop_front() {
+        let leaves = unread.iter_mut().take_while(|next| next.parent_level == Some(1));
+        for leaf in leaves.take(READ_AHEAD_LEAVES.min(seen)) {
+            leaf.ahead.get_or_insert_with(|| base.read_ahead(leaf.id));
+        }
+        let verdict = match expected.ahead.take().flatten() {
+            Some(ahead) => ahead.page().await.map(|page| expected.judge(tree, &page, from)),
+            None => base.read(expected.id, |page| expected.judge(tree, page, from)).await,
+        };
+        let verdict = match verdict.and_then(|verdict| verdict) {
+            Err(Error::Corrupt(_)) => Verdict::Bad("it is malformed, or is not of this tree"),
+            verdict => verdict?,
+        };
+        let end = expected.high.map(|key| key.to_vec());
+        match verdict {
+            Verdict::Inner { children } => {
+                for child in children.into_iter().rev() {
+                    unread.push_front(child);
+                }
+            }
+            Verdict::Leaf { entries: held } => {
+                seen += held.max(1);
+                if seen >= entries {
+                    return Ok(Stretch { end, bad_page: None });
+                }
+            }
+            Verdict::Bad(_) if seen > 0 => {
+                return Ok(Stretch { end: Some(expected.low.to_vec()), bad_page: None });
+            }
+            Verdict::Bad(fault) => {
+                return Ok(Stretch { end, bad_page: Some(BadPage { id: expected.id, fault }) });
+            }
+        }
+    }
+    Ok(Stretch { end: None, bad_page: None })
+}
+
+impl Expected {
+    /// An inner page's children are given from the one for `from` on.
+    fn judge(&self, tree: TreeId, page: &Page, from: &[u8]) -> Result<Verdict> {
+        tree.check(page, self.parent_level)?;
+        page.check()?;
+        // The key in an inner page's first cell means nothing.
+        let first = usize::from(page.level() > 0);
+        let keys = || (first..page.len()).map(|slot| page.cell(slot).key);
+        if !keys().is_sorted_by(|left, right| left < right) {
+            return Ok(Verdict::Bad("its keys are out of order"));
+        }
+        let is_outside = |key: &[u8]| {
+            key < &self.low[..] || self.high.as_ref().is_some_and(|high| key >= &high[..])
+        };
+        if keys().any(is_outside) {
+            return Ok(Verdict::Bad("it has a key outside the range that its parent gives it"));
+        }
+        if page.level() == 0 {
+            return Ok(Verdict::Leaf { entries: page.len() });
+        }
+        if page.is_empty() {
+            return Ok(Verdict::Bad("it is an inner page with no children"));
+        }
+
+        let key_at = |slot| Key::from_slice(page.cell(slot).key);
+        let mut children = Vec::new();
+        for slot in route(page, from)..page.len() {
+            children.push(Expected {
+                id: child(page, slot)?,
+                parent_level: Some(page.level()),
+                low: if slot == 0 { self.low.clone() } else { key_at(slot) },
+                high: if slot + 1 < page.len() {
+                    Some(key_at(slot + 1))
+                } else {
+                    self.high.clone()
+                },
+                ahead: None,
+            });
+        }
+        Ok(Verdict::Inner { children })
+    }
+}

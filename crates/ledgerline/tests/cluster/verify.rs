@@ -1,0 +1,59 @@
+//! `ledgerline verify`. The server's own tests cover each kind of damage.
+
+use crate::harness::{Cluster, ledgerline, query, run, succeed};
+
+const SCHEMA: &str = "
+    CREATE FUNCTION bucket(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 1000';
+    CREATE TABLE owners (id int PRIMARY KEY);
+    CREATE TABLE things (id int PRIMARY KEY, owner int REFERENCES owners, tag text UNIQUE, pad text);
+    CREATE INDEX by_bucket ON things (bucket(id));
+    INSERT INTO owners SELECT generate_series(0, 99);
+    INSERT INTO things SELECT i, i % 100, md5(i::text), repeat('x', 200) FROM generate_series(1, 60000) i";
+
+#[tokio::test]
+async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1 --cache-mb 64").await;
+    let writer = cluster.writer().await;
+    query(&writer, SCHEMA).await.unwrap();
+    let status = cluster.until_healthy().await;
+    let replica = status.with_role("replica")[0];
+
+    let changes = async {
+        for round in 0.. {
+            let sql = format!(
+                "UPDATE things SET id = -id, tag = md5(tag) WHERE owner = {} AND id % 7 = 0",
+                round % 100
+            );
+            query(&writer, &sql).await.unwrap();
+            if round == 5 {
+                query(&writer, "REINDEX TABLE things").await.unwrap();
+            }
+        }
+    };
+    let mut verify = cluster.command("verify");
+    let output =
+        tokio::select! { output = run(&mut verify) => output, () = changes => unreachable!() };
+    let (said, told) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success() && said.starts_with("No problems in 2 tables"), "{said}{told}");
+    let address = told.lines().next().unwrap().strip_prefix("checking on ").unwrap();
+    assert!(replica.dsn.as_ref().unwrap().contains(address), "{told}");
+
+    // Replacing a function that an index rests on is the one way to damage a table by SQL.
+    let lie =
+        "INSERT INTO things VALUES (70001); CREATE OR REPLACE FUNCTION bucket(int) RETURNS int
+        IMMUTABLE LANGUAGE sql AS 'SELECT CASE $1 WHEN 70001 THEN 0 ELSE $1 % 1000 END'";
+    query(&writer, lie).await.unwrap();
+    let on_writer =
+        || ledgerline(&format!("verify --dsn {}", status.writer().dsn.as_ref().unwrap()));
+    let output = run(&mut on_writer()).await;
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(
+        String::from_utf8_lossy(&output.stdout),
+        "public.things (id)=(70001): missing_entry: by_bucket: the index has no entry for the row\n\
+         public.things (id)=(70001): wrong_entry: by_bucket: the index has an entry that differs from the row\n"
+    );
+    succeed(on_writer().args(["--table", "owners"])).await;
+    query(&writer, "REINDEX INDEX by_bucket").await.unwrap();
+    succeed(&mut on_writer()).await;
+}
