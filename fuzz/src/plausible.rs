@@ -84,7 +84,7 @@ impl<'a> Plausible<'a> {
 
     /// Storage nodes keep these types to themselves. Each is a series of numbers.
     fn peer_message(&mut self) -> Vec<u8> {
-        let mut bytes = vec![codec::FORMAT_VERSION];
+        let mut bytes = vec![codec::Encoding::Positional as u8];
         for _ in 0..self.draw.below(12) {
             let number = if self.draw.byte() < 64 { self.lsn().0 } else { self.draw.number(4) };
             ledgerline_log::varint::put(&mut bytes, number);

@@ -130,8 +130,8 @@ impl Writer {
             match (action, &mut self.open) {
                 (Action::Deposed, _) => return false,
                 (Action::Record(state), _) => {
-                    let encoded = ledgerline_protocol::codec::encode(&state);
-                    let read: Result<VolumeState, _> = ledgerline_protocol::codec::decode(&encoded);
+                    let encoded = ledgerline_protocol::codec::encode_metadata(&state);
+                    let read: Result<VolumeState, _> = ledgerline_protocol::codec::decode_metadata(&encoded);
                     assert!(read.is_ok(), "no successor could read what it records");
                     self.holder.handle_recorded(self.now);
                 }

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::config::Address;
 use crate::status::Report;
 
-/// The first byte of every other message is a format version, which is never this.
+/// The first byte of every other message names its encoding, and is never this.
 const TAG: u8 = 0xff;
 const MAX_CALLS_IN_PROGRESS: usize = 64;
 const BROKEN_CHECK_INTERVAL: Duration = Duration::from_millis(10);

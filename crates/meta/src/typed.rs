@@ -1,6 +1,5 @@
 //! Values in the protocol's encoding.
 
-use ledgerline_log::Malformed;
 use ledgerline_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,8 +12,8 @@ pub enum Error {
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
     /// Trying again will not help: the value is damaged, or was written by another build.
-    #[error("the metadata under {key:?} is a {cause}")]
-    Malformed { key: String, cause: Malformed },
+    #[error("the metadata under {key:?} is malformed: {cause}")]
+    Malformed { key: String, cause: codec::DecodeError },
 }
 
 pub async fn read<T: DeserializeOwned>(
@@ -42,7 +41,7 @@ pub async fn write_if<T: Serialize>(
     expected: Option<Version>,
     value: &T,
 ) -> Result<Put, Unavailable> {
-    store.put_if(key, expected, codec::encode(value)).await
+    store.put_if(key, expected, codec::encode_metadata(value)).await
 }
 
 /// Reads, changes and writes a value, starting over whenever another write comes between. Returns
@@ -59,7 +58,7 @@ pub async fn update<T: Serialize + DeserializeOwned>(
         let current = read::<T>(store, key).await?;
         let expected = current.as_ref().map(|current| current.version);
         let Some(value) = change(current.map(|current| current.value)) else { return Ok(None) };
-        let encoded = codec::encode(&value);
+        let encoded = codec::encode_metadata(&value);
         if let Put::Written(version) = store.put_if(key, expected, encoded).await? {
             return Ok(Some(Versioned { value, version }));
         }
@@ -67,7 +66,7 @@ pub async fn update<T: Serialize + DeserializeOwned>(
 }
 
 fn decode<T: DeserializeOwned>(key: &str, stored: &Versioned) -> Result<Versioned<T>, Error> {
-    match codec::decode(&stored.value) {
+    match codec::decode_metadata(&stored.value) {
         Ok(value) => Ok(Versioned { value, version: stored.version }),
         Err(cause) => Err(Error::Malformed { key: key.to_owned(), cause }),
     }

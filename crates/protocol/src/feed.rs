@@ -14,6 +14,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{Encoding, Message};
 use crate::message::Shipment;
 use crate::status::ReplicaStatus;
 use crate::{History, Layout};
@@ -45,6 +46,15 @@ pub enum Call {
         claim: u64,
         batches: Vec<Shipment>,
     },
+}
+
+impl Message for Call {
+    fn encoding(&self) -> Encoding {
+        match self {
+            Call::PassedOn { .. } => Encoding::Positional,
+            _ => Encoding::Tagged,
+        }
+    }
 }
 
 /// Subscribes, renews the lease on the floor, and asks for proof of freshness (R10).
@@ -100,6 +110,15 @@ pub enum Notice {
     /// This node has claimed an epoch, or is about to, and has not opened.
     Recovering,
     NotHolder,
+}
+
+impl Message for Notice {
+    fn encoding(&self) -> Encoding {
+        match self {
+            Notice::Batches { .. } => Encoding::Positional,
+            _ => Encoding::Tagged,
+        }
+    }
 }
 
 /// What a reader needs to find pages. It comes with the feed, so that reads go on while the

@@ -7,6 +7,7 @@ use crate::codec::decode_only_if_sound;
 
 /// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Cut {
     pub epoch: Epoch,
     pub at: Lsn,

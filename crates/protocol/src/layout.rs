@@ -6,7 +6,7 @@ use std::fmt;
 use ledgerline_log::{GroupId, PageId};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::decode_only_if_sound;
+use crate::codec::{decode_only_if_sound, is_default};
 
 pub const COPIES: usize = 6;
 /// Survives the loss of a zone, and meets every read quorum (P2).
@@ -37,7 +37,7 @@ impl fmt::Debug for NodeId {
 /// Fixed when the volume is made. Pages are striped over `stripe_groups` groups; when those are
 /// full, the next pages are striped over as many new ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Geometry {
     pub stripe_groups: u32,
     pub group_pages: u64,
@@ -62,6 +62,7 @@ impl Geometry {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Segment {
     pub id: SegmentId,
     pub node: NodeId,
@@ -69,9 +70,11 @@ pub struct Segment {
 
 /// One of a group's six places. Voter and newcomer are always in the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Seat {
     pub voter: Segment,
     /// Copying, in order to replace the voter. It has no vote until that is recorded (R8).
+    #[serde(default, skip_serializing_if = "is_default")]
     pub newcomer: Option<Segment>,
 }
 
@@ -85,6 +88,7 @@ impl Seat {
 pub type Seats = [Seat; COPIES];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
     pub zone: String,
@@ -95,7 +99,7 @@ pub struct Node {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Layout {
     pub geometry: Geometry,
     /// Rises with every change.

@@ -1,5 +1,7 @@
 //! What is said to a storage node, and what it answers, on the link that the request came on.
-//! A change here raises `WIRE_VERSION` in `host`.
+//!
+//! New variants go last, because the positional messages name theirs by its place. A new field of a
+//! tagged message needs a default; any other change raises `WIRE_VERSION` (`docs/formats.md`).
 
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use bytes::Bytes;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{Encoding, Message};
 use crate::{Geometry, History, NodeId, SegmentId, View};
 
 /// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
@@ -17,6 +20,17 @@ pub struct Request {
     pub to: NodeId,
     pub view: View,
     pub body: Ask,
+}
+
+impl Message for Request {
+    fn encoding(&self) -> Encoding {
+        match self.body {
+            Ask::Append(_) | Ask::ReadPage(_) | Ask::Relay(_) | Ask::Peer(_) => {
+                Encoding::Positional
+            }
+            _ => Encoding::Tagged,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,6 +70,17 @@ pub struct Reply {
     /// The node's view when it made the reply. A holder counts nothing from another view (R1).
     pub view: View,
     pub body: Answer,
+}
+
+impl Message for Reply {
+    fn encoding(&self) -> Encoding {
+        match self.body {
+            Answer::Ack(_) | Answer::Page { .. } | Answer::Relayed(_) | Answer::Peer(_) => {
+                Encoding::Positional
+            }
+            _ => Encoding::Tagged,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

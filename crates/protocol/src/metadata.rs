@@ -22,7 +22,7 @@ pub const DATABASE_PREFIX: &str = "database/";
 
 /// Changed only by a claim, or by the epoch's holder.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct VolumeState {
     pub epoch: Epoch,
     pub holder: Claimant,
@@ -42,6 +42,7 @@ impl VolumeState {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Claimant {
     pub name: String,
     /// Where replicas subscribe.
@@ -52,6 +53,7 @@ pub struct Claimant {
 
 /// A node's highest acknowledged journal position (R9).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Mark {
     pub position: u64,
     /// The boot that acknowledged it.
@@ -62,6 +64,7 @@ pub struct Mark {
 
 /// Written by a storage node at each start, before it listens, and by operators' commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Registration {
     /// The disk that the node last started on.
     pub id: NodeId,
@@ -87,6 +90,7 @@ pub fn boots_before(layout: &Layout) -> u64 {
 
 /// Written by a database node at each start, so that tools can find it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DatabaseNode {
     pub zone: String,
     /// For other nodes, and for status and admin calls.

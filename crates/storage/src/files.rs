@@ -14,14 +14,16 @@ use serde::{Deserialize, Serialize};
 use crate::journal::Place;
 use crate::layer::LayerInfo;
 
-/// Raised by any change to a file's format, that of a packed page included.
-pub const DISK_VERSION: u8 = 2;
+/// Raise this when files that are already stored would no longer be read, or would mean something
+/// else. It covers the log records and pages inside them (`docs/formats.md`).
+pub const DISK_VERSION: u8 = 3;
 pub const IDENTITY: &str = "identity";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
 
 /// Written last when a disk is formatted, and never again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Identity {
     pub cluster: u64,
     pub name: String,
@@ -33,6 +35,7 @@ pub struct Identity {
 
 /// Which layers each segment has, and where the journal takes over from them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Manifest {
     pub generation: u64,
     /// No layer holds anything later.
@@ -46,6 +49,7 @@ pub struct Manifest {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct StoredLayer {
     pub file: u64,
     pub offset: u64,
@@ -105,8 +109,8 @@ pub enum LoadError {
          so run the build that wrote it"
     )]
     Version { name: String, found: u8 },
-    #[error("{0} is encoded in a way that this build does not read; run the build that wrote it")]
-    Encoding(String),
+    #[error("this build cannot read {name} ({cause}); run the build that wrote it")]
+    Encoding { name: String, cause: codec::DecodeError },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -123,7 +127,8 @@ impl LoadError {
 
 /// A length, the format version, the value and a checksum. Anything may follow.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let body = [&[DISK_VERSION][..], &codec::encode(value)].concat();
+    let mut body = vec![DISK_VERSION];
+    codec::write_tagged(&mut body, value);
     [&(body.len() as u32).to_le_bytes()[..], &body, &crc32c::crc32c(&body).to_le_bytes()].concat()
 }
 
@@ -143,9 +148,8 @@ pub async fn read_sealed<T: DeserializeOwned>(file: &dyn File, name: &str) -> Re
     let mut bytes = vec![0; file.size().await?.min(MAX_SMALL_FILE_BYTES) as usize];
     file.read_at(0, &mut bytes).await.map_err(|error| LoadError::of_file(name, error))?;
     match unseal(&bytes) {
-        Some((&DISK_VERSION, body)) => {
-            codec::decode(body).map_err(|_| LoadError::Encoding(name.to_owned()))
-        }
+        Some((&DISK_VERSION, body)) => codec::read_tagged(body)
+            .map_err(|cause| LoadError::Encoding { name: name.to_owned(), cause }),
         Some((&found, _)) => Err(LoadError::Version { name: name.to_owned(), found }),
         None => Err(LoadError::Damaged(format!("{name} fails its checksum"))),
     }

@@ -22,6 +22,7 @@ use crate::files::{Identity, LoadError, read_sealed, seal, synced};
 const BLOCKS_PER_STEP: u64 = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Orders {
     pub generation: u64,
     pub epoch: Epoch,

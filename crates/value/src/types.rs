@@ -32,8 +32,8 @@ macro_rules! types {
     ($($variant:ident $oid:literal $array:literal $name:literal $shown:literal
         $length:literal $category:ident,)*) => {
         /// A type without its modifier; a modifier is an `i32` in PostgreSQL's encoding.
-        /// Catalogs store the variants by position, so new ones go last.
         #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(into = "StoredType", try_from = "StoredType")]
         pub enum Type {
             /// Of any number of dimensions; the element is never itself an array.
             Array(Arc<Type>),
@@ -248,6 +248,40 @@ impl Type {
             Type::Array(element) => element.is_ordered(),
             Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),
             _ => true,
+        }
+    }
+}
+
+/// A [`Type`] as a stored record describes its fields. The encoding is positional, so new variants
+/// go last; built-in types go by OID, so that their order in `Type` means nothing.
+#[derive(Serialize, Deserialize)]
+enum StoredType {
+    Builtin(Oid),
+    Array(Arc<Type>),
+    Enum(Arc<EnumType>),
+    Composite(Arc<CompositeType>),
+}
+
+impl From<Type> for StoredType {
+    fn from(ty: Type) -> Self {
+        match ty {
+            Type::Array(element) => Self::Array(element),
+            Type::Enum(ty) => Self::Enum(ty),
+            Type::Composite(ty) => Self::Composite(ty),
+            builtin => Self::Builtin(builtin.oid()),
+        }
+    }
+}
+
+impl TryFrom<StoredType> for Type {
+    type Error = &'static str;
+
+    fn try_from(stored: StoredType) -> Result<Self, Self::Error> {
+        match stored {
+            StoredType::Builtin(oid) => Type::from_oid(oid).ok_or("no built-in type has this OID"),
+            StoredType::Array(element) => Ok(Type::Array(element)),
+            StoredType::Enum(ty) => Ok(Type::Enum(ty)),
+            StoredType::Composite(ty) => Ok(Type::Composite(ty)),
         }
     }
 }

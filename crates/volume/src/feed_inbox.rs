@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ledgerline_host::{Counter, Host, Link, MAX_MESSAGE_BYTES};
-use ledgerline_log::Malformed;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, MAX_NEIGHBOURS, Notice};
 use ledgerline_protocol::message::Shipment;
@@ -17,7 +16,7 @@ const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
 
 /// A notice, which counts against the bound until it is dropped.
 pub struct Delivery {
-    pub notice: Result<Notice, Malformed>,
+    pub notice: Result<Notice, codec::DecodeError>,
     _room: Room,
 }
 
@@ -67,7 +66,7 @@ impl FeedInbox {
         }
     }
 
-    fn queue(&self, notice: Result<Notice, Malformed>, bytes: usize) {
+    fn queue(&self, notice: Result<Notice, codec::DecodeError>, bytes: usize) {
         if self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
             self.queued_bytes.fetch_add(bytes, Relaxed);
             let room = Room { bytes, queued_bytes: self.queued_bytes.clone() };

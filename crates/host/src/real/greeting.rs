@@ -6,8 +6,9 @@ use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-/// Raise this with any change to the frames or to the messages inside them.
-pub const WIRE_VERSION: u16 = 2;
+/// Raise this with any change to the frames, or to a message, that the previous build would misread
+/// or could not safely ignore (`docs/formats.md`).
+pub const WIRE_VERSION: u16 = 3;
 
 const MAGIC: [u8; 5] = *b"LDGRL";
 

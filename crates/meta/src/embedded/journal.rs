@@ -69,7 +69,7 @@ impl Journal {
     }
 
     async fn write_frame(&mut self, entries: &[Entry]) -> io::Result<()> {
-        let payload = codec::encode(&entries);
+        let payload = codec::encode_metadata(&entries);
         let length = u32::try_from(payload.len()).map_err(|_| ErrorKind::FileTooLarge)?;
         let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len());
         frame.extend(length.to_le_bytes());
@@ -103,7 +103,8 @@ fn frame_at(file: &[u8], offset: usize) -> Option<Frame<'_>> {
 fn parse(file: &[u8]) -> io::Result<Vec<Entry>> {
     let (mut entries, mut offset) = (Vec::new(), 0);
     while let Some(frame) = frame_at(file, offset) {
-        entries.extend(codec::decode::<Vec<Entry>>(frame.payload).map_err(io::Error::other)?);
+        entries
+            .extend(codec::decode_metadata::<Vec<Entry>>(frame.payload).map_err(io::Error::other)?);
         offset += HEADER_BYTES + frame.payload.len();
     }
     let mut later_frames = (offset..file.len()).filter_map(|start| frame_at(file, start));

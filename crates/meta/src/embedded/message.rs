@@ -1,6 +1,7 @@
 //! What client and server say to each other. Any of it may be repeated, at any later time.
 
 use bytes::Bytes;
+use ledgerline_protocol::codec::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::{Version, Versioned};
@@ -55,3 +56,6 @@ pub enum Answer {
     /// That version was replaced, and the server no longer knows whether it was by this call.
     Forgotten,
 }
+
+impl Message for Request {}
+impl Message for Reply {}

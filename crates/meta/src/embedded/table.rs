@@ -14,6 +14,7 @@ const REMEMBERED_WRITES: usize = 32;
 
 /// A key's last write. Deleted keys keep theirs, which is affordable because keys name nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Entry {
     pub key: String,
     pub version: Version,

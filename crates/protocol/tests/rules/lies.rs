@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::codec::{decode, encode};
+use ledgerline_protocol::codec::{decode_metadata as decode, encode_metadata as encode};
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::holder::{Action, Holder};
 use ledgerline_protocol::message::{Answer, Boot, Reply, Report};

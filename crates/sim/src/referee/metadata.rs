@@ -35,17 +35,20 @@ impl WatchedStore {
     fn note_stored(&self, key: &str, version: Version, value: &[u8]) {
         let mut referee = self.world.referee();
         if key == VOLUME_KEY && referee.is_news(version) {
-            referee.handle_recorded(version, codec::decode(value).expect("the product wrote it"));
+            referee.handle_recorded(
+                version,
+                codec::decode_metadata(value).expect("the product wrote it"),
+            );
         }
     }
 
     fn note_proposal(&self, key: &str, expected: Option<Version>, value: &[u8]) {
         let mut referee = self.world.referee();
         if let Some(name) = key.strip_prefix(STORAGE_PREFIX) {
-            let entry: Registration = codec::decode(value).expect("the product wrote it");
+            let entry: Registration = codec::decode_metadata(value).expect("the product wrote it");
             referee.handle_registration(name, entry.id);
         } else if key == VOLUME_KEY {
-            let next: VolumeState = codec::decode(value).expect("the product wrote it");
+            let next: VolumeState = codec::decode_metadata(value).expect("the product wrote it");
             let moment = match referee.recorded() {
                 Some(last) if last.epoch != next.epoch => Some(Moment::Claims),
                 Some(last) if last.history != next.history => Some(Moment::RecordsCut),

@@ -3,9 +3,11 @@
 use ledgerline_value::Type;
 use serde::{Deserialize, Serialize};
 
+use super::encoding::is_default;
 use super::{ColumnId, Oid, StoredSql, TreeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Index {
     pub oid: Oid,
     /// Also the name of its constraint, if it has one.
@@ -14,32 +16,43 @@ pub struct Index {
     pub tree: TreeId,
     pub keys: Vec<IndexKey>,
     /// `INCLUDE` columns. They change no answer, and need not be stored.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub include: Vec<ColumnId>,
     pub unique: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_not_distinct: bool,
     /// False while it is built `CONCURRENTLY`, or if that failed: writes keep it up, and reads must
     /// not use it.
     pub valid: bool,
     /// Only rows for which this is true are in the index.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub predicate: Option<StoredSql>,
     /// The PRIMARY KEY or UNIQUE constraint that it enforces.
     pub constraint: Option<Oid>,
     /// `WITH (fillfactor = …)` and the like, which are only kept for dumps.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub options: Vec<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub constraint_comment: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct IndexKey {
     pub source: KeySource,
     #[serde(with = "super::types")]
     pub ty: Type,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub descending: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_first: bool,
     /// `text_pattern_ops` and its kin. Text sorts by bytes anyway, so this is only kept for dumps.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub operator_class: Option<String>,
     /// If one was named that is not its column's.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub collation: Option<super::Collation>,
 }
 
@@ -50,6 +63,7 @@ pub enum KeySource {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
@@ -60,6 +74,7 @@ pub struct Check {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ForeignKey {
     pub oid: Oid,
     pub name: String,
@@ -89,6 +104,7 @@ pub enum ReferentialAction {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Trigger {
     pub oid: Oid,
     pub name: String,
@@ -111,6 +127,7 @@ pub struct Trigger {
 
 /// What `CREATE CONSTRAINT TRIGGER` adds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct TriggerConstraint {
     pub oid: Oid,
     pub deferrable: bool,

@@ -12,6 +12,7 @@ pub enum ObjectClass {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DefaultGrants {
     pub oid: Oid,
     /// Whose new objects they are for.

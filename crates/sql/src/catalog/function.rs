@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Acl, Oid, StoredSql};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Function {
     pub oid: Oid,
     pub schema: Oid,
@@ -39,6 +40,7 @@ pub struct Function {
 
 /// What PostgreSQL's planner would be told. It changes no answer, and is only kept for dumps.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Advice {
     pub cost: f32,
     /// Only of a function that returns a set.
@@ -61,6 +63,7 @@ impl Advice {
 
 /// The function's text is its statements, in which users' objects are schema-qualified.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct BoundBody {
     /// `RETURN x` is kept as `SELECT x`.
     pub is_expression: bool,
@@ -68,6 +71,7 @@ pub struct BoundBody {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Parameter {
     /// Empty if it has none.
     pub name: String,

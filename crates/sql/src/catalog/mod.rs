@@ -3,6 +3,7 @@
 mod collation;
 mod constraint;
 mod default_grants;
+pub mod encoding;
 mod function;
 pub(crate) mod mentions;
 mod names;

@@ -10,6 +10,7 @@ use super::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Schema {
     pub oid: Oid,
     pub name: String,
@@ -37,6 +38,7 @@ impl Schema {
 
 /// The volume's one database.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Database {
     pub default_grants: Vec<DefaultGrants>,
     /// `ALTER DATABASE … SET`: applied at login, before the role's.
@@ -48,6 +50,7 @@ pub struct Database {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EnumType {
     pub oid: Oid,
     pub array_oid: Oid,
@@ -61,6 +64,7 @@ pub struct EnumType {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EnumLabel {
     pub oid: Oid,
     pub name: String,

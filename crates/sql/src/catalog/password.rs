@@ -12,6 +12,7 @@ const ITERATIONS: u32 = 4096;
 
 /// Enough to check a login, and not enough to make one.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ScramVerifier {
     pub iterations: u32,
     pub salt: Vec<u8>,

@@ -9,6 +9,7 @@ use super::{Catalog, Function, Oid, Relation, Schema};
 pub const PUBLIC: Oid = 0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Role {
     pub oid: Oid,
     pub name: String,
@@ -45,6 +46,7 @@ impl Role {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Membership {
     pub role: Oid,
     pub grantor: Oid,
@@ -127,6 +129,7 @@ pub type Acl = Option<Vec<Grant>>;
 
 /// Always made in the name of the object's owner: there are no grant options.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Grant {
     pub grantee: Oid,
     pub privileges: Privileges,

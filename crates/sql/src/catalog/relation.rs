@@ -3,6 +3,7 @@
 use ledgerline_value::{Result, Type, bail};
 use serde::{Deserialize, Serialize};
 
+use super::encoding::is_default;
 use super::{Acl, Check, ForeignKey, Index, KeySource, Oid, TreeId, Trigger};
 
 /// A column's position in [`Relation::columns`]. It never changes and is never reused, because a
@@ -13,6 +14,7 @@ pub type ColumnId = usize;
 /// and DDL rewrites it when something that it names is renamed. So whoever binds it needs no
 /// search path and no name history.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct StoredSql {
     pub sql: String,
     /// The relations, functions and types that the text names.
@@ -22,6 +24,7 @@ pub struct StoredSql {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Relation {
     pub oid: Oid,
     pub schema: Oid,
@@ -47,6 +50,7 @@ pub enum RelationKind {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Column {
     pub name: String,
     #[serde(with = "super::types")]
@@ -54,18 +58,26 @@ pub struct Column {
     /// PostgreSQL's `atttypmod`; -1 for none.
     pub typmod: i32,
     /// If one was named.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub collation: Option<super::Collation>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub not_null: bool,
     /// Serial and identity columns have a call of `nextval` here.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub default: Option<StoredSql>,
     /// Its value, encoded as in a row, in the rows that were stored before it was added.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub missing: Option<Vec<u8>>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub identity: Option<Identity>,
     /// `default` is a `GENERATED ALWAYS AS (…) STORED` expression over the row's other columns.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub generated: bool,
     /// `SET STATISTICS`, or -1.
     pub statistics: i32,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub dropped: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
@@ -76,6 +88,7 @@ pub enum Identity {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Table {
     /// The rows, keyed by the primary key, or by a hidden row id if there is none.
     #[serde(with = "super::StoredTreeId")]
@@ -100,6 +113,7 @@ pub struct Table {
 
 /// A materialized view is a table that only its query may fill.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Materialized {
     pub view: View,
     pub populated: bool,
@@ -114,6 +128,7 @@ pub enum OnCommit {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct View {
     /// One SELECT. Its outputs are the relation's columns, by position. It reads with the rights
     /// of the view's owner.
@@ -126,6 +141,7 @@ pub struct View {
 
 /// A relation as a view saw it at creation. The view keeps seeing these names and columns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ViewSource {
     pub relation: Oid,
     pub schema: String,
@@ -137,6 +153,7 @@ pub struct ViewSource {
 
 /// A sequence's definition. Its position is kept apart, so that `nextval` leaves the catalog alone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Sequence {
     #[serde(with = "super::types")]
     pub ty: Type,

@@ -7,29 +7,34 @@ use ledgerline_engine::{
     Direction, Engine, Isolation, LockMode, LockName, Snapshot, Transaction, TreeId, Wait,
 };
 use ledgerline_value::{Result, SqlError, bail, error};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::encoding::{CATALOG_VERSION, decode, encode};
 use super::{
     BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Object, Oid, Relation,
     Role, Schema, ScramVerifier,
 };
 use crate::EngineResult;
 
-/// Raise this when a stored struct changes: the encoding is positional.
-const FORMAT: u32 = 5;
 /// Sorts before every object, whose key is its oid.
 const HEADER_KEY: &[u8] = &[0];
 /// Held by a transaction from its first DDL to its end, so changes to the catalog never merge.
 const CATALOG_LOCK: LockName = LockName::Object(0);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Header {
-    format: u32,
     /// Drawn at random for each change, so that a rolled-back version is never mistaken for the
     /// one that took its place.
     pub(super) generation: u64,
     next_oid: Oid,
+}
+
+impl Header {
+    /// The version comes first and by itself, so that any build can tell which one it has met.
+    fn to_bytes(self) -> Vec<u8> {
+        [vec![CATALOG_VERSION], encode(&self)].concat()
+    }
 }
 
 /// Which snapshots a catalog in memory is right for.
@@ -208,7 +213,7 @@ impl Catalog {
         if defines_type {
             catalog.link_types();
         }
-        txn.put(TreeId::CATALOG, HEADER_KEY, &encode(&catalog.header)).await.sql()?;
+        txn.put(TreeId::CATALOG, HEADER_KEY, &catalog.header.to_bytes()).await.sql()?;
         txn.put(TreeId::CATALOG, &key, &value).await.sql()
     }
 
@@ -219,7 +224,7 @@ impl Catalog {
     ) -> Result<()> {
         let catalog = self.change();
         catalog.remove(oid);
-        txn.put(TreeId::CATALOG, HEADER_KEY, &encode(&catalog.header)).await.sql()?;
+        txn.put(TreeId::CATALOG, HEADER_KEY, &catalog.header.to_bytes()).await.sql()?;
         txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
     }
 
@@ -244,8 +249,8 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
         return Ok(());
     }
-    let header = Header { format: FORMAT, generation: rand::random(), next_oid: FIRST_USER_OID };
-    if txn.insert(TreeId::CATALOG, HEADER_KEY, &encode(&header)).await.sql()?.is_some() {
+    let header = Header { generation: rand::random(), next_oid: FIRST_USER_OID };
+    if txn.insert(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?.is_some() {
         return Ok(());
     }
     let owner = BOOTSTRAP_SUPERUSER;
@@ -275,14 +280,15 @@ async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Heade
     let Some(bytes) = txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()? else {
         bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
     };
-    let format: u32 = decode(&bytes)?;
-    if format != FORMAT {
+    let (&format, header) = bytes.split_first().unwrap_or((&0, &[]));
+    if format != CATALOG_VERSION {
         bail!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the volume's catalog has format {format}, and this program reads format {FORMAT}"
+            "the volume's catalog has format {format}, and this program reads format \
+             {CATALOG_VERSION}"
         );
     }
-    decode(&bytes)
+    decode(header)
 }
 
 async fn load(txn: &mut Transaction, snapshot: &Snapshot, origin: Origin) -> Result<Catalog> {
@@ -295,13 +301,4 @@ async fn load(txn: &mut Transaction, snapshot: &Snapshot, origin: Origin) -> Res
     }
     catalog.link_types();
     Ok(catalog)
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("catalog structs always encode")
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|cause| error!(DATA_CORRUPTED, "the catalog cannot be read: {cause}"))
 }

@@ -28,6 +28,7 @@ const SMALL_FRAME_BLOCKS: u64 = 16;
 
 /// A frame's position, and where to look for it first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Place {
     pub position: u64,
     pub offset: u64,

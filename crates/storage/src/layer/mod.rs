@@ -27,6 +27,7 @@ const MAX_INDEX_BYTES: u32 = 256 << 20;
 
 /// Says nothing of where the layer lies, so it means the same to a peer that copies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LayerInfo {
     /// Covers the slices in `after < lsn <= upto`.
     pub after: Lsn,

@@ -89,6 +89,9 @@ pub enum Gift {
     Nothing,
 }
 
+impl codec::Message for PeerAsk {}
+impl codec::Message for PeerAnswer {}
+
 #[derive(Clone)]
 pub struct Peer {
     pub id: NodeId,
