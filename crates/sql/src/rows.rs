@@ -30,6 +30,11 @@ impl Rows {
         (self.len, self.heap_bytes) = (0, 0);
     }
 
+    /// About how much memory the rows take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.values[..]) + self.heap_bytes
+    }
+
     /// Whether a batch that may have `want` rows can take another. Large values make for few rows.
     #[inline]
     pub fn has_room(&self, want: usize) -> bool {

@@ -153,6 +153,9 @@ impl LookingUp<'_> {
             // Set again on each resumption, since a subquery above may use the same columns.
             for &(at, id) in &self.plan.params {
                 run.set_outer(id, left.rows.row()[at].clone());
+                if self.right.is_none() {
+                    run.state.restart_ctes_over(id);
+                }
             }
             let right = self.right.get_or_insert_with(|| Reader::open(&self.plan.right));
             if left.wants_every_partner() {

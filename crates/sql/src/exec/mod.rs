@@ -2,7 +2,8 @@
 //!
 //! Operators are pulled for a batch of rows at a time, and keep no borrow of the [`Context`] between
 //! batches, so a portal is just an operator tree that nobody is pulling. The caller says how many rows
-//! it wants, and no operator that locks or calls functions works ahead of that.
+//! it wants. An operator that locks rows or calls functions gives one at a time whatever was asked, so
+//! that it never works ahead of its consumer ([`Node::has_effects`]).
 
 /// [`Run::eval`] with no future unless the expression waits, for the paths of single-row statements.
 macro_rules! eval {
@@ -16,6 +17,7 @@ macro_rules! eval {
 pub(crate) use eval;
 
 mod aggregate;
+mod cte;
 mod evaluate;
 mod expand;
 mod join;
@@ -28,6 +30,7 @@ mod scan;
 mod sort;
 mod sorter;
 mod spill;
+mod spool;
 mod stored;
 mod window;
 mod write;
@@ -43,7 +46,7 @@ pub use memory::Budget;
 use rustc_hash::FxHashMap;
 pub use scan::read_one;
 pub use sorter::Sorter;
-pub use stored::{Spool, SpoolReader};
+pub use spool::{Spool, SpoolReader};
 pub use write::Scratch;
 
 use crate::plan::{Node, Op};
@@ -51,6 +54,11 @@ use crate::{Context, Rows};
 
 /// Enough to spread the cost of a call thin, and few enough to stay in the processor's cache.
 pub const BATCH_ROWS: usize = 256;
+
+/// How many of a node's rows may be made before its consumer has dealt with the first.
+fn batch_rows(node: &Node) -> usize {
+    if node.has_effects() { 1 } else { BATCH_ROWS }
+}
 
 /// One execution of a statement, as it is lent to an operator.
 pub struct Run<'r> {
@@ -68,7 +76,9 @@ pub struct RunState {
     outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
-    stored: Vec<stored::Stored>,
+    /// By the id of the recursion or the write that made them.
+    stored: Vec<(usize, Arc<Spool>)>,
+    ctes: Vec<cte::Started>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
     /// Counts it in [`crate::context::ExecState::open_statements`].
@@ -136,6 +146,8 @@ pub struct Source<'p> {
     /// Its key in [`RunState::actuals`].
     node: usize,
     started: bool,
+    /// The most rows that one pull gives.
+    batch_rows: usize,
 }
 
 impl<'p> Source<'p> {
@@ -144,8 +156,8 @@ impl<'p> Source<'p> {
             Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
-            Op::Cte(query) => Source::of(stored::CteRows::new(query)),
-            Op::WorkTable(id) => Source::of(stored::WorkTableRows::new(*id)),
+            Op::Cte(query) => cte::open(query),
+            Op::WorkTable(id) => Source::of(stored::StoredRows::new(*id)),
             Op::Filter(input, condition) => {
                 Source::of(pipe::Filter(Source::open(input), condition))
             }
@@ -171,18 +183,19 @@ impl<'p> Source<'p> {
             }
         });
         source.node = node.address();
+        source.batch_rows = batch_rows(node);
         source
     }
 
     fn of(operator: impl Operator + 'p) -> Source<'p> {
-        Source { operator: Box::new(operator), node: 0, started: false }
+        Source { operator: Box::new(operator), node: 0, started: false, batch_rows: BATCH_ROWS }
     }
 
     /// Replaces `out` with up to `want` rows; false at the end.
     pub async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
         out.clear();
         let began = run.state.actuals.is_some().then(Instant::now);
-        let mut next = self.operator.next_boxed(run, out, want.min(BATCH_ROWS));
+        let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
         // Polls nest as deeply as the plan does.
         std::future::poll_fn(|task| crate::parse::with_stack(|| next.as_mut().poll(task))).await?;
         drop(next);

@@ -9,7 +9,7 @@ use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
 use super::memory::Budget;
 use super::pipe::{has_keys, keys_of};
-use super::{BATCH_ROWS, Operator, Reader, Run};
+use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
 use crate::Rows;
 use crate::expr::{AggregateCall, Expr};
 use crate::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
@@ -104,7 +104,7 @@ impl<'p> Windowing<'p> {
                 || counts_only
                 || plan.order.iter().any(|&(at, _)| row[at] != held.rows.last()[at])
             {
-                if piecemeal && held.rows.len() >= BATCH_ROWS {
+                if piecemeal && held.rows.len() >= batch_rows(&plan.input) {
                     break;
                 }
                 held.groups.push(held.rows.len());

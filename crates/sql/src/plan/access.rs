@@ -371,8 +371,7 @@ impl Planner<'_> {
             invariants,
             filter: self.lower_condition(&quick, &layout)?,
         };
-        let node =
-            Node { op: Op::Scan(Box::new(scan)), layout, rows, cost, ordered: direction.is_some() };
+        let node = Node::new(Op::Scan(Box::new(scan)), layout, rows, cost, direction.is_some());
         Ok(Node { rows, ..self.filter(node, &waiting)? })
     }
 }

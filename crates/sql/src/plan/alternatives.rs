@@ -74,6 +74,6 @@ impl Node {
             true => Op::Merge { keys: branches[0].slot_orders(&need.order), branches },
             false => Op::Append(branches),
         };
-        Node { op, layout, rows, cost, ordered }
+        Node::new(op, layout, rows, cost, ordered)
     }
 }

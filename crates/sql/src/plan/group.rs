@@ -70,7 +70,7 @@ impl Planner<'_> {
         let cost = input.cost + input.rows;
         let aggregate =
             Aggregate { input, keys: order.len(), calls, always: always.to_vec(), strategy };
-        Ok(Node { op: Op::Aggregate(Box::new(aggregate)), layout, rows, cost, ordered })
+        Ok(Node::new(Op::Aggregate(Box::new(aggregate)), layout, rows, cost, ordered))
     }
 
     /// If every call is the `min` or `max` of an indexed column: just the rows that hold those.

@@ -318,7 +318,7 @@ impl Planner<'_> {
             layout.extend(&right_layout);
         }
         let join = Join { kind: *kind, left, right_width: right_layout.len(), lookup, bulk };
-        Ok(Node { op: Op::Join(Box::new(join)), layout, rows, cost, ordered })
+        Ok(Node::new(Op::Join(Box::new(join)), layout, rows, cost, ordered))
     }
 
     /// A column for each expression, and those that must be computed.

@@ -9,6 +9,7 @@
 
 mod access;
 mod alternatives;
+mod effects;
 mod explain;
 mod group;
 mod implication;
@@ -94,11 +95,12 @@ impl Node {
     /// An operator over this one that keeps its layout, its order and its size.
     fn wrap(self, op: impl FnOnce(Box<Node>) -> Op) -> Node {
         let (layout, rows, cost) = (self.layout.clone(), self.rows, self.cost + self.rows * 0.2);
-        Node { ordered: self.ordered, op: op(Box::new(self)), layout, rows, cost }
+        let ordered = self.ordered;
+        Node::new(op(Box::new(self)), layout, rows, cost, ordered)
     }
 
     fn leaf(op: Op, layout: &[ColId], rows: f64) -> Node {
-        Node { op, layout: layout.to_vec(), rows, cost: rows, ordered: false }
+        Node::new(op, layout.to_vec(), rows, rows, false)
     }
 
     fn slot(&self, id: ColId) -> usize {

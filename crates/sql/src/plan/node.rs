@@ -1,6 +1,6 @@
 //! The operators that the executor runs. Their expressions refer to positions in their input.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_engine::{Direction, RowLock, TreeId};
 use ledgerline_value::key::Order;
@@ -23,9 +23,15 @@ pub struct Node {
     pub cost: f64,
     /// Whether its rows come in the order that the planner asked of it.
     pub ordered: bool,
+    /// The answer of [`Node::has_effects`].
+    pub(super) effects: OnceLock<bool>,
 }
 
 impl Node {
+    pub(super) fn new(op: Op, layout: Vec<ColId>, rows: f64, cost: f64, ordered: bool) -> Node {
+        Node { op, layout, rows, cost, ordered, effects: OnceLock::new() }
+    }
+
     /// Tells it from the other nodes of its plan.
     pub fn address(&self) -> usize {
         std::ptr::from_ref(self).addr()
@@ -205,7 +211,7 @@ pub struct RowLocks {
     pub columns: Vec<(crate::catalog::ColumnId, usize)>,
 }
 
-/// A CTE that is run once and stored, or once for each set of values of `params`.
+/// A CTE that is run once and stored, or once for each outer row that gives `params` their values.
 pub struct StoredQuery {
     pub id: usize,
     pub name: String,

@@ -41,10 +41,27 @@ pub struct Iterating {
 }
 
 enum Items {
-    Range { next: i64, last: i64, step: i64 },
-    Array { array: Arc<Array>, element: Type, next: usize },
-    Rows(Stream),
+    Range {
+        next: i64,
+        last: i64,
+        step: i64,
+    },
+    Array {
+        array: Arc<Array>,
+        element: Type,
+        next: usize,
+    },
+    /// `ahead` is how many rows to read when none is at hand.
+    Rows {
+        stream: Stream,
+        ahead: usize,
+    },
 }
+
+/// PostgreSQL's `FOR` over a query reads this many rows at first, and then this many at a time. A
+/// volatile function or a row lock in the query can tell, so the numbers here are the same.
+const FIRST_PREFETCH: usize = 10;
+const LATER_PREFETCH: usize = 50;
 
 /// An open block that has an `EXCEPTION` section.
 struct Protected<'a> {
@@ -317,14 +334,18 @@ impl<'a> Frame<'a> {
                 ),
             },
             Source::Query(query) | Source::Cursor(_, query) => {
-                self.open(cx, query, 1).await?;
+                // As in PostgreSQL, neither a cursor nor a routine that may commit reads ahead.
+                let prefetches = matches!(source, Source::Query(_)) && !self.may_commit;
+                let (first, ahead) =
+                    if prefetches { (FIRST_PREFETCH, LATER_PREFETCH) } else { (0, 1) };
+                self.open(cx, query, first).await?;
                 if self.stream.columns().is_none() {
                     bail!(
                         INVALID_CURSOR_DEFINITION,
                         "cannot open a query that returns no rows as a cursor"
                     );
                 }
-                Ok(Items::Rows(std::mem::take(&mut self.stream)))
+                Ok(Items::Rows { stream: std::mem::take(&mut self.stream), ahead })
             }
         }
     }
@@ -355,8 +376,8 @@ impl<'a> Frame<'a> {
                 }
                 item.is_some()
             }
-            Items::Rows(stream) => {
-                let found = stream.advance(cx, usize::MAX).await?;
+            Items::Rows { stream, ahead } => {
+                let found = stream.advance(cx, *ahead).await?;
                 // A loop that ran leaves its last row in the variables.
                 if found || fetch || !iterating.any {
                     let (columns, row) = stream.current();
@@ -410,7 +431,7 @@ impl<'a> Frame<'a> {
     /// Reads open loops to their ends, so that they outlive the transaction.
     pub async fn detach_loops(&mut self, cx: &mut Context) -> Result<()> {
         for iterating in self.iterations.iter_mut().flatten() {
-            if let Items::Rows(stream) = &mut iterating.items {
+            if let Items::Rows { stream, .. } = &mut iterating.items {
                 stream.materialize(cx).await?;
             }
         }

@@ -35,17 +35,13 @@ impl Session {
         let statement = outer.statement.clone().expect("an open portal has a statement");
         let mut portal = self.cx.session.portals.open(&declare.portalname, statement)?;
         portal.params = std::mem::take(&mut outer.params);
-        self.start_plan(&mut portal, 1, true).await?;
-        // A held cursor outlives its snapshot, so it is read now; and then it may as well scroll.
-        let whole = has(HOLD) || has(SCROLL);
-        if whole {
-            portal.stream.materialize(&mut self.cx).await?;
-        }
+        self.start_plan(&mut portal, 0, true).await?;
         portal.columns = portal.stream.columns().map(<[_]>::to_vec);
         portal.progress = Progress::Started;
         portal.cursor = Cursor {
             hold: has(HOLD),
-            scroll: whole && !has(NO_SCROLL),
+            // A held cursor keeps its rows in any case, so it may as well scroll.
+            scroll: (has(HOLD) || has(SCROLL)) && !has(NO_SCROLL),
             no_scroll: has(NO_SCROLL),
             binary: has(BINARY),
             passed: 0,
@@ -64,10 +60,17 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Option<Tag>> {
+        let counts_from_end =
+            fetch.direction() == FetchDirection::FetchAbsolute && fetch.how_many < 0;
+        if counts_from_end
+            && self.cx.session.portals.get("cursor", &fetch.portalname)?.cursor.scroll
+        {
+            self.read_to_end(&fetch.portalname).await?;
+        }
         let walk = plan_walk(self.cx.session.portals.get("cursor", &fetch.portalname)?, fetch)?;
         let mut portal = self.cx.session.portals.take("cursor", &fetch.portalname)?;
         if portal.progress == Progress::Ready && portal.columns().is_some() {
-            self.start_plan(&mut portal, 1, false).await?;
+            self.start_plan(&mut portal, 0, false).await?;
             portal.progress = Progress::Started;
         }
         let Some(columns) = portal.columns().map(<[_]>::to_vec) else {
@@ -102,10 +105,30 @@ impl Session {
         Ok(None)
     }
 
+    /// Runs the rest of each query that a `WITH HOLD` cursor of this transaction has open, because
+    /// the cursor outlives the snapshot.
+    pub(super) async fn read_held_cursors(&mut self) -> Result<()> {
+        while let Some(name) = self.cx.session.portals.first_unread_held() {
+            self.read_to_end(&name).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_to_end(&mut self, name: &str) -> Result<()> {
+        let mut portal = self.cx.session.portals.take("cursor", name)?;
+        portal.stream.materialize(&mut self.cx).await?;
+        self.cx.session.portals.put(name, portal);
+        Ok(())
+    }
+
     /// Moves by `rows`, and says whether the cursor is then on a row.
     async fn step(&mut self, portal: &mut Portal, rows: i64, wanted: u64) -> Result<bool> {
         if portal.cursor.scroll {
             let to = (portal.stream.place().0 as i64).saturating_add(rows);
+            if rows > 0 {
+                let last = (to as u64).saturating_add(wanted - 1);
+                portal.stream.keep_up_to(&mut self.cx, last as usize).await?;
+            }
             return Ok(portal.stream.seek(to));
         }
         for left in (0..rows as u64).rev() {

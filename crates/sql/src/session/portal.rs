@@ -141,6 +141,13 @@ impl Portals {
         self.close_if(|portal| !portal.cursor.hold);
     }
 
+    /// The name of the oldest `WITH HOLD` cursor whose query has not run to its end.
+    #[inline]
+    pub fn first_unread_held(&self) -> Option<String> {
+        let unread = self.named().filter(|(_, it)| it.cursor.hold && it.stream.is_running());
+        unread.min_by_key(|(_, portal)| portal.number).map(|(name, _)| name.clone())
+    }
+
     pub fn keep_held(&mut self) {
         self.named.values_mut().for_each(|portal| portal.lasting = true);
     }

@@ -75,6 +75,11 @@ impl Stream {
         self.plan.as_ref()
     }
 
+    /// Whether its query may have more rows to give, and so needs its transaction.
+    pub fn is_running(&self) -> bool {
+        self.rest.is_some()
+    }
+
     pub fn command(&self) -> Option<Command> {
         self.plan.as_ref().map(|plan| plan.command)
     }
@@ -125,24 +130,27 @@ impl Stream {
 
     /// Reads all the remaining rows, after which the stream needs no transaction.
     pub async fn materialize(&mut self, cx: &mut Context) -> Result<()> {
-        let (mut batch, mut bytes) = (Rows::default(), 0);
-        while let Some(mut portal) = self.rest.take() {
-            match portal.fetch(cx, &mut batch, usize::MAX).await? {
+        self.keep_up_to(cx, usize::MAX).await
+    }
+
+    /// Reads until it holds `rows` rows or the query ends, and drops none that it has.
+    pub async fn keep_up_to(&mut self, cx: &mut Context, rows: usize) -> Result<()> {
+        let mut batch = Rows::default();
+        while self.rows.len() < rows
+            && let Some(mut portal) = self.rest.take()
+        {
+            match portal.fetch(cx, &mut batch, rows - self.rows.len()).await? {
                 Some(count) => self.count = count,
                 None => self.rest = Some(portal),
             }
-            for index in 0..batch.len() {
-                let row = batch.row(index);
-                bytes += size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
-                self.rows.push(batch.take_row(index));
-            }
-            check_held_bytes(bytes)?;
+            self.rows.append(&mut batch);
+            check_held_bytes(self.rows.bytes())?;
         }
         Ok(())
     }
 
-    /// For a stream that was materialized before its first row was read: the current row's number,
-    /// and how many rows there are.
+    /// For a stream that is read only by [`Stream::keep_up_to`]: the current row's number, and how
+    /// many rows it holds.
     pub fn place(&self) -> (usize, usize) {
         (self.position, self.rows.len())
     }

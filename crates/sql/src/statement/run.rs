@@ -24,7 +24,8 @@ pub enum Outcome {
 }
 
 /// Locks the plan's tables, takes the statement's snapshot, and runs it. `out` is cleared, and
-/// gets at most `max_rows`, and at most one batch. Writes always run to their end in this call.
+/// gets at most `max_rows`, and at most one batch. Writes always run to their end in this call, but
+/// a query that is asked for no rows only takes its locks and its snapshot.
 pub async fn execute(
     cx: &mut Context,
     plan: &Arc<Plan>,
@@ -148,7 +149,7 @@ impl Plan {
         for (id, write) in early {
             let mut returned = Spool::new(run.cx);
             write.run_as_part(run, after, Some(&mut returned)).await?;
-            run.state.store(*id, Vec::new(), returned.finish()?);
+            run.state.store(*id, returned.finish()?);
         }
         let (mut count, mut main) = (0, None);
         match &self.body {
@@ -317,7 +318,7 @@ impl Open {
         max_rows: usize,
     ) -> Result<Option<u64>> {
         out.clear();
-        let want = max_rows.clamp(1, BATCH_ROWS);
+        let want = max_rows.min(BATCH_ROWS);
         match &mut self.rows {
             Remaining::Stored(reader) => reader.read(out, want)?,
             Remaining::Computed(operators) => {
