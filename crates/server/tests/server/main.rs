@@ -9,6 +9,7 @@ mod login;
 mod node;
 mod raw;
 mod roles;
+mod schedules;
 mod scripts;
 mod seating;
 mod verify;

@@ -8,6 +8,7 @@ mod isolation;
 mod literal;
 mod pattern;
 mod query;
+mod schedules;
 mod scripts;
 mod statement;
 

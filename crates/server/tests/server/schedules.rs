@@ -1,0 +1,16 @@
+//! The schedules in tests/schedules must end as they do on PostgreSQL.
+
+#[path = "../schedules/runner.rs"]
+mod runner;
+
+use crate::node::Node;
+
+#[tokio::test]
+async fn every_schedule_gives_the_answers_of_postgresql() {
+    let mut failures = Vec::new();
+    for schedule in runner::schedules() {
+        let node = Node::writer();
+        failures.extend(schedule.play(&node.dsn().parse().unwrap(), true).await.err());
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
