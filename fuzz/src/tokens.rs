@@ -13,6 +13,18 @@ static DICTIONARY: LazyLock<Vec<&str>> = LazyLock::new(|| {
 static FUNCTIONS: LazyLock<Vec<(&str, usize)>> =
     LazyLock::new(|| builtin::all().map(|it| (it.name, it.signature.params.len())).collect());
 
+/// The text that [`lengthen`] makes of one input's request, which keeps a run within its time.
+const LONG_BYTES: usize = 300_000;
+
+/// Repeats each part between `«` and `»`, all equally often. An input stays short enough to change
+/// and to read, and still makes the long flat lists that the binder might turn into deep trees.
+pub fn lengthen(request: &str) -> String {
+    let parts = || request.split(['«', '»']).enumerate();
+    let marked: usize = parts().filter(|(at, _)| at % 2 == 1).map(|(_, part)| part.len()).sum();
+    let count = LONG_BYTES / marked.max(1);
+    parts().map(|(at, part)| part.repeat(if at % 2 == 1 { count } else { 1 })).collect()
+}
+
 fn is_word(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
@@ -70,6 +82,12 @@ fn value(rng: &mut Rng) -> String {
 pub fn mutate(text: &[u8], donor: &[u8], rng: &mut Rng) -> Vec<u8> {
     let (place, constant) = (phrase(text, rng), constant(text, rng));
     let piece = String::from_utf8_lossy(&donor[phrase(donor, rng)]).into_owned();
+    // Such inputs are slow, so they are made seldom.
+    if rng.chance(0.005) {
+        let separator = *rng.pick(&["", "", ",", ",", " AND ", ";"]);
+        let repeated = format!("«{separator}{}»", String::from_utf8_lossy(&text[place.clone()]));
+        return [&text[..place.end], repeated.as_bytes(), &text[place.end..]].concat();
+    }
     let (place, new) = match rng.below(12) {
         0 => (place, String::new()),
         1 | 2 => (place, piece),

@@ -1,4 +1,5 @@
-//! SQL text, parsed, bound, planned and run. A blank line ends each request.
+//! SQL text, parsed, bound, planned and run. A blank line ends each request, and what stands between
+//! `«` and `»` is repeated thousands of times.
 #![no_main]
 
 use std::sync::mpsc;
@@ -6,11 +7,9 @@ use std::sync::mpsc;
 use ledgerline_fuzz::database::{self, Nobody, TIME_SLICE};
 use ledgerline_fuzz::tokens;
 use ledgerline_simhost::Rng;
+use ledgerline_sql::STACK_BYTES;
 use ledgerline_sql::session::Interrupt;
 use libfuzzer_sys::{fuzz_crossover, fuzz_mutator, fuzz_target, fuzzer_mutate};
-
-/// As the server's threads have.
-const STACK_BYTES: usize = 16 << 20;
 
 fuzz_target!(|text: &str| {
     let (started, backend) = mpsc::channel();
@@ -18,7 +17,7 @@ fuzz_target!(|text: &str| {
         let mut session = database::log_in(database::writer()).await;
         started.send(session.backend().clone()).unwrap();
         for request in text.split("\n\n") {
-            let outcome = session.query(request, &mut Nobody).await;
+            let outcome = session.query(&tokens::lengthen(request), &mut Nobody).await;
             if outcome.is_err_and(|error| session.fail(error).is_fatal) {
                 break;
             }

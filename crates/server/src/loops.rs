@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use ledgerline_sql::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::naps::Naps;
@@ -17,8 +18,6 @@ use crate::stats::Counters;
 /// A request that has had this much of its loop's time moves to the slow lane. It takes several
 /// turns, since one long turn may only mean that the thread was preempted.
 const LONG_REQUEST: Duration = Duration::from_millis(1);
-/// Only address space, until deeply nested SQL needs it.
-const STACK_BYTES: usize = 16 << 20;
 
 /// Ends the threads when dropped.
 pub struct Threads(Vec<Runtime>);

@@ -15,6 +15,7 @@ mod routine;
 mod rows;
 mod scalar;
 pub mod session;
+mod stack;
 mod statement;
 pub mod system;
 mod table;
@@ -22,6 +23,7 @@ mod table;
 pub use context::{Context, EngineResult, engine_error};
 pub use rows::Rows;
 pub use scalar::Scalar;
+pub use stack::STACK_BYTES;
 pub use statement::{
     Command, Outcome, Plan, Portal, ResultColumn, Variable, Variables, compile, execute,
     resolve_type,

@@ -177,6 +177,8 @@ pub struct Cte {
     /// `Some(false)` runs it in place at each mention; `None` does so if there is only one.
     pub materialized: Option<bool>,
     pub mentions: AtomicUsize,
+    /// The [`Logical::depth`] of its body.
+    pub depth: usize,
 }
 
 pub struct Subquery {
@@ -186,6 +188,8 @@ pub struct Subquery {
     /// The columns of enclosing queries that it reads.
     pub params: Vec<ColId>,
     pub volatile: bool,
+    /// The [`Logical::depth`] of its body.
+    pub depth: usize,
 }
 
 #[derive(Clone)]
@@ -309,6 +313,42 @@ impl Logical {
         }
     }
 
+    /// The levels of the tree that it heads, through its expressions, subqueries and CTEs.
+    pub fn depth(&self) -> usize {
+        let (mut deepest, mut pending) = (0, vec![(self, 1)]);
+        while let Some((node, level)) = pending.pop() {
+            pending.extend(node.inputs().into_iter().map(|input| (input, level + 1)));
+            let mut beneath = if let Logical::Cte { cte, .. } = node { cte.depth } else { 0 };
+            node.for_each_expr(|expr| beneath = beneath.max(expr.depth()));
+            deepest = deepest.max(level + beneath);
+        }
+        deepest
+    }
+
+    /// Visits this operator's own expressions, and not those of its inputs.
+    fn for_each_expr(&self, mut visit: impl FnMut(&Expr)) {
+        use Logical::*;
+        match self {
+            Values { rows, .. } => rows.iter().flatten().for_each(visit),
+            Filter { terms, .. } | Join { on: terms, .. } => terms.iter().for_each(visit),
+            Compute { exprs, .. }
+            | Aggregate { calls: exprs, .. }
+            | Window { calls: exprs, .. } => exprs.iter().for_each(|(_, expr)| visit(expr)),
+            Expand { calls, .. } => calls.iter().for_each(|call| visit(&call.call)),
+            Limit { count, offset, .. } => count.iter().chain(offset).for_each(visit),
+            // A lock's `recheck` repeats conditions that are beneath it.
+            Scan(_)
+            | System { .. }
+            | Cte { .. }
+            | WorkTable { .. }
+            | Append { .. }
+            | Recursive { .. }
+            | Sort { .. }
+            | FirstOfRun { .. }
+            | Lock { .. } => {}
+        }
+    }
+
     /// Every column that is made here or beneath, whether or not it is passed on.
     pub fn made(&self) -> ColumnSet {
         self.made_and_read().0
@@ -326,35 +366,33 @@ impl Logical {
         let mut pending = vec![self];
         while let Some(node) = pending.pop() {
             pending.extend(node.inputs());
-            let mut reads = |expr: &Expr| expr.add_columns_to(&mut read);
+            node.for_each_expr(|expr| expr.add_columns_to(&mut read));
             match node {
                 Scan(table) => made.extend(table.columns.iter().copied().chain([table.key])),
-                Values { rows, columns } => {
-                    made.extend(columns.iter().copied());
-                    rows.iter().flatten().for_each(reads);
-                }
                 Cte { cte, columns } => {
                     made.extend(columns.iter().copied());
                     read.extend(cte.params.iter().copied());
                 }
                 System { columns, .. }
+                | Values { columns, .. }
                 | WorkTable { columns, .. }
                 | Append { columns, .. }
                 | Recursive { columns, .. } => made.extend(columns.iter().copied()),
-                Filter { terms, .. } | Join { on: terms, .. } => terms.iter().for_each(reads),
                 Compute { exprs, .. }
                 | Aggregate { calls: exprs, .. }
                 | Window { calls: exprs, .. } => {
                     made.extend(exprs.iter().map(|(id, _)| *id));
-                    exprs.iter().for_each(|(_, expr)| reads(expr));
                 }
                 Expand { calls, ordinality, .. } => {
                     made.extend(calls.iter().flat_map(|call| &call.columns).copied());
                     made.extend(*ordinality);
-                    calls.iter().for_each(|call| reads(&call.call));
                 }
-                Limit { count, offset, .. } => count.iter().chain(offset).for_each(reads),
-                Sort { .. } | FirstOfRun { .. } | Lock { .. } => {}
+                Filter { .. }
+                | Join { .. }
+                | Limit { .. }
+                | Sort { .. }
+                | FirstOfRun { .. }
+                | Lock { .. } => {}
             }
         }
         (made, read)

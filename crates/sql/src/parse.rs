@@ -1,5 +1,7 @@
 //! SQL text to PostgreSQL's own parse tree, with a bound on nesting and with error positions.
 
+mod multiple_assignment;
+
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ops::Range;
 
@@ -43,6 +45,7 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
     check_tokens(sql)?;
     check_numbers(sql)?;
+    multiple_assignment::check_copies(sql)?;
     let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
     let tree = stacker::maybe_grow(stack, MOST_STACK, || raw_parse(sql, mode))?;
     let statements = tree.stmts.into_iter().filter_map(|raw| {
@@ -172,13 +175,6 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
         }
         Err(_) => error,
     }
-}
-
-/// Runs one level of a recursive pass, on a new segment of stack if this one is nearly used up.
-#[inline]
-pub(crate) fn with_stack<T>(pass: impl FnOnce() -> T) -> T {
-    const RED_ZONE: usize = if cfg!(debug_assertions) { 1 << 20 } else { 384 << 10 };
-    stacker::maybe_grow(RED_ZONE, MOST_STACK, pass)
 }
 
 pub(crate) fn too_deep() -> SqlError {

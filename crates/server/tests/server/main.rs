@@ -6,6 +6,7 @@ mod held_replies;
 mod interrupts;
 mod literals;
 mod login;
+mod long_lists;
 mod node;
 mod raw;
 mod roles;

@@ -39,7 +39,7 @@ impl Binder<'_> {
             }));
         }
         let Some(cast) = Cast::find(&expr.ty, ty, how) else { return Ok(None) };
-        let retyped = |expr: Expr| Expr { ty: ty.clone(), typmod: NO_TYPMOD, ..expr };
+        let retyped = |expr: Expr| expr.with_type(ty.clone());
         match &expr.kind {
             Kind::Param(at) if expr.ty == Type::Unknown && *at < self.found.params.len() => {
                 let inferred = self.found.params[*at].get_or_insert_with(|| ty.clone());

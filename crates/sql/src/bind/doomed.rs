@@ -10,8 +10,8 @@ use pg_query::protobuf::{AExpr, Node};
 
 use super::{Binder, strings};
 use crate::expr::{Expr, Kind, Scope};
-use crate::parse::with_stack;
 use crate::plan::lower_over_table;
+use crate::stack::with_stack;
 
 pub(super) fn divides_literals(operation: &AExpr) -> bool {
     let is_literal = |side: &Option<Box<Node>>| {

@@ -12,7 +12,8 @@ use pg_query::protobuf::{
 
 use super::doomed::divides_literals;
 use super::hoist::wants_constants;
-use super::scope::{field_of, fields_of, is_star};
+use super::limits::{check_depth, check_width};
+use super::scope::{field_of, is_star};
 use super::{Binder, MAX_PARAMETERS, Place, each, inner, naming, required, strings};
 use crate::expr::{Expr, Kind};
 
@@ -53,9 +54,8 @@ fn refuse_sets(construct: &str, exprs: &[Expr]) -> Result<()> {
 impl Binder<'_> {
     pub fn expr(&mut self, node: &Node) -> Result<Expr> {
         let (node, location) = (inner(node)?, naming::location(node));
-        self.count_nodes(1)?;
         self.expression_depth += 1;
-        let bound = crate::parse::with_stack(|| self.expr_of_kind(node));
+        let bound = self.measured(|binder| binder.expr_of_kind(node));
         self.expression_depth -= 1;
         if let Ok(expr) = &bound
             && self.expression_depth == 0
@@ -277,9 +277,7 @@ impl Binder<'_> {
     /// `element` is set if the constructor is cast to an array of that.
     fn array(&mut self, array: &AArrayExpr, element: Option<&Type>) -> Result<Expr> {
         let items = array.elements.iter().map(|item| match inner(item)? {
-            NodeEnum::AArrayExpr(nested) => {
-                crate::parse::with_stack(|| self.array(nested, element))
-            }
+            NodeEnum::AArrayExpr(nested) => self.descend(|binder| binder.array(nested, element)),
             _ => self.expr(item),
         });
         let items = items.collect::<Result<Vec<_>>>()?;
@@ -321,6 +319,7 @@ impl Binder<'_> {
                 }
                 _ => return Err(SqlError::unsupported("row expansion via \"*\" here")),
             };
+            check_depth(value.depth())?;
         }
         Ok(value)
     }
@@ -338,18 +337,16 @@ impl Binder<'_> {
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"))
     }
 
-    fn subscript(&mut self, mut value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
+    fn subscript(&mut self, value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
         let is_slice = subscripts.iter().any(|indices| indices.is_slice);
         if value.ty == Type::Jsonb && !is_slice {
+            let mut path = Vec::new();
             for indices in subscripts {
                 let key = self.json_subscript(required(&indices.uidx)?)?;
-                let path = self.coerce(key, &Type::Text, Coercion::Assignment)?;
-                value = self.operator(
-                    "#>",
-                    vec![value, Expr::new(Kind::Array, vec![path], Type::Text.array())],
-                )?;
+                path.push(self.coerce(key, &Type::Text, Coercion::Assignment)?);
             }
-            return Ok(value);
+            let path = Expr::new(Kind::Array, path, Type::Text.array());
+            return self.operator("#>", vec![value, path]);
         }
         // A `name` is an array of `"char"` from 0, which is how pg_dump tells array types.
         if let (Type::Name, [indices], false) = (&value.ty, subscripts, is_slice) {
@@ -396,10 +393,7 @@ impl Binder<'_> {
             NodeEnum::AIndirection(path) => match path.indirection.split_last() {
                 Some((Node { node: Some(NodeEnum::AStar(_)) }, steps)) => {
                     let record = self.indirection(path, steps)?;
-                    let fields = fields_of(&record).map(Iterator::collect);
-                    fields.map(Some).ok_or_else(|| {
-                        error!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty)
-                    })
+                    self.expand_record(&record).map(Some)
                 }
                 _ => Ok(None),
             },
@@ -415,6 +409,7 @@ impl Binder<'_> {
                 Some(columns) => exprs.extend(columns.into_iter().map(|(_, expr)| expr)),
                 None => exprs.push(self.expr(node)?),
             }
+            check_width("ROW expressions", exprs.len())?;
         }
         Ok(exprs)
     }

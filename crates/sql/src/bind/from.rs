@@ -7,6 +7,7 @@ use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
 
+use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, Item, Place, Query, each, inner, malformed, naming, required, strings};
 use crate::catalog::{DATABASE_NAME, Privileges, Relation, RelationKind};
@@ -76,7 +77,7 @@ impl Binder<'_> {
     fn source(&mut self, node: &Node) -> Result<Source> {
         self.count_from_item()?;
         let (query, item, alias) = match inner(node)? {
-            NodeEnum::JoinExpr(join) => return crate::parse::with_stack(|| self.join(join)),
+            NodeEnum::JoinExpr(join) => return self.descend(|binder| binder.join(join)),
             NodeEnum::RangeVar(name) => {
                 let (query, item) =
                     self.named_source(name).map_err(|error| error.at(name.location))?;
@@ -275,6 +276,7 @@ impl Binder<'_> {
                 ));
             }
             calls.push(SetCall { call, columns, fields });
+            check_width("the column lists of functions", item.columns.len())?;
         }
         let ordinality = source.ordinality.then(|| self.new_column("ordinality"));
         item.columns

@@ -7,6 +7,7 @@ use ledgerline_value::{Result, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
+use super::limits::check_width;
 use super::select::{Clause, Staged, Targets};
 use super::{Binder, Place, inner};
 use crate::expr::{ColId, Expr, Kind};
@@ -15,7 +16,7 @@ use crate::logical::{JoinKind, Logical};
 /// PostgreSQL's limit.
 const MAX_SETS: usize = 4096;
 
-/// Positions in [`Groups::keys`].
+/// Positions in [`Groups::keys`], sorted and each at most once.
 type Set = Vec<usize>;
 
 #[derive(Default)]
@@ -29,11 +30,23 @@ pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
     ids.into_iter().filter(|id| seen.insert(*id)).collect()
 }
 
-fn product(a: &[Set], b: &[Set]) -> Result<Vec<Set>> {
-    if a.len() * b.len() > MAX_SETS {
+fn check_set_count(count: usize) -> Result<()> {
+    if count > MAX_SETS {
         bail!(STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum {MAX_SETS})");
     }
-    Ok(a.iter().flat_map(|a| b.iter().map(move |b| [&a[..], b].concat())).collect())
+    Ok(())
+}
+
+fn union<'a>(sets: impl IntoIterator<Item = &'a Set>) -> Set {
+    let mut keys: Set = sets.into_iter().flatten().copied().collect();
+    keys.sort();
+    keys.dedup();
+    keys
+}
+
+fn product(a: &[Set], b: &[Set]) -> Result<Vec<Set>> {
+    check_set_count(a.len() * b.len())?;
+    Ok(a.iter().flat_map(|a| b.iter().map(move |b| union([a, b]))).collect())
 }
 
 impl Binder<'_> {
@@ -47,10 +60,6 @@ impl Binder<'_> {
         for node in &select.group_clause {
             let sets = self.grouping_item(node, &mut groups.keys, targets)?;
             groups.sets = product(&groups.sets, &sets)?;
-        }
-        for set in &mut groups.sets {
-            set.sort_unstable();
-            set.dedup();
         }
         if select.group_distinct {
             groups.sets.sort();
@@ -68,26 +77,33 @@ impl Binder<'_> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
             nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
         };
-        let flat = |sets: &[Set]| -> Set { sets.concat() };
         match inner(node)? {
             NodeEnum::RowExpr(row)
                 if row.row_format() == pg_query::protobuf::CoercionForm::CoerceImplicitCast =>
             {
-                Ok(vec![flat(&parts(&row.args)?.concat())])
+                Ok(vec![union(parts(&row.args)?.iter().flatten())])
+            }
+            NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
+                let mut sets = Vec::new();
+                for node in &set.content {
+                    sets.extend(self.grouping_item(node, keys, targets)?);
+                    check_set_count(sets.len())?;
+                }
+                Ok(sets)
             }
             NodeEnum::GroupingSet(set) => {
+                check_set_count(set.content.len())?;
                 let parts = parts(&set.content)?;
                 match set.kind() {
                     GroupingSetKind::GroupingSetRollup => Ok((0..=parts.len())
                         .rev()
-                        .map(|length| flat(&parts[..length].concat()))
+                        .map(|length| union(parts[..length].iter().flatten()))
                         .collect()),
                     GroupingSetKind::GroupingSetCube => (parts.iter())
                         .try_fold(vec![Vec::new()], |sets, part| {
-                            product(&sets, &[flat(part), Vec::new()])
+                            product(&sets, &[union(part), Vec::new()])
                         }),
-                    GroupingSetKind::GroupingSetSets => Ok(parts.concat()),
-                    _ => Ok(vec![flat(&parts.concat())]),
+                    _ => Ok(vec![union(parts.iter().flatten())]),
                 }
             }
             _ => {
@@ -112,6 +128,7 @@ impl Binder<'_> {
                 let key = self.comparable(key, "equality")?;
                 let known = keys.iter().position(|other| *other == key);
                 keys.extend(known.is_none().then_some(key));
+                check_width("target lists", keys.len())?;
                 Ok(vec![vec![known.unwrap_or(keys.len() - 1)]])
             }
         }
@@ -163,7 +180,10 @@ impl Binder<'_> {
                 }
                 match node.kind {
                     Kind::Aggregate(_) => Ok(Some(node.stored_in(self.intern(&mut calls, node)))),
-                    Kind::Grouping => grouping_mask(node, &written, &sets, number).map(Some),
+                    Kind::Grouping => {
+                        self.count_nodes(sets.len())?;
+                        grouping_mask(node, &written, &sets, number).map(Some)
+                    }
                     Kind::Column(id) if self.is_local(id) && !dependents.contains(&id) => {
                         self.require_dependent(id, &fixed)
                             .map_err(|error| error.at(node.location))?;

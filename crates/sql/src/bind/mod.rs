@@ -8,6 +8,7 @@ mod expr;
 mod from;
 mod group;
 mod hoist;
+mod limits;
 mod merge;
 mod naming;
 mod operator;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 
 pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Result, SqlError, Type, bail, error};
+use ledgerline_value::{Result, SqlError, Type, error};
 pub use naming::output_name;
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
@@ -40,10 +41,6 @@ use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{Context, Variables};
 
-/// Operator trees are dropped by recursion, and views and CTEs can make a short statement deep.
-const MAX_FROM_ITEMS: usize = 1000;
-/// `BETWEEN` and its like copy their operands, so nesting them multiplies an expression's size.
-const MAX_EXPRESSION_NODES: usize = 2_000_000;
 /// The protocol counts parameters in sixteen bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
@@ -65,9 +62,8 @@ pub struct Binder<'a> {
     /// The aggregates that were written in a subquery over only an enclosing query's columns, and
     /// so belong to that query: the column that stands for each, the query's level, and the call.
     outer_aggregates: Vec<(ColId, usize, Expr)>,
-    from_items: usize,
+    usage: limits::Usage,
     default_depth: usize,
-    nodes: usize,
     volatile_calls: usize,
     /// Inside a view or a stored expression, whose dependencies are its own.
     in_stored_sql: bool,
@@ -150,9 +146,8 @@ impl<'a> Binder<'a> {
             forbids_subqueries: None,
             nesting: with::Nesting::default(),
             outer_aggregates: Vec::new(),
-            from_items: 0,
+            usage: limits::Usage::default(),
             default_depth: 0,
-            nodes: 0,
             volatile_calls: 0,
             in_stored_sql: false,
             stored_uses: None,
@@ -216,22 +211,6 @@ impl<'a> Binder<'a> {
             Some((_, held)) => *held = mode.max(*held),
             None => self.found.locks.push((oid, mode)),
         }
-    }
-
-    fn count_nodes(&mut self, count: usize) -> Result<()> {
-        self.nodes += count;
-        if self.nodes > MAX_EXPRESSION_NODES {
-            bail!(STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
-        }
-        Ok(())
-    }
-
-    fn count_from_item(&mut self) -> Result<()> {
-        self.from_items += 1;
-        if self.from_items > MAX_FROM_ITEMS {
-            bail!(STATEMENT_TOO_COMPLEX, "a statement can read at most {MAX_FROM_ITEMS} relations");
-        }
-        Ok(())
     }
 }
 

@@ -7,7 +7,6 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
 
 use super::expr::sharing;
-use super::scope::fields_of;
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 
@@ -113,11 +112,6 @@ impl Binder<'_> {
         }
     }
 
-    fn copy(&mut self, expr: &Expr) -> Result<Expr> {
-        self.count_nodes(expr.size())?;
-        Ok(expr.clone())
-    }
-
     fn between(
         &mut self,
         kind: AExprKind,
@@ -150,7 +144,7 @@ impl Binder<'_> {
                 if left_is_row && link.sub_link_type() == SubLinkType::ExprSublink =>
             {
                 let row = self.row_subquery(link)?;
-                fields_of(&row).into_iter().flatten().map(|(_, field)| field).collect()
+                self.expand_record(&row)?.into_iter().map(|(_, field)| field).collect()
             }
             _ => {
                 let right = self.expr(right)?;

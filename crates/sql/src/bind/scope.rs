@@ -6,7 +6,7 @@ use pg_query::protobuf::{ColumnRef, WindowDef};
 
 use super::select::Locking;
 use super::with::NamedQuery;
-use super::{Binder, strings};
+use super::{Binder, Outputs, strings};
 use crate::catalog::Oid;
 use crate::expr::{ColId, Expr, Kind};
 
@@ -124,21 +124,32 @@ pub(super) fn is_star(reference: &ColumnRef) -> bool {
 
 /// One field of a record whose type is known.
 pub(super) fn field_of(record: &Expr, name: &str) -> Option<Expr> {
-    fields_of(record)?.find(|(other, _)| other == name).map(|(_, field)| field)
+    let Type::Composite(ty) = &record.ty else { return None };
+    let at = ty.fields.iter().position(|field| field.name == name)?;
+    Some(field_at(record, at, &ty.fields[at]))
 }
 
-pub(super) fn fields_of(record: &Expr) -> Option<impl Iterator<Item = (String, Expr)>> {
-    let Type::Composite(ty) = &record.ty else { return None };
-    Some(ty.fields.iter().enumerate().map(move |(at, field)| {
-        let value = match record.kind {
-            Kind::Row(_) => record.args[at].clone(),
-            _ => Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone()),
-        };
-        (field.name.clone(), value)
-    }))
+fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
+    match record.kind {
+        Kind::Row(_) => record.args[at].clone(),
+        _ => Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone()),
+    }
 }
 
 impl Binder<'_> {
+    /// All the fields of a record, each of which may hold a copy of the record's expression.
+    pub(super) fn expand_record(&mut self, record: &Expr) -> Result<Outputs> {
+        let Type::Composite(ty) = &record.ty else {
+            bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty);
+        };
+        let fields = ty.fields.iter().enumerate().map(|(at, field)| {
+            let value = field_at(record, at, field);
+            self.count_nodes(value.size())?;
+            Ok((field.name.clone(), value))
+        });
+        fields.collect()
+    }
+
     /// Binds one query level. Its own names hide those of the enclosing ones.
     pub fn in_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(Level {
@@ -149,7 +160,7 @@ impl Binder<'_> {
             place: Place::OUTPUT,
             first_id: self.found.names.len(),
         });
-        let result = crate::parse::with_stack(|| bind(self));
+        let result = self.descend(bind);
         self.levels.pop();
         result
     }
@@ -292,6 +303,7 @@ impl Binder<'_> {
     /// The columns that `*` or `name.*` stands for.
     pub(super) fn expand_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
         let columns = self.resolve_star(reference)?;
+        self.count_nodes(columns.len())?;
         self.note_references(columns.iter().map(|(_, column)| column));
         Ok(columns)
     }
@@ -309,11 +321,7 @@ impl Binder<'_> {
         if let Some(item) = self.find_item(&parts) {
             return Ok(item.columns.clone());
         }
-        let record = self.find_variable(&parts);
-        record
-            .as_ref()
-            .and_then(fields_of)
-            .map(Iterator::collect)
-            .ok_or_else(|| missing_table(name))
+        let record = self.find_variable(&parts).filter(|it| matches!(it.ty, Type::Composite(_)));
+        self.expand_record(&record.ok_or_else(|| missing_table(name))?)
     }
 }

@@ -10,12 +10,10 @@ use pg_query::protobuf::{
 };
 
 use super::group::distinct;
+use super::limits::{check_depth, check_width};
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
-
-/// PostgreSQL's limit.
-const MAX_OUTPUTS: usize = 1664;
 
 /// A query whose outputs are still expressions, so that whoever uses it can choose their types.
 pub struct Query {
@@ -220,9 +218,7 @@ impl Binder<'_> {
                     outputs.push((name.to_owned(), self.expr_in(place, node)?));
                 }
             }
-            if outputs.len() > MAX_OUTPUTS {
-                bail!(TOO_MANY_COLUMNS, "target lists can have at most {MAX_OUTPUTS} entries");
-            }
+            check_width("target lists", outputs.len())?;
         }
         Ok(outputs)
     }
@@ -283,6 +279,7 @@ impl Binder<'_> {
                 })
             }
         };
+        check_width("target lists", targets.exprs.len())?;
         let operator = if clause == Clause::OrderBy { "ordering" } else { "equality" };
         targets.exprs[at] = self.comparable(targets.exprs[at].clone(), operator)?;
         Ok(at)
@@ -480,7 +477,10 @@ impl Binder<'_> {
             computed.extend((value.as_column() != Some(id)).then_some((id, value)));
             columns.push(id);
         }
-        Ok((Branch { query: logical.compute(computed), columns }, outputs))
+        let query = logical.compute(computed);
+        check_depth(query.depth())?;
+        self.check_columns()?;
+        Ok((Branch { query, columns }, outputs))
     }
 }
 

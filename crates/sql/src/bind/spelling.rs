@@ -11,7 +11,8 @@ use super::Binder;
 use crate::Context;
 use crate::catalog::{Namer, Relation};
 use crate::expr::{Expr, Kind};
-use crate::parse::{parse_expression, with_stack};
+use crate::parse::parse_expression;
+use crate::stack::with_stack;
 
 /// Syntax that binding turns into plain calls, or drops.
 #[rustfmt::skip]

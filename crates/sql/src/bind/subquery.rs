@@ -99,8 +99,9 @@ impl Binder<'_> {
             aggregate.map_or_else(|| Expr::column(id, Type::Unknown), |(.., call)| call.clone())
         }));
         let (id, volatile) = (self.new_id("subquery"), self.volatile_calls > calls);
+        let depth = body.query.depth();
         Ok(Expr::new(
-            Kind::Subquery(Arc::new(Subquery { id, body, test, params, volatile })),
+            Kind::Subquery(Arc::new(Subquery { id, body, test, params, volatile, depth })),
             args,
             ty,
         ))
@@ -110,6 +111,8 @@ impl Binder<'_> {
 /// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
 /// needs no index to be quick.
 pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
+    /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
+    const MAX_JOINS: usize = 100;
     let (made, mut plain, mut joins) = (query.made(), Vec::new(), Vec::new());
     for term in terms {
         let (kind, test) = match term.kind {
@@ -117,6 +120,7 @@ pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
             _ => (JoinKind::Semi, term),
         };
         match &test.kind {
+            _ if joins.len() == MAX_JOINS => plain.push(term.clone()),
             Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) && !sub.volatile => {
                 let mut body = &sub.body.query;
                 // Some ORMs write `EXISTS (… LIMIT 1)`.

@@ -7,7 +7,9 @@ use ledgerline_value::{
     Category, Coercion, Result, Signature, SqlError, Type, bail, error, resolve_function,
 };
 use pg_query::protobuf::{Node, WindowDef};
+use prost::Message;
 
+use super::limits::check_width;
 use super::select::{Staged, order_of};
 use super::{Binder, Place, each};
 use crate::expr::{ColId, Expr, Kind};
@@ -85,6 +87,7 @@ impl Binder<'_> {
             "" => self.inherit(window)?,
             name => self.named_window(name)?,
         };
+        check_width("target lists", window.partition_clause.len() + window.order_clause.len())?;
         let arguments = args.len();
         for key in &window.partition_clause {
             let key = self.expr_in(DEFINITION, key)?;
@@ -104,7 +107,12 @@ impl Binder<'_> {
 
     fn named_window(&mut self, name: &str) -> Result<WindowDef> {
         let found = self.level().windows.iter().find(|window| window.name == name).cloned();
-        found.ok_or_else(|| error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))
+        let window =
+            found.ok_or_else(|| error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist"))?;
+        // A copy of a parse tree takes about as much as an expression node for every four of its
+        // encoded bytes.
+        self.count_nodes(window.encoded_len() / 4)?;
+        Ok(window)
     }
 
     /// A definition, with the clauses of the window that it builds on.

@@ -143,6 +143,7 @@ impl Binder<'_> {
         let params =
             body.iter().flat_map(|body| body.query.free().iter().collect::<Vec<_>>()).collect();
         let cte = Cte {
+            depth: body.as_ref().map_or(0, |body| body.query.depth()),
             id,
             name: name.clone(),
             body,

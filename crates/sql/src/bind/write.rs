@@ -11,7 +11,7 @@ use pg_query::protobuf::{
 };
 
 use super::from::{aliased, item_of};
-use super::scope::fields_of;
+use super::limits::check_width;
 use super::{Binder, Place, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::catalog::{Column, ColumnId, Identity, Privileges, Relation, RelationKind};
@@ -182,6 +182,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
+        // Each assignment to an element of one column wraps the one before it.
+        check_width("target lists", list.len())?;
         let (relation, mut assignments, mut row) =
             (&table.relation, Assignments::new(), Vec::new());
         for target in each!(list, ResTarget) {
@@ -254,7 +256,7 @@ impl Binder<'_> {
                         "assigning several columns from a volatile subquery",
                     ));
                 }
-                fields_of(&row).into_iter().flatten().map(|(_, field)| Some(field)).collect()
+                self.expand_record(&row)?.into_iter().map(|(_, field)| Some(field)).collect()
             }
             _ => bail!(
                 FEATURE_NOT_SUPPORTED,
@@ -350,12 +352,12 @@ impl Binder<'_> {
                 let Some(value) = value else { continue };
                 row[id] = self.inserted_value(value, column, overriding)?;
             }
-            let filled = row.into_iter().enumerate().map(|(id, value)| {
-                match value.or_else(|| defaults[id].clone()) {
-                    Some(value) => Ok(value),
-                    None => Ok(defaults[id].insert(self.default(relation, id)?).clone()),
-                }
-            });
+            let filled =
+                row.into_iter().enumerate().map(|(id, value)| match (value, &mut defaults[id]) {
+                    (Some(value), _) => Ok(value),
+                    (None, Some(default)) => self.copy(default),
+                    (None, unbound) => Ok(unbound.insert(self.default(relation, id)?).clone()),
+                });
             rows.push(filled.collect::<Result<Vec<Expr>>>()?);
         }
         Ok(rows)

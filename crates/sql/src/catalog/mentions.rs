@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use ledgerline_value::builtin::quote_literal;
-use ledgerline_value::{ObjectNames, Result, SqlError, Type};
+use ledgerline_value::{ObjectNames, Result, SqlError, Type, bail};
 use pg_query::protobuf::ScanToken;
 use serde_json::Value as Json;
 
@@ -14,6 +14,8 @@ use crate::parse::{Mode, parse_with};
 
 /// Enough to walk the deepest tree that the parser lets through, in an unoptimised build.
 pub(crate) const WALK_STACK: usize = 64 << 20;
+/// The walk describes the whole tree first, which takes kilobytes for each token.
+const MAX_STORED_TOKENS: usize = 250_000;
 
 #[derive(Debug)]
 pub(crate) struct Mention {
@@ -52,6 +54,9 @@ impl Mention {
 pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
     let broken = |cause: &dyn std::fmt::Display| SqlError::internal(format!("stored SQL: {cause}"));
     let tokens = pg_query::scan_tokens(sql).map_err(|cause| broken(&cause))?;
+    if tokens.len() > MAX_STORED_TOKENS {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a definition can have at most {MAX_STORED_TOKENS} tokens");
+    }
     let mut walk = Walk { sql, tokens, ctes: Vec::new(), found: Vec::new() };
     for statement in parse_with(sql, mode)? {
         // The tree has some 250 kinds of node and no visitor, but it can describe itself.

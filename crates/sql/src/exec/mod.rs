@@ -152,7 +152,7 @@ pub struct Source<'p> {
 
 impl<'p> Source<'p> {
     pub fn open(node: &'p Node) -> Source<'p> {
-        let mut source = crate::parse::with_stack(|| match &node.op {
+        let mut source = crate::stack::with_stack(|| match &node.op {
             Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
@@ -197,7 +197,7 @@ impl<'p> Source<'p> {
         let began = run.state.actuals.is_some().then(Instant::now);
         let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
         // Polls nest as deeply as the plan does.
-        std::future::poll_fn(|task| crate::parse::with_stack(|| next.as_mut().poll(task))).await?;
+        std::future::poll_fn(|task| crate::stack::with_stack(|| next.as_mut().poll(task))).await?;
         drop(next);
         if let (Some(began), Some(actuals)) = (began, &mut run.state.actuals) {
             let actual = actuals.entry(self.node).or_default();

@@ -29,6 +29,10 @@ pub struct Expr {
     /// Whether it holds a subquery or a call that needs the transaction. If not, [`Expr::eval`]
     /// gives its value with no future.
     pub waits: bool,
+    /// The levels of the tree that it heads, those of its subqueries' operators included.
+    depth: u16,
+    /// Its nodes, which is what a copy of it takes. A subquery is shared, and counts as one.
+    size: u32,
 }
 
 #[derive(Clone)]
@@ -138,7 +142,11 @@ impl Expr {
                 kind,
                 Kind::Routine(_) | Kind::System(_) | Kind::Subquery(_) | Kind::Subplan(_)
             );
-        Expr { kind, args, ty, typmod: NO_TYPMOD, location: -1, waits }
+        let subquery = if let Kind::Subquery(query) = &kind { query.depth } else { 0 };
+        let depth = args.iter().map(Expr::depth).fold(subquery, usize::max) + 1;
+        let depth = u16::try_from(depth).unwrap_or(u16::MAX);
+        let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
+        Expr { kind, args, ty, typmod: NO_TYPMOD, location: -1, waits, depth, size }
     }
 
     pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {
@@ -174,6 +182,11 @@ impl Expr {
         Expr { typmod, ..self }
     }
 
+    /// The same value, taken to be of another type.
+    pub fn with_type(self, ty: Type) -> Expr {
+        Expr { ty, typmod: NO_TYPMOD, ..self }
+    }
+
     /// A reference to a column that holds this expression's value.
     pub fn stored_in(&self, id: ColId) -> Expr {
         self.with_kind(Kind::Column(id), Vec::new())
@@ -207,7 +220,11 @@ impl Expr {
     }
 
     pub fn size(&self) -> usize {
-        1 + self.args.iter().map(Expr::size).sum::<usize>()
+        self.size as usize
+    }
+
+    pub fn depth(&self) -> usize {
+        self.depth.into()
     }
 
     pub fn add_columns_to(&self, set: &mut ColumnSet) {
@@ -230,7 +247,7 @@ impl Expr {
         if let Some(replaced) = replace(self)? {
             return Ok(replaced);
         }
-        let args = crate::parse::with_stack(|| {
+        let args = crate::stack::with_stack(|| {
             self.args.iter().map(|arg| arg.rewrite(replace)).collect::<Result<_, E>>()
         })?;
         Ok(self.with_kind(self.kind.clone(), args))

@@ -10,6 +10,9 @@ use crate::logical::Table;
 
 /// Each alternative repeats those before it, so the plan grows with the square of this.
 const MAX_ALTERNATIVES: usize = 48;
+/// Each alternative of each `OR` has a copy of all the filters, so their number and size are bounded.
+const MAX_SPLITS: usize = 32;
+const MAX_SPLIT_NODES: usize = 50_000;
 
 /// Needs that between them give the rows of `need`, each once, if filter `at` is an `OR`.
 fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
@@ -32,8 +35,14 @@ fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
 
 impl Planner<'_> {
     pub(super) fn plan_table(&mut self, table: &Arc<Table>, need: &Need) -> Result<Node> {
-        let splits: Vec<_> = (0..need.filters.len()).filter_map(|at| split(need, at)).collect();
-        if splits.is_empty() || self.effort >= MAX_EFFORT {
+        if self.effort >= MAX_EFFORT
+            || need.filters.iter().map(Expr::size).sum::<usize>() > MAX_SPLIT_NODES
+        {
+            return self.plan_scan(table, need);
+        }
+        let splits = (0..need.filters.len()).filter_map(|at| split(need, at));
+        let mut splits = splits.take(MAX_SPLITS).peekable();
+        if splits.peek().is_none() {
             return self.plan_scan(table, need);
         }
         let mut whole = self.choose_access(table, need);

@@ -9,7 +9,7 @@ use ledgerline_value::Volatility;
 
 use super::{Node, Op};
 use crate::expr::{Expr, Kind};
-use crate::parse::with_stack;
+use crate::stack::with_stack;
 
 impl Node {
     /// Whether making a row may have an effect, or see one, here or in any operator beneath. Ask only

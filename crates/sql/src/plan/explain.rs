@@ -13,7 +13,7 @@ use crate::Context;
 use crate::exec::Actual;
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::JoinKind;
-use crate::parse::with_stack;
+use crate::stack::with_stack;
 
 pub enum Subject<'p> {
     Query(&'p Node),

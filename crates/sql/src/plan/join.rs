@@ -68,7 +68,7 @@ fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Ex
         Logical::Join { kind: JoinKind::Inner, left, right, on }
             if !on.iter().any(Expr::is_volatile) =>
         {
-            crate::parse::with_stack(|| flatten(left, sides, terms));
+            crate::stack::with_stack(|| flatten(left, sides, terms));
             flatten(right, sides, terms);
             terms.extend(on.iter().cloned());
         }

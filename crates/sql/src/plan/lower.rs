@@ -9,7 +9,7 @@ use super::{Planner, Subplan};
 use crate::Context;
 use crate::expr::{ColId, Expr, Kind, Scope};
 use crate::logical::Subquery;
-use crate::parse::with_stack;
+use crate::stack::with_stack;
 
 /// A shorter list is as quickly tested item by item.
 pub const LEAST_SEARCHED_ITEMS: usize = 16;
@@ -57,6 +57,7 @@ fn as_search(expr: &Expr) -> Option<Expr> {
 
 impl Planner<'_> {
     pub(super) fn lower(&mut self, expr: &Expr, layout: &[ColId]) -> Result<Expr> {
+        self.count_nodes(1)?;
         let kind = match &expr.kind {
             Kind::Column(id) => {
                 layout.iter().position(|other| other == id).map_or(Kind::Outer(*id), Kind::Slot)

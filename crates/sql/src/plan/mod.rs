@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Step, Subject};
-use ledgerline_value::{Result, Value};
+use ledgerline_value::{Result, Value, bail};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
 use rustc_hash::FxHashMap;
@@ -32,7 +32,8 @@ use crate::Context;
 use crate::catalog::Relation;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
-use crate::parse::{too_deep, with_stack};
+use crate::parse::too_deep;
+use crate::stack::with_stack;
 use crate::table::Layout;
 
 /// The cost of sorting a row, in rows scanned.
@@ -40,6 +41,9 @@ const SORT_COST: f64 = 8.0;
 /// Joins plan their right sides twice, and inner joins more often, so nesting multiplies the work.
 /// Past this many steps they take the first way that works, and past ten times that we give up.
 const MAX_EFFORT: usize = 20_000;
+/// Bounds a plan's memory. It holds a copy of a filter for each branch that the filter is moved
+/// into, and of a CTE for each mention that runs it in place.
+const MAX_PLANNED_NODES: usize = 10_000_000;
 /// A filter is moved beneath a computed column by copying its expression, if both are smaller than this.
 const MAX_COPIED_NODES: usize = 100;
 
@@ -47,6 +51,8 @@ pub struct Planner<'c> {
     cx: &'c Context,
     next_id: usize,
     effort: usize,
+    /// The expression nodes that have been copied so far, for plans kept or not.
+    nodes: usize,
     /// How many subqueries, which may be run many times, enclose what is being planned.
     depth: usize,
     subplans: FxHashMap<usize, Arc<Subplan>>,
@@ -125,7 +131,15 @@ impl<'c> Planner<'c> {
     /// `next_id` is above all the ids that the binder gave out.
     pub fn new(cx: &'c Context, next_id: usize) -> Planner<'c> {
         let (subplans, ctes, system) = Default::default();
-        Planner { cx, next_id, effort: 0, depth: 0, subplans, ctes, system }
+        Planner { cx, next_id, effort: 0, nodes: 0, depth: 0, subplans, ctes, system }
+    }
+
+    fn count_nodes(&mut self, count: usize) -> Result<()> {
+        self.nodes += count;
+        if self.nodes > MAX_PLANNED_NODES {
+            bail!(STATEMENT_TOO_COMPLEX, "the statement's plan is too large");
+        }
+        Ok(())
     }
 
     fn fresh_id(&mut self) -> usize {
@@ -194,6 +208,7 @@ impl<'c> Planner<'c> {
         if self.effort > 10 * MAX_EFFORT {
             return Err(too_deep());
         }
+        self.count_nodes(need.filters.iter().map(Expr::size).sum())?;
         let unordered = need.order.is_empty();
         let mut node = with_stack(|| self.plan_operator(query, need))?;
         node.ordered |= unordered;

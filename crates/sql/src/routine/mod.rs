@@ -25,12 +25,10 @@ pub(crate) use self::interpreter::Buffers;
 use self::interpreter::Frame;
 pub(crate) use self::procedure::ProcedureCall;
 use crate::catalog::{Function, Language, Relation, Trigger};
-use crate::{Command, Context, Rows};
+use crate::{Command, Context, Rows, stack};
 
 /// About what PostgreSQL's default stack allows.
 const MAX_CALL_DEPTH: usize = 1000;
-/// Enough for one level of calls and the compiling of a statement there, in an unoptimised build.
-const STACK_RESERVE: usize = if cfg!(debug_assertions) { 1 << 20 } else { 256 << 10 };
 
 /// `args` has every input, and is left with nulls.
 pub fn call<'a>(
@@ -197,7 +195,7 @@ async fn run(
     set: Option<&mut Rows>,
     may_commit: bool,
 ) -> Result<Value> {
-    if cx.session.call_depth >= MAX_CALL_DEPTH {
+    if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
         return Err(crate::parse::too_deep());
     }
     cx.session.call_depth += 1;
@@ -206,10 +204,7 @@ async fn run(
     let result = {
         // Each level of calls is polled from the one outside it, on the same stack.
         let mut body = pin!(frame.run(cx));
-        poll_fn(|task| {
-            stacker::maybe_grow(STACK_RESERVE, 8 * STACK_RESERVE, || body.as_mut().poll(task))
-        })
-        .await
+        poll_fn(|task| stack::with_stack(|| body.as_mut().poll(task))).await
     };
     cx.session.spare_buffers = Some(frame.into_buffers());
     cx.session.call_depth -= 1;

@@ -78,7 +78,7 @@ pub(crate) fn execute_on_latest<'a>(
         plan.write_all(&mut Run::new(cx, params, &mut state), after, None).await.map(Some)
     });
     Box::pin(std::future::poll_fn(move |task| {
-        crate::parse::with_stack(|| future.as_mut().poll(task))
+        crate::stack::with_stack(|| future.as_mut().poll(task))
     }))
 }
 
