@@ -38,7 +38,8 @@ pub struct ServerError {
 }
 
 impl ServerError {
-    fn parse(body: &[u8]) -> Self {
+    /// Reads the body of an ErrorResponse or a NoticeResponse.
+    pub fn parse(body: &[u8]) -> Self {
         let field = |tag: &[u8]| {
             let value = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(tag));
             String::from_utf8_lossy(value.unwrap_or_default()).into_owned()
@@ -80,8 +81,19 @@ impl Connection {
 
     /// Runs a script by the simple protocol, and returns its rows as text, with NULL as "".
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
-        frontend::query(sql, &mut self.output)?;
+        self.queue_query(sql)?;
         self.rows_until_ready().await
+    }
+
+    /// Queues a script for a caller that reads the messages of its reply with `take_message`.
+    pub fn queue_query(&mut self, sql: &str) -> Result<(), Error> {
+        Ok(frontend::query(sql, &mut self.output)?)
+    }
+
+    /// The type and the body of the next message, if all of it has been received.
+    pub fn take_message(&mut self) -> Result<Option<(u8, BytesMut)>, Error> {
+        let size = self.whole_message()?;
+        Ok(size.map(|size| (self.input[0], self.input.split_to(size).split_off(5))))
     }
 
     /// Prepares statements whose parameters are all bigints. Each is then called by its position.
@@ -170,8 +182,8 @@ impl Connection {
     async fn next_message(&mut self) -> Result<(u8, BytesMut), Error> {
         self.flush().await?;
         loop {
-            match self.whole_message()? {
-                Some(size) => return Ok((self.input[0], self.input.split_to(size).split_off(5))),
+            match self.take_message()? {
+                Some(message) => return Ok(message),
                 None => self.receive().await?,
             }
         }
@@ -190,7 +202,8 @@ impl Connection {
     }
 }
 
-fn text_row(mut body: &[u8]) -> Option<Vec<String>> {
+/// Reads the body of a DataRow, with NULL as "".
+pub fn text_row(mut body: &[u8]) -> Option<Vec<String>> {
     let columns = body.try_get_u16().ok()?;
     let column = |_| {
         let length = usize::try_from(body.try_get_i32().ok()?).unwrap_or(0);

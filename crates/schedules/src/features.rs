@@ -1,0 +1,440 @@
+//! The SQL that schedules are made of. To add a feature, write a function that draws one action,
+//! and list it in `FEATURES`.
+//!
+//! No function knows what the steps before it did, so many actions fail. That is wanted: errors are
+//! compared too, and they are what makes savepoints and exception blocks undo things.
+
+use crate::action::{
+    Action, COLUMNS, DEFINITION, Effect, Predicate, Right, STAFF, Table, USER, literal,
+};
+use crate::generate::Draw;
+
+type Drawer = fn(&mut Draw) -> Action;
+
+pub struct Feature {
+    pub draw: Drawer,
+    /// The share of schedules that use the feature.
+    pub share: f64,
+    /// How often it is drawn in those, relative to the others.
+    pub weight: u32,
+    pub place: Place,
+}
+
+/// Where a feature's statements are allowed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Place {
+    Anywhere,
+    /// In a transaction block, and not in PL/pgSQL.
+    InTransaction,
+    /// As a request of its own, outside any transaction block.
+    Alone,
+}
+
+const fn feature(draw: Drawer, share: f64, weight: u32, place: Place) -> Feature {
+    Feature { draw, share, weight, place }
+}
+
+pub const FEATURES: &[Feature] = &[
+    feature(select, 0.8, 8, Place::Anywhere),
+    feature(select_locking, 0.25, 4, Place::Anywhere),
+    feature(join, 0.15, 3, Place::Anywhere),
+    feature(insert, 0.7, 6, Place::Anywhere),
+    feature(upsert, 0.25, 4, Place::Anywhere),
+    feature(merge, 0.15, 4, Place::Anywhere),
+    feature(update, 0.7, 6, Place::Anywhere),
+    feature(change_key, 0.45, 10, Place::Anywhere),
+    feature(delete, 0.55, 4, Place::Anywhere),
+    feature(cursor, 0.2, 8, Place::InTransaction),
+    feature(lock_table, 0.08, 2, Place::InTransaction),
+    feature(set_constraints, 0.08, 2, Place::InTransaction),
+    feature(index, 0.25, 3, Place::Anywhere),
+    feature(index_concurrently, 0.2, 6, Place::Alone),
+    feature(constraint, 0.15, 3, Place::Anywhere),
+    feature(foreign_key, 0.12, 2, Place::Anywhere),
+    feature(column, 0.15, 3, Place::Anywhere),
+    feature(rewrite, 0.12, 2, Place::Anywhere),
+    feature(empty, 0.12, 2, Place::Anywhere),
+    feature(rename, 0.06, 2, Place::Anywhere),
+    feature(view, 0.1, 5, Place::Anywhere),
+    feature(temporary_table, 0.15, 5, Place::Anywhere),
+    feature(trigger, 0.12, 3, Place::Anywhere),
+    feature(privilege, 0.03, 3, Place::Anywhere),
+];
+
+/// Added to each schedule in which something runs with restricted rights.
+pub const PRIVILEGES: Feature = feature(privilege, 1.0, 3, Place::Anywhere);
+
+/// What a schedule may start with, and the share of schedules that do.
+pub const BEGINNINGS: &[(Drawer, f64)] = &[
+    (create_index, 0.7),
+    (create_index, 0.5),
+    (create_index, 0.3),
+    (add_foreign_key, 0.4),
+    (create_trigger, 0.15),
+];
+
+/// Each index's name after its table's, whether it is unique, and the rest of its definition.
+const INDEXES: &[(&str, &str, &str)] = &[
+    ("k", "", "(k)"),
+    ("k", "", "(k)"),
+    ("u", "unique ", "(u)"),
+    ("u", "unique ", "(u)"),
+    ("tag", "", "(tag)"),
+    ("ref", "", "(ref)"),
+    ("k_u", "", "(k desc, u)"),
+    ("partial", "unique ", "(u) where k = 1"),
+    ("sum", "", "((k + u))"),
+];
+
+fn select(draw: &mut Draw) -> Action {
+    let (table, predicate) = (draw.table(), draw.predicate());
+    let sql = format!("select {COLUMNS} from {table}{predicate}");
+    draw.action(sql, Effect::Reads(table, Some(predicate)))
+}
+
+fn select_locking(draw: &mut Draw) -> Action {
+    let (table, predicate) = (draw.table(), draw.predicate());
+    let mode = draw.one_of(&["update", "no key update", "share", "key share"]);
+    let sql = format!("select {COLUMNS} from {table}{predicate} for {mode}");
+    match draw.below(6) {
+        0 => draw.action(sql + " skip locked", Effect::Reads(table, None)).not_replayed(),
+        1 => draw.action(sql + " nowait", Effect::Reads(table, Some(predicate))),
+        _ => draw.action(sql, Effect::Reads(table, Some(predicate))),
+    }
+}
+
+fn join(draw: &mut Draw) -> Action {
+    let sql = draw.one_of(&[
+        "select p.history, c.history as child from p join c on c.ref = p.id",
+        "select history from c where not exists (select from p where p.id = c.ref)",
+        "select count(*), min(k), max(u) from p",
+        "select history from p where k in (select k from c)",
+    ]);
+    draw.action(sql.into(), Effect::Shows)
+}
+
+fn insert(draw: &mut Draw) -> Action {
+    let (table, id) = (draw.table(), draw.free_id());
+    insert_row(draw, table, id)
+}
+
+pub fn insert_row(draw: &mut Draw, table: Table, id: i32) -> Action {
+    let values = draw.new_row(table, id);
+    let sql = format!("insert into {table} ({COLUMNS}) values {values} returning {COLUMNS}");
+    draw.action(sql, Effect::Writes(table, None))
+}
+
+fn upsert(draw: &mut Draw) -> Action {
+    let (table, id, label) = (draw.table(), draw.id(), draw.label());
+    let values = draw.new_row(table, id);
+    let append = format!("history = {table}.history || '.{label}'");
+    let remedy = match draw.below(4) {
+        0 => "nothing".to_owned(),
+        1 => format!("update set id = {}, {append}", draw.id()),
+        _ => format!("update set k = excluded.k, {append}"),
+    };
+    let sql = format!(
+        "insert into {table} ({COLUMNS}) values {values} on conflict (id) do {remedy} \
+         returning {COLUMNS}"
+    );
+    draw.action(sql, Effect::Writes(table, None))
+}
+
+/// `MERGE` has no `RETURNING`, so a query finds what it wrote.
+fn merge(draw: &mut Draw) -> Action {
+    let (table, id, label) = (draw.table(), draw.id(), draw.label());
+    let (values, k) = (draw.new_row(table, id), draw.k());
+    let sql = format!(
+        "merge into {table} using (values ({id})) as s (n) on id = n \
+         when matched then update set k = {k}, history = history || '.{label}' \
+         when not matched then insert ({COLUMNS}) values {values}; \
+         select {COLUMNS} from {table} where '.' || history like '%.{label}'"
+    );
+    draw.action(sql, Effect::Writes(table, None))
+}
+
+fn update(draw: &mut Draw) -> Action {
+    // A unique column is set in one row at a time, as the order of rows is not defined.
+    let table = draw.table();
+    let (assignment, one_row) = match draw.below(5) {
+        0 => (format!("u = {}", literal(draw.u())), true),
+        1 => (format!("ref = {}", literal(draw.reference())), false),
+        2 => ("k = (k + 1) % 3".to_owned(), true),
+        _ => (format!("k = {}", draw.k()), false),
+    };
+    let predicate = if one_row { draw.one_row() } else { draw.predicate() };
+    update_with(draw, table, &assignment, predicate)
+}
+
+fn change_key(draw: &mut Draw) -> Action {
+    let (table, predicate, id) = (draw.table(), draw.one_row(), draw.free_id());
+    draw.expect_move(predicate, Some(id));
+    update_with(draw, table, &format!("id = {id}"), predicate)
+}
+
+fn update_with(draw: &mut Draw, table: Table, assignment: &str, predicate: Predicate) -> Action {
+    let label = draw.label();
+    let sql = format!(
+        "update {table} set {assignment}, history = history || '.{label}'{predicate} \
+         returning {COLUMNS}"
+    );
+    draw.action(sql, Effect::Writes(table, Some(predicate)))
+}
+
+fn delete(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let predicate = if draw.chance(0.7) { draw.one_row() } else { draw.predicate() };
+    draw.expect_move(predicate, None);
+    let sql = format!("delete from {table}{predicate} returning {COLUMNS}");
+    draw.action(sql, Effect::Deletes(table, predicate))
+}
+
+fn cursor(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let name = format!("{table}_cursor_{}", draw.session_name());
+    if !draw.remember(&name) || draw.chance(0.1) {
+        let (predicate, order) = (draw.predicate(), draw.one_of(&["id", "id", "k, id", "tag"]));
+        let kind = draw.one_of(&["cursor", "cursor", "scroll cursor", "cursor with hold"]);
+        let query = format!("select {COLUMNS} from {table}{predicate} order by {order}");
+        return draw.action(format!("declare {name} {kind} for {query}"), Effect::Nothing);
+    }
+    let count = draw.one_of(&["1", "1", "2", "all"]);
+    draw.action(format!("fetch {count} from {name}"), Effect::Fetches(table))
+}
+
+fn lock_table(draw: &mut Draw) -> Action {
+    let mode = draw.one_of(&["row exclusive", "share", "exclusive", "access exclusive"]);
+    let sql = format!("lock table {} in {mode} mode", draw.table());
+    draw.action(sql, Effect::Nothing).not_replayed()
+}
+
+fn set_constraints(draw: &mut Draw) -> Action {
+    let sql = format!("set constraints all {}", draw.one_of(&["immediate", "deferred"]));
+    draw.action(sql, Effect::Nothing)
+}
+
+fn create_index(draw: &mut Draw) -> Action {
+    create_index_with(draw, "")
+}
+
+fn create_index_with(draw: &mut Draw, option: &str) -> Action {
+    let (table, (name, unique, definition)) = (draw.table(), draw.one_of(INDEXES));
+    draw.indexes.push(format!("{table}_{name}"));
+    let sql = format!(
+        "create {unique}index {option}if not exists {table}_{name} on {table} {definition}"
+    );
+    draw.action(sql, Effect::Defines).not_replayed()
+}
+
+fn index(draw: &mut Draw) -> Action {
+    index_with(draw, "")
+}
+
+fn index_concurrently(draw: &mut Draw) -> Action {
+    index_with(draw, "concurrently ")
+}
+
+fn index_with(draw: &mut Draw, option: &str) -> Action {
+    if draw.indexes.is_empty() || draw.chance(0.35) {
+        return create_index_with(draw, option);
+    }
+    let at = draw.below(draw.indexes.len() as i32) as usize;
+    let sql = match draw.below(4) {
+        0 => format!("reindex table {option}{}", draw.table()),
+        1 => format!("reindex index {option}{}", draw.indexes[at]),
+        _ => format!("drop index {option}if exists {}", draw.indexes[at]),
+    };
+    draw.action(sql, Effect::Defines).not_replayed()
+}
+
+fn constraint(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let change = match draw.below(8) {
+        0 => format!("add constraint {table}_check check (k < 2)"),
+        1 => format!("add constraint {table}_check check (k < 2) not valid"),
+        2 => format!("validate constraint {table}_check"),
+        3 => format!("drop constraint if exists {table}_check"),
+        4 => format!("add constraint {table}_unique unique (u)"),
+        5 => format!("drop constraint if exists {table}_unique"),
+        6 => "alter u set not null".to_owned(),
+        _ => "alter u drop not null".to_owned(),
+    };
+    draw.action(format!("alter table {table} {change}"), Effect::Defines).not_replayed()
+}
+
+fn add_foreign_key(draw: &mut Draw) -> Action {
+    let (options, effect) = draw.one_of(&[
+        ("", Effect::Defines),
+        ("", Effect::Defines),
+        (" on update restrict on delete restrict", Effect::Defines),
+        (" deferrable initially deferred", Effect::Defines),
+        (" not valid", Effect::Defines),
+        (" on update cascade on delete cascade", Effect::Cascades),
+        (" on update cascade on delete set null", Effect::Cascades),
+    ]);
+    let sql =
+        format!("alter table c add constraint c_parent foreign key (ref) references p{options}");
+    draw.action(sql, effect)
+}
+
+fn foreign_key(draw: &mut Draw) -> Action {
+    let change = match draw.below(5) {
+        0 => "validate constraint c_parent",
+        1 | 2 => "drop constraint if exists c_parent",
+        _ => return add_foreign_key(draw),
+    };
+    draw.action(format!("alter table c {change}"), Effect::Defines)
+}
+
+fn column(draw: &mut Draw) -> Action {
+    let (table, name) = (draw.table(), draw.one_of(&["x", "y"]));
+    let change = match draw.below(7) {
+        0 => format!("add if not exists {name} int default {}", draw.label()),
+        1 => format!("add if not exists {name} text default 'text'"),
+        2 => format!("add if not exists {name} int"),
+        3 => {
+            let column = format!("{name} int generated always as (tag + id) stored");
+            let sql = format!("alter table {table} add if not exists {column}");
+            return draw.action(sql, Effect::Rewrites(table));
+        }
+        4 => return draw.action(format!("select * from {table}"), Effect::Shows),
+        _ => format!("drop if exists {name}"),
+    };
+    draw.action(format!("alter table {table} {change}"), Effect::Defines)
+}
+
+fn rewrite(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let change = if draw.chance(0.25) {
+        format!("drop constraint {table}_pkey, add primary key (id)")
+    } else {
+        let column = draw.one_of(&["id", "k", "u", "ref"]);
+        format!("alter {column} type {}", draw.one_of(&["bigint", "smallint", "int"]))
+    };
+    draw.action(format!("alter table {table} {change}"), Effect::Rewrites(table))
+}
+
+fn empty(draw: &mut Draw) -> Action {
+    let (sql, tables): (String, &[Table]) = match draw.below(4) {
+        0 => ("truncate p".into(), &[Table::Parent]),
+        1 => ("truncate c".into(), &[Table::Child]),
+        2 => ("truncate p, c".into(), &Table::BOTH),
+        _ => (format!("drop table c cascade; create table c {DEFINITION}"), &[Table::Child]),
+    };
+    draw.action(sql, Effect::Empties(tables))
+}
+
+/// Each name is given back at once, so that later statements still have something to work on.
+fn rename(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let sql = match draw.below(3) {
+        0 => format!("alter table {table} rename to other; alter table other rename to {table}"),
+        1 => {
+            format!("alter table {table} rename k to other; alter table {table} rename other to k")
+        }
+        _ => format!("comment on table {table} is 'comment'"),
+    };
+    draw.action(sql, Effect::Defines).not_replayed()
+}
+
+fn view(draw: &mut Draw) -> Action {
+    let (table, predicate) = (draw.table(), draw.predicate());
+    let query = format!("select tag, history from {table}{predicate}");
+    let (kind, name) = draw.one_of(&[("view", "v"), ("materialized view", "m")]);
+    if !draw.remember(name) {
+        return draw.action(format!("create {kind} {name} as {query}"), Effect::Defines);
+    }
+    let sql = match draw.below(6) {
+        0 => format!("drop {kind} {name}"),
+        1 | 2 if name == "v" => format!("create or replace view v as {query}"),
+        1 | 2 => "refresh materialized view m".to_owned(),
+        _ => return draw.action(format!("select * from {name}"), Effect::Shows),
+    };
+    draw.action(sql, Effect::Defines)
+}
+
+fn temporary_table(draw: &mut Draw) -> Action {
+    let (table, name) = (draw.table(), format!("temp_{}", draw.session_name()));
+    let query = format!("select tag, history from {table}{}", draw.predicate());
+    if !draw.remember(&name) || draw.chance(0.2) {
+        let rest = match draw.below(4) {
+            0 => format!("as {query}"),
+            1 => "(tag int, history text) on commit delete rows".to_owned(),
+            2 => "(tag int, history text) on commit drop".to_owned(),
+            _ => "(tag int primary key, history text)".to_owned(),
+        };
+        let sql = format!("create temp table if not exists {name} {rest}");
+        return draw.action(sql, Effect::Defines);
+    }
+    match draw.below(5) {
+        0 => draw.action(format!("drop table if exists {name}"), Effect::Defines),
+        1 | 2 => draw.action(format!("insert into {name} {query} returning *"), Effect::Shows),
+        _ => draw.action(format!("select * from {name}"), Effect::Shows),
+    }
+}
+
+/// Sets `k` in the rows that a statement writes itself, and leaves those of a cascade alone.
+fn stamp_function(draw: &mut Draw) -> String {
+    format!(
+        "create or replace function stamp() returns trigger language plpgsql as $$begin \
+         if new.history is distinct from old.history then new.k = {}; end if; return new; end$$",
+        draw.k()
+    )
+}
+
+fn create_trigger(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    if draw.chance(0.5) {
+        let sql = format!(
+            "{}; create or replace trigger t before insert or update on {table} \
+             for each row execute function stamp()",
+            stamp_function(draw)
+        );
+        return draw.action(sql, Effect::ReplacesFunction);
+    }
+    let (kind, timing) = draw.one_of(&[("", ""), ("constraint ", " initially deferred")]);
+    let sql = format!(
+        "create table if not exists log (old text, new text); \
+         create or replace function note() returns trigger language plpgsql security definer \
+         as $$begin insert into log values (old.history, new.history); return null; end$$; \
+         drop trigger if exists t on {table}; \
+         create {kind}trigger t after insert or update or delete on {table}{timing} \
+         for each row execute function note()"
+    );
+    draw.action(sql, Effect::Defines)
+}
+
+fn trigger(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let sql = match draw.below(8) {
+        0 => format!("drop trigger if exists t on {table}"),
+        1 => format!("alter table {table} {} trigger user", draw.one_of(&["disable", "enable"])),
+        2 => return draw.action("select * from log".into(), Effect::Shows),
+        3 | 4 => {
+            let sql = stamp_function(draw);
+            return draw.action(sql, Effect::ReplacesFunction);
+        }
+        _ => return create_trigger(draw),
+    };
+    draw.action(sql, Effect::Defines)
+}
+
+pub fn grant(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let (what, right) = match draw.below(2) {
+        0 => (format!("all on {table}"), Right::On(table)),
+        _ => (STAFF.to_owned(), Right::MemberOfStaff),
+    };
+    draw.action(format!("grant {what} to {USER}"), Effect::Grants(right)).not_replayed()
+}
+
+fn privilege(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let (sql, effect) = match draw.below(8) {
+        0 | 1 => (format!("revoke all on {table} from {USER}"), Effect::Revokes(Right::On(table))),
+        2 | 3 => (format!("revoke {STAFF} from {USER}"), Effect::Revokes(Right::MemberOfStaff)),
+        4 => (format!("alter table {table} owner to {STAFF}"), Effect::Defines),
+        _ => return grant(draw),
+    };
+    draw.action(sql, effect).not_replayed()
+}

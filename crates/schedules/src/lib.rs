@@ -1,0 +1,13 @@
+//! Generates schedules of concurrent sessions, runs them on a server through the PostgreSQL
+//! protocol alone, checks what came back, and shrinks each failure. See the README.
+
+mod action;
+pub mod campaign;
+mod check;
+mod features;
+mod generate;
+mod history;
+mod run;
+mod schedule;
+pub mod servers;
+mod shrink;
