@@ -486,17 +486,23 @@ impl Binder<'_> {
                 "aggregate function calls cannot contain set-returning function calls"
             );
         }
+        self.assign_to_query(call, name, "aggregate functions")
+    }
+
+    /// An aggregate or `GROUPING` belongs to the innermost query whose columns it reads. If that is
+    /// an enclosing query, this gives a column that stands for the call. `what` names its kind.
+    pub(super) fn assign_to_query(&mut self, call: Expr, name: &str, what: &str) -> Result<Expr> {
         let owner = call.columns().iter().map(|id| self.level_of(id)).max();
         if let Some(level) = owner.filter(|level| level + 1 < self.levels.len()) {
             let place = self.levels[level].place;
             if !place.aggregates {
-                bail!(GROUPING_ERROR, "aggregate functions are not allowed in {}", place.name);
+                bail!(GROUPING_ERROR, "{what} are not allowed in {}", place.name);
             }
             let id = self.new_column(name);
             self.outer_aggregates.push((id, level, call.clone()));
             return Ok(call.stored_in(id));
         }
-        self.allow_aggregate("aggregate functions")?;
+        self.allow_aggregate(what)?;
         Ok(call)
     }
 }

@@ -124,8 +124,8 @@ impl Binder<'_> {
             NodeEnum::SqlvalueFunction(function) => self.niladic(function),
             NodeEnum::CollateClause(clause) => self.collate(clause),
             NodeEnum::GroupingFunc(call) => {
-                self.allow_aggregate("grouping operations")?;
-                Ok(Expr::new(Kind::Grouping, self.exprs(&call.args)?, Type::Int4))
+                let call = Expr::new(Kind::Grouping, self.exprs(&call.args)?, Type::Int4);
+                self.assign_to_query(call, "grouping", "grouping operations")
             }
             NodeEnum::SetToDefault(_) => {
                 bail!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")

@@ -21,8 +21,22 @@ type Set = Vec<usize>;
 
 #[derive(Default)]
 pub(super) struct Groups {
-    keys: Vec<Expr>,
+    keys: Vec<Key>,
     sets: Vec<Set>,
+}
+
+/// Two outputs that are written alike are different keys if `GROUP BY` names each, so that a grouping
+/// set can have one without the other.
+#[derive(PartialEq)]
+struct Key {
+    value: Expr,
+    /// The output that `GROUP BY` named, or else the first that is written like the key.
+    output: Option<usize>,
+}
+
+/// The position of the key that an expression stands for, where it does not name an output.
+fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
+    (0..keys.len()).filter(|&at| keys[at].value == *expr).min_by_key(|&at| keys[at].output)
 }
 
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
@@ -71,7 +85,7 @@ impl Binder<'_> {
     fn grouping_item(
         &mut self,
         node: &Node,
-        keys: &mut Vec<Expr>,
+        keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
@@ -107,7 +121,8 @@ impl Binder<'_> {
                 }
             }
             _ => {
-                let key = match self.output_position(node, Clause::GroupBy, targets)? {
+                let named = self.output_position(node, Clause::GroupBy, targets)?;
+                let key = match named {
                     Some(at) => {
                         targets.exprs[at] = self.settle(targets.exprs[at].clone())?;
                         targets.exprs[at].clone()
@@ -125,7 +140,9 @@ impl Binder<'_> {
                     }
                     None => {}
                 }
-                let key = self.comparable(key, "equality")?;
+                let value = self.comparable(key, "equality")?;
+                let output = named.or_else(|| targets.exprs.iter().position(|it| *it == value));
+                let key = Key { value, output };
                 let known = keys.iter().position(|other| *other == key);
                 keys.extend(known.is_none().then_some(key));
                 check_width("target lists", keys.len())?;
@@ -142,7 +159,7 @@ impl Binder<'_> {
         exprs: &mut [Expr],
     ) -> Result<Logical> {
         let Groups { keys: written, sets } = groups;
-        let mut values = written.clone();
+        let mut values: Vec<_> = written.iter().map(|key| key.value.clone()).collect();
         query = self.extract_sets(query, &mut values)?;
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
@@ -171,11 +188,18 @@ impl Binder<'_> {
 
         let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
         let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
-        let fixed: Vec<_> =
-            (0..written.len()).filter(in_all).filter_map(|at| written[at].as_column()).collect();
-        for expr in exprs {
+        let fixed: Vec<_> = (0..written.len())
+            .filter(in_all)
+            .filter_map(|at| written[at].value.as_column())
+            .collect();
+        for (output, expr) in exprs.iter_mut().enumerate() {
+            let is_this = |key: &Key| key.output == Some(output) && key.value == *expr;
+            if let Some(at) = written.iter().position(is_this) {
+                *expr = expr.stored_in(keys[at]);
+                continue;
+            }
             *expr = expr.rewrite(&mut |node| {
-                if let Some(at) = written.iter().position(|key| key == node) {
+                if let Some(at) = key_like(&written, node) {
                     return Ok(Some(node.stored_in(keys[at])));
                 }
                 match node.kind {
@@ -244,8 +268,8 @@ fn by_set(number: ColId, sets: &[Set], value: impl Fn(&Set) -> Value, ty: Type) 
     Expr::new(Kind::Element, vec![values, Expr::column(number, Type::Int8)], ty)
 }
 
-fn grouping_mask(call: &Expr, keys: &[Expr], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
-    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key == arg));
+fn grouping_mask(call: &Expr, keys: &[Key], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
+    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key.value == *arg));
     let positions =
         positions.collect::<Option<Vec<_>>>().filter(|all| all.len() < 32).ok_or_else(|| {
             error!(

@@ -154,8 +154,14 @@ impl Binder<'_> {
         }
         query = query.filter(exprs.split_off(count));
         query = self.extract_windows(query, &mut exprs)?;
-        query = self.extract_sets(query, &mut exprs)?;
-        if !select.distinct_clause.is_empty() && distinct_on.is_empty() {
+        // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless those need them.
+        let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
+        let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
+        let sorts_sets = sorted_by.any(|&at| exprs[at].find(&Expr::returns_set).is_some());
+        if is_distinct || sorts_sets || order.is_empty() {
+            query = self.extract_sets(query, &mut exprs)?;
+        }
+        if is_distinct {
             if exprs.len() > names.len() {
                 bail!(
                     INVALID_COLUMN_REFERENCE,
@@ -173,6 +179,7 @@ impl Binder<'_> {
         } else {
             exprs = sorted;
         }
+        query = self.extract_sets(query, &mut exprs)?;
         // The rows that OFFSET skips have their effects too.
         let mut staged = Staged::default();
         for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && it.is_volatile())
