@@ -19,6 +19,7 @@ use crate::expr::{ColumnSet, Expr, Kind};
 use crate::logical::{
     Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
 };
+use crate::plan::implies;
 use crate::table::Target;
 
 /// `None` without `RETURNING`.
@@ -476,7 +477,7 @@ impl Binder<'_> {
             index.unique
                 && index.keys.iter().all(|(key, _)| keys.contains(key))
                 && keys.iter().all(|key| index.keys.iter().any(|(other, _)| other == key))
-                && index.predicate.iter().all(|term| terms.contains(term))
+                && index.predicate.iter().all(|term| implies(self.cx, &terms, term))
         };
         let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
         if arbiters.is_empty() {

@@ -7,7 +7,6 @@ use ledgerline_value::{Comparison, Result, Type, Value, Volatility};
 
 use super::implication::implies;
 use super::{KeyBound, KeyRange, KeyTerm, Need, Node, Op, Planner, SORT_COST, Scan};
-use crate::Context;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{BoundIndex, SortKey, Subquery, SubqueryTest, Table};
 use crate::table::Layout;
@@ -188,16 +187,6 @@ impl<'a> Matcher<'a> {
         })
     }
 
-    /// Whether every row that passes the filters satisfies a term of a partial index's predicate.
-    fn implies(&self, cx: &Context, term: &Expr) -> bool {
-        let not_null = match (&term.kind, term.args.first()) {
-            (Kind::Not, Some(test)) if matches!(test.kind, Kind::Is(None)) => test.args.first(),
-            _ => None,
-        };
-        self.filters.iter().any(|filter| implies(cx, filter, term))
-            || not_null.is_some_and(|value| self.rejects_null(value))
-    }
-
     fn rejects_null(&self, value: &Expr) -> bool {
         self.filters.iter().any(|filter| rejects_null(filter, &|arg| arg == value))
     }
@@ -264,7 +253,7 @@ impl Planner<'_> {
     ) -> Option<Access<'t>> {
         let mut matcher =
             Matcher { filters: &need.filters, used: vec![false; need.filters.len()], own };
-        if !index.predicate.iter().all(|term| matcher.implies(self.cx, term)) {
+        if !index.predicate.iter().all(|term| implies(self.cx, &need.filters, term)) {
             return None;
         }
         let (mut equal, mut seeks) = (Vec::new(), 1.0);

@@ -1,10 +1,13 @@
-//! Whether a filter shows that a row is in a partial index.
+//! Whether some conditions show that a row is in a partial index: a query's filters, or the `WHERE`
+//! of an `ON CONFLICT`.
 
 use ledgerline_value::{Comparison, Value};
 
+use super::access::rejects_null;
 use super::lower_over_table;
 use crate::Context;
 use crate::expr::{Expr, Kind};
+use crate::stack::with_stack;
 
 /// `subject comparison value`, for any or for all of some constants, none of them null.
 struct Test<'e> {
@@ -28,10 +31,39 @@ impl<'e> Test<'e> {
             (Kind::Quantified { operator, all }, [left, array]) => {
                 (left, operator.comparison?, constant(array)?.as_array()?.items().to_vec(), *all)
             }
-            _ => return None,
+            (Kind::Not, [inner]) => return Test::of(cx, inner).map(Test::negated),
+            _ => (expr, Comparison::Eq, vec![Value::Bool(true)], false),
         };
         let is_plain = !values.is_empty() && !values.contains(&Value::Null);
-        is_plain.then_some(Test { subject, comparison, values, all })
+        is_plain.then(|| Test { subject, comparison, values, all }.normalized())
+    }
+
+    fn negated(self) -> Test<'e> {
+        use Comparison::*;
+        let comparison = match self.comparison {
+            Eq => Ne,
+            Ne => Eq,
+            Lt => Ge,
+            Le => Gt,
+            Gt => Le,
+            Ge => Lt,
+        };
+        Test { comparison, all: !self.all, ..self }.normalized()
+    }
+
+    /// Writes a test of a boolean as an equality, so that `NOT flag` and `flag = false` are alike.
+    fn normalized(self) -> Test<'e> {
+        match (self.comparison, &self.values[..]) {
+            (Comparison::Ne, &[Value::Bool(truth)]) => {
+                Test { comparison: Comparison::Eq, values: vec![Value::Bool(!truth)], ..self }
+            }
+            _ => self,
+        }
+    }
+
+    /// Whether this is true wherever `subject known value` is.
+    fn follows_from(&self, subject: &Expr, known: Comparison, value: &Value) -> bool {
+        self.subject == subject && self.holds(|own| follows(known, value, self.comparison, own))
     }
 
     fn holds(&self, of_value: impl FnMut(&Value) -> bool) -> bool {
@@ -53,19 +85,54 @@ fn follows(known: Comparison, a: &Value, wanted: Comparison, b: &Value) -> bool 
     }
 }
 
-/// Whether `term` is true of every row that `filter` is true of. False if in doubt.
-pub(super) fn implies(cx: &Context, filter: &Expr, term: &Expr) -> bool {
-    match (&filter.kind, &term.kind) {
-        _ if filter == term => true,
-        (Kind::Or, _) => filter.args.iter().all(|filter| implies(cx, filter, term)),
-        (_, Kind::Or) => term.args.iter().any(|term| implies(cx, filter, term)),
-        _ => Test::of(cx, term).zip(Test::of(cx, filter)).is_some_and(|(wanted, known)| {
-            let suffices =
-                |a: &Value| wanted.holds(|b| follows(known.comparison, a, wanted.comparison, b));
-            // One of several things known is enough; of several that may be the case, none is.
-            let mut values = known.values.iter();
-            known.subject == wanted.subject
-                && if known.all { values.any(suffices) } else { values.all(suffices) }
-        }),
+/// Whether `term` is true of every row that all the `filters` are true of. False if in doubt.
+pub fn implies(cx: &Context, filters: &[Expr], term: &Expr) -> bool {
+    with_stack(|| match term.kind {
+        Kind::And => term.args.iter().all(|term| implies(cx, filters, term)),
+        Kind::Or if term.args.iter().any(|term| implies(cx, filters, term)) => true,
+        _ if filters.iter().any(|filter| implies_alone(cx, filter, term)) => true,
+        _ => as_comparisons(cx, term).is_some_and(|each| implies(cx, filters, &each)),
+    })
+}
+
+/// `NOT IN` a list, or the like, as an `AND`, since a different filter may imply each of its terms.
+fn as_comparisons(cx: &Context, term: &Expr) -> Option<Expr> {
+    /// PostgreSQL takes no longer lists apart either.
+    const MAX_VALUES: usize = 100;
+    let Test { subject, comparison, values, all } = Test::of(cx, term)?;
+    if !all || !(2..=MAX_VALUES).contains(&values.len()) {
+        return None;
     }
+    let compare = |value| {
+        let value = Expr::constant(value, subject.ty.clone());
+        Expr::test(Kind::Compare(comparison), vec![subject.clone(), value])
+    };
+    Expr::all_of(values.into_iter().map(compare).collect())
+}
+
+fn implies_alone(cx: &Context, filter: &Expr, term: &Expr) -> bool {
+    match (&filter.kind, &term.kind, &term.args[..]) {
+        _ if filter == term => true,
+        (Kind::And, ..) => implies(cx, &filter.args, term),
+        (Kind::Or, ..) => {
+            filter.args.iter().all(|arm| implies(cx, std::slice::from_ref(arm), term))
+        }
+        (_, Kind::Not, [test]) if matches!(test.kind, Kind::Is(None)) => {
+            rejects_null(filter, &|operand| *operand == test.args[0])
+        }
+        (_, Kind::Or, arms) => implies_one_of(cx, filter, arms),
+        _ => implies_one_of(cx, filter, std::slice::from_ref(term)),
+    }
+}
+
+/// Compares the constants of a filter with those of some alternatives.
+fn implies_one_of(cx: &Context, filter: &Expr, alternatives: &[Expr]) -> bool {
+    let Some(known) = Test::of(cx, filter) else { return false };
+    let wanted: Vec<_> = alternatives.iter().filter_map(|term| Test::of(cx, term)).collect();
+    let suffices = |value: &Value| {
+        wanted.iter().any(|test| test.follows_from(known.subject, known.comparison, value))
+    };
+    // One of several things known is enough; of several that may be the case, none is.
+    let mut values = known.values.iter();
+    if known.all { values.any(suffices) } else { values.all(suffices) }
 }

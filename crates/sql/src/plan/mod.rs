@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Step, Subject};
+pub use implication::implies;
 use ledgerline_value::{Result, Value, bail};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
