@@ -77,9 +77,7 @@ impl WritePlan {
         returned: Option<&mut Spool>,
     ) -> Result<u64> {
         if self.has_statement_triggers() {
-            for target in [&self.target].into_iter().chain(self.other_targets()) {
-                Box::pin(target.begin(run, &mut scratch.writing.after)).await?;
-            }
+            Box::pin(self.begin(run, &mut scratch.writing.after)).await?;
         }
         scratch.new.resize_with(self.target.layout.width, Value::default);
         let mut writer = Writer { plan: self, scratch, returned, count: 0 };
@@ -133,6 +131,14 @@ impl WritePlan {
         Ok(count)
     }
 
+    /// Fires the `BEFORE` statement triggers, unless the statement already has.
+    pub async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+        for target in [&self.target].into_iter().chain(self.other_targets()) {
+            target.begin(run, after).await?;
+        }
+        Ok(())
+    }
+
     async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
         for target in self.other_targets().iter().rev().chain([&self.target]) {
             target.end(run, after).await?;
@@ -141,7 +147,7 @@ impl WritePlan {
     }
 
     fn has_statement_triggers(&self) -> bool {
-        let has = |target: &Target| !target.per_statement.is_empty();
+        let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
     }
 }

@@ -63,9 +63,11 @@ pub async fn fire_trigger(
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
     };
     let Type::Composite(shape) = row_type else { unreachable!("a row type is composite") };
-    let record = |row: Option<&[Value]>| match row {
+    let record = |row: Option<&[Value]>, has_generated: bool| match row {
         Some(row) => {
-            let values = table.live_columns().map(|(id, _)| row[id].clone());
+            let values = table.live_columns().map(|(id, column)| {
+                if column.generated && !has_generated { Value::Null } else { row[id].clone() }
+            });
             Value::record(shape.fields.clone(), values.collect())
         }
         None => Value::Null,
@@ -74,8 +76,9 @@ pub async fn fire_trigger(
     let arguments = trigger.arguments.iter().map(Value::text).collect();
     let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
     let args = &mut [
-        record(new),
-        record(old),
+        // Generated columns are computed after the last BEFORE trigger.
+        record(new, !trigger.before),
+        record(old, true),
         Value::text(&trigger.name),
         Value::text(if trigger.before { "BEFORE" } else { "AFTER" }),
         Value::text(if trigger.for_each_row { "ROW" } else { "STATEMENT" }),

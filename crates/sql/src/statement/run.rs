@@ -146,6 +146,10 @@ impl Plan {
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
         let (early, late) = self.writes.split_at(self.early_writes);
+        // In PostgreSQL the main statement begins first, and starts the writes that it reads.
+        if let (Body::Write(write), [_, ..]) = (&self.body, early) {
+            write.begin(run, after).await?;
+        }
         for (id, write) in early {
             let mut returned = Spool::new(run.cx);
             write.run_as_part(run, after, Some(&mut returned)).await?;

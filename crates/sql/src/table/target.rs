@@ -28,6 +28,10 @@ pub struct Target {
     pub before_row: Vec<Arc<TriggerRule>>,
     pub after_row: Vec<Arc<TriggerRule>>,
     pub per_statement: Vec<Arc<TriggerRule>>,
+    /// Whether the table has statement triggers for this event, even if their `UPDATE OF` lists keep
+    /// them out of `per_statement`. As in PostgreSQL, of a statement's several updates of one table
+    /// the first decides which fire before, and the last which fire after.
+    pub has_statement_triggers: bool,
     /// Whether an update may change the row's key.
     pub moves_rows: bool,
     /// What to take on a row before changing it.
@@ -151,6 +155,8 @@ impl Target {
             before_row,
             after_row,
             per_statement,
+            has_statement_triggers: (table.triggers.iter())
+                .any(|it| !it.for_each_row && is_for(it, event)),
             moves_rows,
             // A change of key takes the stronger lock when it deletes the old one.
             lock: if event == Command::Delete { RowLock::Update } else { RowLock::NoKeyUpdate },
@@ -158,19 +164,22 @@ impl Target {
     }
 }
 
+fn is_for(trigger: &Trigger, event: Command) -> bool {
+    match event {
+        Command::Insert => trigger.on_insert,
+        Command::Delete => trigger.on_delete,
+        // Its clauses have targets of their own.
+        Command::Merge => false,
+        _ => trigger.on_update,
+    }
+}
+
 fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
     let columns = &trigger.update_columns;
+    let any_columns = columns.is_empty() || matches!(event, Command::Insert | Command::Delete);
     trigger.enabled
-        && match event {
-            Command::Insert => trigger.on_insert,
-            Command::Delete => trigger.on_delete,
-            // Its clauses have targets of their own.
-            Command::Merge => false,
-            _ => {
-                trigger.on_update
-                    && (columns.is_empty() || columns.iter().any(|id| assigned.contains(id)))
-            }
-        }
+        && is_for(trigger, event)
+        && (any_columns || columns.iter().any(|id| assigned.contains(id)))
 }
 
 impl IndexRule {

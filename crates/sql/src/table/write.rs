@@ -318,7 +318,7 @@ impl Target {
 
     /// Fires the `BEFORE` statement triggers.
     pub async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
-        if self.per_statement.is_empty() || !after.begin_writes(self.relation.oid, self.event) {
+        if !self.has_statement_triggers || !after.begin_writes(self.relation.oid, self.event) {
             return Ok(());
         }
         for rule in self.per_statement.iter().filter(|rule| rule.trigger.before) {
@@ -337,7 +337,7 @@ impl Target {
                 rules.push(rule.clone());
             }
         }
-        if !rules.is_empty() {
+        if self.has_statement_triggers {
             after.end_writes(self.relation.oid, self.event, rules);
         }
         Ok(())
