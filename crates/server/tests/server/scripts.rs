@@ -35,4 +35,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(transactions settings cursors copy plpgsql routines triggers plans corners effects select_lists arbiters trigger_columns);
+scripts!(transactions settings cursors copy plpgsql routines triggers plans corners effects select_lists arbiters trigger_columns routine_results);

@@ -130,9 +130,15 @@ pub(super) fn field_of(record: &Expr, name: &str) -> Option<Expr> {
 }
 
 fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
+    let value = || Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone());
     match record.kind {
         Kind::Row(_) => record.args[at].clone(),
-        _ => Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone()),
+        // A variable's statement is compiled again when the modifiers of its fields change.
+        Kind::Param(_) => value().with_typmod(field.typmod),
+        // Anonymous records that differ only in their modifiers have one type, so the modifiers in
+        // that type say nothing about the values.
+        _ if record.ty.oid() == Type::Record.oid() => value(),
+        _ => value().with_typmod(field.typmod),
     }
 }
 
@@ -238,7 +244,10 @@ impl Binder<'_> {
     fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
         let find = |label, name| {
             let variable = self.variables?.find(label, name)?;
-            Some(Expr::new(Kind::Param(variable.slot), Vec::new(), variable.ty))
+            Some(
+                Expr::new(Kind::Param(variable.slot), Vec::new(), variable.ty)
+                    .with_typmod(variable.typmod),
+            )
         };
         match *parts {
             [name] => find(None, name),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::{NO_TYPMOD, Result, SqlError};
 use pg_query::{Node, NodeEnum};
 
 use super::stored::{deparse, deparse_expression, fix_literals, freeze};
@@ -20,9 +20,11 @@ struct Parameters<'a>(&'a Function);
 impl Variables for Parameters<'_> {
     fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {
         let (slot, input) = self.0.inputs().enumerate().find(|(_, input)| input.name == name)?;
-        label
-            .is_none_or(|label| label == self.0.name)
-            .then(|| Variable { slot, ty: input.ty.clone() })
+        label.is_none_or(|label| label == self.0.name).then(|| Variable {
+            slot,
+            ty: input.ty.clone(),
+            typmod: NO_TYPMOD,
+        })
     }
 
     fn yields_to_columns(&self) -> bool {

@@ -1,7 +1,7 @@
 //! `CREATE TRIGGER`.
 
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Result, Type, bail};
+use ledgerline_value::{NO_TYPMOD, Result, Type, bail};
 use pg_query::TriggerType;
 use pg_query::protobuf::{CreateTrigStmt, Node};
 
@@ -90,7 +90,7 @@ struct Versions(Type);
 impl Variables for Versions {
     fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {
         let slot = ["old", "new"].iter().position(|known| *known == name && label.is_none())?;
-        Some(Variable { slot, ty: self.0.clone() })
+        Some(Variable { slot, ty: self.0.clone(), typmod: NO_TYPMOD })
     }
 }
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
+use pg_query::NodeEnum;
 use rustc_hash::FxHashMap;
 
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
@@ -143,6 +144,7 @@ impl Routine {
         let frame = vec![Value::Null; namespace.variables.len()];
         for step in steps {
             if let Op::ReturnFirst(fragment)
+            | Op::ReturnVoid(fragment)
             | Op::ReturnQuery(Query::Static(fragment))
             | Op::Run { query: Query::Static(fragment), .. } = &step.op
                 && let Err(error) = fragment.variant(cx, namespace, &frame)
@@ -178,6 +180,18 @@ pub fn in_body(mut error: SqlError, frame: String) -> SqlError {
     error.with_context(frame)
 }
 
+/// Whether PostgreSQL would put a function's only statement in place of its calls. A `void` SQL
+/// function gives null, except that such a one gives what its body does.
+fn is_inlined(function: &Function, statement: &NodeEnum) -> bool {
+    let NodeEnum::SelectStmt(select) = statement else { return false };
+    !function.is_procedure
+        && !function.security_definer
+        && function.settings.is_empty()
+        && select.target_list.len() == 1
+        && select.from_clause.is_empty()
+        && select.where_clause.is_none()
+}
+
 /// A SQL function is a program without jumps, whose last statement gives its result.
 fn compile_sql(
     function: &Function,
@@ -194,12 +208,14 @@ fn compile_sql(
             function.returns
         );
     }
+    let is_inlined = count == 1 && is_inlined(function, &statements[0].node);
     let ops = statements.into_iter().enumerate().map(|(index, statement)| {
         let gives = if index + 1 == count { returning } else { Returning::Nothing };
         let fragment = Fragment::new(statement.node, gives == Returning::Value, namespace.visible);
         match gives {
             Returning::Value => Op::ReturnFirst(fragment),
             Returning::Set { .. } => Op::ReturnQuery(Query::Static(fragment)),
+            Returning::Nothing if is_inlined => Op::ReturnVoid(fragment),
             Returning::Nothing => {
                 Op::Run { query: Query::Static(fragment), into: None, discard: true }
             }

@@ -250,7 +250,10 @@ impl Variant {
     #[inline]
     fn fits(&self, cx: &Context, frame: &[Value]) -> bool {
         let same = |(slot, ty): &(Slot, Type)| match (ty, &frame[*slot]) {
-            (Type::Composite(shape), Value::Record(record)) => shape.fields == record.fields,
+            (Type::Composite(shape), Value::Record(record)) => {
+                let mut pairs = shape.fields.iter().zip(&*record.fields);
+                shape.fields == record.fields && pairs.all(|(a, b)| a.typmod == b.typmod)
+            }
             (ty, value) => *ty == Type::Record && value.is_null(),
         };
         self.scope == cx.scope() && self.shapes.iter().all(same)
@@ -294,7 +297,7 @@ impl Variables for View<'_> {
             }
             self.shapes.lock().push((slot, ty.clone()));
         }
-        Some(crate::Variable { slot, ty })
+        Some(crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
     }
 
     fn yields_to_columns(&self) -> bool {

@@ -37,7 +37,10 @@ pub struct Frame<'a> {
 
 pub struct Iterating {
     items: Items,
-    any: bool,
+    /// How many items it has given.
+    passed: i64,
+    /// The name under which the session gets this cursor if the routine leaves it open.
+    portal: Option<String>,
 }
 
 enum Items {
@@ -66,6 +69,8 @@ const LATER_PREFETCH: usize = 50;
 /// An open block that has an `EXCEPTION` section.
 struct Protected<'a> {
     savepoint: Savepoint,
+    /// From [`Context::cursor_mark`].
+    cursors: u64,
     handlers: &'a [Handler],
     state: Slot,
     message: Slot,
@@ -127,6 +132,9 @@ impl<'a> Frame<'a> {
                 },
                 Ok(Flow::Return(value)) => {
                     routine.habits.note(ran);
+                    if !self.iterations.is_empty() {
+                        self.hand_over_cursors(cx)?;
+                    }
                     return Ok(value);
                 }
                 Err(error) => {
@@ -173,6 +181,7 @@ impl<'a> Frame<'a> {
                 let (savepoint, handling) = (cx.savepoint(), self.handling.len());
                 self.protected.push(Protected {
                     savepoint,
+                    cursors: cx.cursor_mark(),
                     handlers,
                     state: *state,
                     message: *message,
@@ -190,11 +199,9 @@ impl<'a> Frame<'a> {
         match op {
             Op::Call { statement, outputs } => self.call(cx, statement, outputs).await?,
             Op::Start(iteration, source) => {
-                if let (Source::Cursor(name, _), Some(_)) = (source, &self.iterations[*iteration]) {
-                    bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already in use");
-                }
+                let portal = self.claim_cursor(cx, *iteration, source)?;
                 let items = self.start(cx, source).await?;
-                self.iterations[*iteration] = Some(Iterating { items, any: false });
+                self.iterations[*iteration] = Some(Iterating { items, passed: 0, portal });
             }
             Op::Next { iteration, targets, done } => {
                 if !self.advance(cx, *iteration, targets, false).await? {
@@ -202,7 +209,7 @@ impl<'a> Frame<'a> {
                 }
             }
             Op::Finish(iteration) => {
-                let any = self.iterations[*iteration].take().is_some_and(|finished| finished.any);
+                let any = self.iterations[*iteration].take().is_some_and(|it| it.passed > 0);
                 self.set_found(any);
             }
             Op::Fetch(iteration, targets) => {
@@ -218,6 +225,7 @@ impl<'a> Frame<'a> {
             }
             Op::ReturnQuery(query) => self.return_query(cx, query).await?,
             Op::ReturnFirst(query) => return self.return_first(cx, query).await.map(Flow::Return),
+            Op::ReturnVoid(query) => return self.return_void(cx, query).await.map(Flow::Return),
             Op::Raise(raise) => self.raise(cx, raise).await?,
             Op::Reraise => return Err(self.reraise()),
             Op::Assert { condition, message } => {
@@ -286,6 +294,7 @@ impl<'a> Frame<'a> {
     fn outputs(&self) -> Value {
         let Routine { outputs, result, is_procedure, .. } = self.routine;
         match (&outputs[..], result) {
+            ([], _) if self.routine.language == Language::Sql => Value::Null,
             ([], _) => Value::VOID,
             (&[only], _) if !is_procedure => self.values[only].clone(),
             (_, Type::Composite(shape)) => {
@@ -294,6 +303,30 @@ impl<'a> Frame<'a> {
             }
             _ => Value::Null,
         }
+    }
+
+    /// Checks that a cursor may be opened, and gives its portal's name if it has one.
+    fn claim_cursor(&self, cx: &Context, at: Iteration, source: &Source) -> Result<Option<String>> {
+        let Source::Cursor { variable, portal, .. } = source else { return Ok(None) };
+        let portal = portal.and_then(|slot| self.values[slot].as_str());
+        let is_taken = portal.is_some_and(|name| {
+            let mut open = self.iterations.iter().flatten();
+            cx.has_cursor(name) || open.any(|other| other.portal.as_deref() == Some(name))
+        });
+        if is_taken || self.iterations[at].is_some() {
+            bail!(DUPLICATE_CURSOR, "cursor \"{}\" already in use", portal.unwrap_or(variable));
+        }
+        Ok(portal.map(str::to_owned))
+    }
+
+    /// Lets the client fetch from the named cursors that are still open.
+    fn hand_over_cursors(&mut self, cx: &mut Context) -> Result<()> {
+        for iterating in self.iterations.drain(..).flatten() {
+            if let (Some(name), Items::Rows { stream, .. }) = (iterating.portal, iterating.items) {
+                cx.adopt_cursor(&name, stream, iterating.passed)?;
+            }
+        }
+        Ok(())
     }
 
     async fn start(&mut self, cx: &mut Context, source: &Source) -> Result<Items> {
@@ -333,7 +366,7 @@ impl<'a> Frame<'a> {
                     "FOREACH expression must yield an array, not type {ty}"
                 ),
             },
-            Source::Query(query) | Source::Cursor(_, query) => {
+            Source::Query(query) | Source::Cursor { query, .. } => {
                 // As in PostgreSQL, neither a cursor nor a routine that may commit reads ahead.
                 let prefetches = matches!(source, Source::Query(_)) && !self.may_commit;
                 let (first, ahead) =
@@ -379,14 +412,14 @@ impl<'a> Frame<'a> {
             Items::Rows { stream, ahead } => {
                 let found = stream.advance(cx, *ahead).await?;
                 // A loop that ran leaves its last row in the variables.
-                if found || fetch || !iterating.any {
+                if found || fetch || iterating.passed == 0 {
                     let (columns, row) = stream.current();
                     self.assign_row(cx, targets, columns, row)?;
                 }
                 found
             }
         };
-        iterating.any |= found;
+        iterating.passed += i64::from(found);
         self.iterations[at] = Some(iterating);
         Ok(found)
     }
@@ -412,6 +445,7 @@ impl<'a> Frame<'a> {
         {
             if let Some(handler) = block.handlers.iter().find(matches) {
                 self.stream.close();
+                cx.close_adopted_cursors(block.cursors);
                 cx.return_to(&block.savepoint);
                 self.values[block.state] = Value::text(error.state.as_str());
                 self.values[block.message] = Value::text(&error.message);
@@ -443,6 +477,7 @@ impl<'a> Frame<'a> {
             bail!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
         }
         self.detach_loops(cx).await?;
+        cx.close_adopted_cursors(0);
         if commit {
             cx.commit().await?;
         } else {

@@ -56,6 +56,8 @@ pub enum Op {
     ReturnQuery(Query),
     /// Returns the first row, as the last statement of a SQL function does.
     ReturnFirst(Fragment),
+    /// Ends a `void` SQL function that PostgreSQL would replace by the one call in its body.
+    ReturnVoid(Fragment),
     /// Control reached the end of the body.
     End,
     Raise(Box<Raise>),
@@ -105,7 +107,12 @@ pub enum Source {
     Array(Fragment),
     Query(Query),
     /// As `Query`, but it is an error if the cursor is open already.
-    Cursor(String, Query),
+    Cursor {
+        variable: String,
+        /// Holds the name by which the session will know it, if its declaration gave one.
+        portal: Option<Slot>,
+        query: Query,
+    },
 }
 
 pub struct Handler {

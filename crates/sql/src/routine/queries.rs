@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value, bail, error};
+use ledgerline_value::{
+    Cast, Coercion, Field, NO_TYPMOD, Result, SqlError, Type, Value, bail, error,
+};
 use pg_query::NodeEnum;
 
 use super::ProcedureCall;
@@ -231,6 +233,18 @@ impl Frame<'_> {
         row.map_or(Ok(Value::Null), |row| self.item(cx, columns, row))
     }
 
+    /// Runs the statement, and gives its value if that is one of type `void`, and otherwise null.
+    pub async fn return_void(&mut self, cx: &mut Context, query: &Fragment) -> Result<Value> {
+        self.open_static(cx, query, usize::MAX).await?;
+        self.stream.advance(cx, usize::MAX).await?;
+        let value = match self.stream.current() {
+            ([column], Some([value])) if column.ty == Type::Void => std::mem::take(value),
+            _ => Value::Null,
+        };
+        self.stream.finish(cx).await?;
+        Ok(value)
+    }
+
     pub async fn return_query(&mut self, cx: &mut Context, query: &Query) -> Result<()> {
         self.open(cx, query, usize::MAX).await?;
         let mut stream = std::mem::take(&mut self.stream);
@@ -273,25 +287,30 @@ impl Frame<'_> {
             Language::Sql => Cast::find(&column.ty, ty, Coercion::Assignment).is_some(),
             Language::PlPgSql => false,
         };
+        let has_modifier = |column: &ResultColumn, field: &Field| {
+            self.routine.language == Language::Sql
+                || field.typmod == NO_TYPMOD
+                || field.typmod == column.typmod
+        };
         let fits = match (&self.routine.result, columns) {
             (Type::Record, _) => true,
             (result, [only]) if self.is_whole(only) => fits(only, result),
             (Type::Composite(shape), _) => {
                 columns.len() == shape.fields.len()
-                    && columns
-                        .iter()
-                        .zip(&*shape.fields)
-                        .all(|(column, field)| fits(column, &field.ty))
+                    && columns.iter().zip(&*shape.fields).all(|(column, field)| {
+                        fits(column, &field.ty) && has_modifier(column, field)
+                    })
             }
             _ => false,
         };
         if fits { Ok(()) } else { Err(self.mismatch()) }
     }
 
-    /// Whether a lone column is the result itself, and not its only field.
+    /// Whether a lone column is the result itself, and not its only field. A procedure's result is
+    /// always a record of its outputs.
     fn is_whole(&self, column: &ResultColumn) -> bool {
         use super::program::is_row;
-        !is_row(&self.routine.result) || is_row(&column.ty)
+        !self.routine.is_procedure && (!is_row(&self.routine.result) || is_row(&column.ty))
     }
 
     /// One row as a value of the result's type.

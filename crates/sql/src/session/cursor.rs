@@ -5,8 +5,8 @@ use pg_query::protobuf::{DeclareCursorStmt, FetchDirection, FetchStmt};
 
 use super::portal::{Cursor, Portal, Progress};
 use super::stream::check_held_bytes;
-use super::{Output, Session, Stream, Tag};
-use crate::Rows;
+use super::{Output, Session, Statement, Stream, Tag};
+use crate::{Context, Rows};
 
 // The parser's option bits.
 const BINARY: i32 = 0x1;
@@ -44,6 +44,7 @@ impl Session {
             scroll: (has(HOLD) || has(SCROLL)) && !has(NO_SCROLL),
             no_scroll: has(NO_SCROLL),
             binary: has(BINARY),
+            adopted: false,
             passed: 0,
             created: self.cx.env.statement_time,
         };
@@ -139,6 +140,40 @@ impl Session {
             portal.cursor.passed += 1;
         }
         Ok(portal.stream.current().1.is_some())
+    }
+}
+
+/// The cursors that routines leave open under a name.
+impl Context {
+    pub(crate) fn has_cursor(&self, name: &str) -> bool {
+        self.session.portals.get("cursor", name).is_ok()
+    }
+
+    /// Makes a routine's open cursor the session's, until the transaction ends. The routine has
+    /// fetched `passed` rows from it.
+    pub(crate) fn adopt_cursor(&mut self, name: &str, stream: Stream, passed: i64) -> Result<()> {
+        if name.is_empty() {
+            return Err(SqlError::unsupported("a cursor with an empty name"));
+        }
+        let statement = Statement::compile(self, "".into(), false, None, &[])?;
+        let mut portal = self.session.portals.open(name, statement.into())?;
+        portal.columns = stream.columns().map(<[_]>::to_vec);
+        portal.progress = Progress::Started;
+        let created = self.env.statement_time;
+        portal.cursor = Cursor { adopted: true, passed, created, ..Cursor::default() };
+        portal.stream = stream;
+        self.session.portals.put(name, portal);
+        Ok(())
+    }
+
+    /// Tells the cursors that are adopted from now on from the earlier ones.
+    pub(crate) fn cursor_mark(&self) -> u64 {
+        self.session.portals.next_number()
+    }
+
+    /// For a routine that rolls back to a mark, or ends the transaction.
+    pub(crate) fn close_adopted_cursors(&mut self, mark: u64) {
+        self.session.portals.close_adopted_since(mark);
     }
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Cursor {
     pub scroll: bool,
     pub no_scroll: bool,
     pub binary: bool,
+    /// Whether a routine opened it and left it to the session.
+    pub adopted: bool,
     /// Rows passed so far, if it cannot scroll.
     pub passed: i64,
     pub created: i64,
@@ -135,6 +137,11 @@ impl Portals {
     /// Closes those that a rollback undoes.
     pub fn close_since(&mut self, number: u64) {
         self.close_if(|portal| portal.number >= number && !portal.lasting);
+    }
+
+    /// Unlike the others, this cannot concern the portal that is running, so it counts no closing.
+    pub fn close_adopted_since(&mut self, number: u64) {
+        self.named.retain(|_, portal| !portal.cursor.adopted || portal.number < number);
     }
 
     pub fn close_unheld(&mut self) {

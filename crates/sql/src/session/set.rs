@@ -135,6 +135,9 @@ impl Context {
                 "cannot set parameter \"{name}\" within security-definer function"
             );
         }
+        if !local {
+            self.session.settings.note_plain_set(name)?;
+        }
         let (login, session) = (self.session.login_role, self.session.settings.session_role);
         let Some(wanted) = value.filter(|&value| name != "role" || value != "none") else {
             return self.session.settings.set_roles(

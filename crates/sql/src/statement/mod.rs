@@ -37,6 +37,8 @@ pub struct Variable {
     /// Its index in the parameters that the plan is run with, so a function can pass its frame.
     pub slot: usize,
     pub ty: Type,
+    /// Its value always fits this modifier.
+    pub typmod: i32,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -43,11 +43,13 @@ pub enum Enclosing {
     Handler,
 }
 
-/// A cursor variable. It lives in the frame, so it cannot be handed to a caller.
+/// A cursor variable. It lives in the frame, so a caller can only find it by its `portal` name.
 #[derive(Clone)]
 pub struct Cursor {
     pub name: String,
     pub iteration: Iteration,
+    /// Holds the name that a `refcursor` was declared with.
+    pub portal: Option<Slot>,
     pub parameters: Vec<Slot>,
     /// The query of a bound cursor, and the names that it sees.
     pub query: Option<(String, Option<usize>)>,
@@ -254,8 +256,7 @@ impl Compiler<'_> {
             let slot = self.target()?.slot;
             self.program.namespace.name(label, &name, slot);
         } else if self.tokens.take("refcursor") {
-            let iteration = self.new_iteration();
-            self.cursors.push(Cursor { name, iteration, parameters: Vec::new(), query: None });
+            self.unbound_cursor(name)?;
         } else if self.tokens.take("cursor") || self.tokens.take("no scroll cursor") {
             self.bound_cursor(name)?;
         } else if self.tokens.is("scroll") {
@@ -267,8 +268,7 @@ impl Compiler<'_> {
                 return Err(SqlError::unsupported("COLLATE on a variable"));
             }
             let not_null = self.tokens.take("not null");
-            let has_value = [":=", "=", "default"].iter().any(|word| self.tokens.take(word));
-            let value = has_value.then(|| self.expression(&[";"])).transpose()?;
+            let value = self.initial_value()?;
             if not_null && value.is_none() {
                 bail!(
                     NULL_VALUE_NOT_ALLOWED,
@@ -280,6 +280,22 @@ impl Compiler<'_> {
             self.emit(Op::Assign(Target::whole(slot), value));
         }
         self.tokens.expect(";")
+    }
+
+    fn initial_value(&mut self) -> Result<Option<Fragment>> {
+        let has_value = [":=", "=", "default"].iter().any(|word| self.tokens.take(word));
+        has_value.then(|| self.expression(&[";"])).transpose()
+    }
+
+    fn unbound_cursor(&mut self, name: String) -> Result<()> {
+        let mut portal = None;
+        if let Some(value) = self.initial_value()? {
+            let slot = *portal.insert(self.hidden(Type::Text));
+            self.emit(Op::Assign(Target::whole(slot), Some(value)));
+        }
+        let iteration = self.new_iteration();
+        self.cursors.push(Cursor { name, iteration, portal, parameters: Vec::new(), query: None });
+        Ok(())
     }
 
     fn bound_cursor(&mut self, name: String) -> Result<()> {
@@ -300,7 +316,7 @@ impl Compiler<'_> {
         let query = (self.tokens.text_until(&[";"])?.to_owned(), self.program.namespace.visible);
         self.program.namespace.visible = outer;
         let iteration = self.new_iteration();
-        self.cursors.push(Cursor { name, iteration, parameters, query: Some(query) });
+        self.cursors.push(Cursor { name, iteration, portal: None, parameters, query: Some(query) });
         Ok(())
     }
 

@@ -348,7 +348,7 @@ impl Compiler<'_> {
             self.tokens.expect(")")?;
         }
         let query = Query::Static(Fragment::statement(text, *visible)?);
-        self.emit(Op::Start(cursor.iteration, Source::Cursor(cursor.name.clone(), query)));
+        self.emit_open(cursor, query);
         Ok(())
     }
 
@@ -361,8 +361,13 @@ impl Compiler<'_> {
         self.tokens.take("no scroll");
         self.tokens.expect("for")?;
         let query = self.query(&[";"])?;
-        self.emit(Op::Start(cursor.iteration, Source::Cursor(cursor.name, query)));
+        self.emit_open(&cursor, query);
         Ok(())
+    }
+
+    fn emit_open(&mut self, cursor: &Cursor, query: Query) {
+        let source = Source::Cursor { variable: cursor.name.clone(), portal: cursor.portal, query };
+        self.emit(Op::Start(cursor.iteration, source));
     }
 
     fn fetch(&mut self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 pub mod table;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -33,6 +34,10 @@ pub struct Values {
     pub session_role: Oid,
     /// What `SET ROLE` chose.
     pub role: Option<Oid>,
+    /// The [`Settings::version`] at each setting's last plain `SET`, by the same names as `text`.
+    set_at: BTreeMap<String, u64>,
+    /// The same for `RESET ALL`.
+    reset_at: u64,
 }
 
 /// A transaction's characteristics.
@@ -136,6 +141,8 @@ impl Settings {
             },
             session_role: crate::catalog::PUBLIC,
             role: None,
+            set_at: BTreeMap::new(),
+            reset_at: 0,
         });
         let now = Mark { current: values.clone(), lasting: values.clone() };
         Settings { now, before: None, at_login: values, version: 0, custom: BTreeSet::new() }
@@ -160,7 +167,17 @@ impl Settings {
             }
             None => return Err(table::unrecognized(name)),
         };
-        self.change(local, |values| values.store(&name, &value))
+        self.change(local, |values| values.store(&name, &value))?;
+        if local { Ok(()) } else { self.note_plain_set(&name) }
+    }
+
+    /// Records a `SET` without `LOCAL`, which a function's `SET` clause must not undo.
+    pub(super) fn note_plain_set(&mut self, name: &str) -> Result<()> {
+        let version = self.version + 1;
+        self.change(false, |values| {
+            values.set_at.insert(name.to_owned(), version);
+            Ok(())
+        })
     }
 
     pub(super) fn was_made(&self, name: &str) -> bool {
@@ -176,10 +193,11 @@ impl Settings {
 
     /// As in PostgreSQL, this leaves the roles alone.
     pub(super) fn reset_all(&mut self) -> Result<()> {
-        let at_login = self.at_login.clone();
+        let (at_login, reset_at) = (self.at_login.clone(), self.version + 1);
         self.change(false, |values| {
             let Values { session_role, role, .. } = *values;
-            *values = Values { session_role, role, ..(*at_login).clone() };
+            let set_at = std::mem::take(&mut values.set_at);
+            *values = Values { session_role, role, set_at, reset_at, ..(*at_login).clone() };
             Ok(())
         })
     }
@@ -207,7 +225,8 @@ impl Settings {
         }
     }
 
-    /// Ends the effect of a function's `SET` clauses.
+    /// Ends the effect of a function's `SET` clauses. As in PostgreSQL, a setting that the body gave
+    /// a plain `SET` is left as the body left it.
     pub(crate) fn restore<'a>(
         &mut self,
         mark: &Mark,
@@ -215,15 +234,16 @@ impl Settings {
     ) -> Result<()> {
         let outer = &mark.current;
         for name in names {
-            match table::find(name).map_or(name, |known| known.name) {
+            let name = match table::find(name) {
+                Some(known) => Cow::Borrowed(known.name),
+                None => Cow::Owned(name.to_ascii_lowercase()),
+            };
+            match &*name {
+                name if self.set_at.get(name) != outer.set_at.get(name) => {}
                 "role" | "session_authorization" => {
                     self.set_roles(outer.session_role, outer.role, true)?
                 }
-                // A plain `SET` in the body outlasts the call.
-                name if self.now.lasting.get(name) != mark.lasting.get(name) => {
-                    let lasting = self.now.lasting.clone();
-                    self.set(name, lasting.get(name), true)?
-                }
+                _ if self.reset_at != outer.reset_at => {}
                 name => self.set(name, outer.get(name), true)?,
             }
         }
