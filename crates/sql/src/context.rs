@@ -37,7 +37,7 @@ pub struct ExecState {
     /// The transaction's number, once it has asked for one.
     pub(crate) transaction_id: Option<i64>,
     /// The enum labels that the transaction has added and may not use yet: their types and ranks.
-    pub(crate) new_labels: Vec<(Oid, i64)>,
+    pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// In rows scanned, since the task last yielded or the transaction began.
     work: usize,
     /// Each statement that may have a scan open holds a clone.

@@ -134,7 +134,7 @@ fn put(out: &mut Vec<u8>, value: &Value) {
         }
         Value::Date(days) => put_int(out, i64::from(*days)),
         Value::Reg(oid, _) => put_int(out, i64::from(*oid)),
-        Value::Enum(label) => put_int(out, label.rank),
+        Value::Enum(label) => put_string(out, &label.rank),
         Value::Float4(value) => fixed(FIXED_8, &float_order(f64::from(*value)).to_be_bytes()),
         Value::Float8(value) => fixed(FIXED_8, &float_order(*value).to_be_bytes()),
         Value::Uuid(bytes) => fixed(FIXED_16, bytes),

@@ -47,7 +47,7 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
     match value {
         Value::Bool(value) => put_int(out, i64::from(*value)),
         Value::Date(days) => put_int(out, i64::from(*days)),
-        Value::Enum(label) => put_int(out, label.rank),
+        Value::Enum(label) => put_bytes(out, &label.rank),
         Value::Float4(value) => put_int(out, i64::from(value.to_bits() as i32)),
         Value::Float8(value) => put_int(out, value.to_bits() as i64),
         Value::BpChar(text) | Value::Json(text) => put_bytes(out, text.as_bytes()),
@@ -152,7 +152,10 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
         Value::Inet(_) => 20,
     });
     match value {
-        Value::Enum(label) => put_named(out, label.rank, &label.name),
+        Value::Enum(label) => put_nested(out, |out| {
+            put_bytes(out, &label.rank);
+            out.extend_from_slice(label.name.as_bytes());
+        }),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode_untyped)),
         _ => encode(out, value),
     }
@@ -174,7 +177,6 @@ pub(crate) fn from_int(value: i64, ty: &Type) -> Result<Value> {
         Type::TimestampTz => Value::TimestampTz(value),
         Type::Float4 => Value::Float4(f32::from_bits(value as u32)),
         Type::Float8 => Value::Float8(f64::from_bits(value as u64)),
-        Type::Enum(ty) => ty.by_rank(value)?,
         _ => return Err(damaged()),
     })
 }
@@ -201,8 +203,10 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
             days: take_int(input)?,
             micros: take_int(input)?,
         }),
+        Enum(ty) => ty.by_rank(bytes)?,
         AnyEnum => {
-            Value::Enum(Arc::new(EnumLabel { rank: take_int(input)?, name: utf8(input)?.into() }))
+            let Column::Bytes(rank) = take(input)? else { return Err(damaged()) };
+            Value::Enum(Arc::new(EnumLabel { rank: rank.to_vec(), name: utf8(input)?.into() }))
         }
         AnyArray => take_array(input, decode_untyped)?,
         Record | Composite(_) => {

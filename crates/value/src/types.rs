@@ -342,9 +342,9 @@ pub struct EnumType {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EnumLabel {
-    /// What rows and keys store, and what comparisons use, so it never changes. Leave gaps between
-    /// ranks, for labels that are added in the middle later.
-    pub rank: i64,
+    /// What rows and keys store, and what comparisons use, so it never changes. Ranks compare as
+    /// byte strings. None is empty or ends in a zero, so there is always room for another between two.
+    pub rank: Vec<u8>,
     pub name: Text,
 }
 
@@ -359,10 +359,10 @@ impl EnumType {
         })
     }
 
-    pub fn by_rank(&self, rank: i64) -> Result<Value> {
-        match self.labels.binary_search_by_key(&rank, |label| label.rank) {
+    pub fn by_rank(&self, rank: &[u8]) -> Result<Value> {
+        match self.labels.binary_search_by_key(&rank, |label| &label.rank) {
             Ok(index) => Ok(Value::Enum(self.labels[index].clone())),
-            Err(_) => Err(error!(DATA_CORRUPTED, "enum {} has no label {rank}", self.name)),
+            Err(_) => Err(error!(DATA_CORRUPTED, "enum {} has no label {rank:?}", self.name)),
         }
     }
 }

@@ -61,7 +61,7 @@ impl Binder<'_> {
                 match &value {
                     Value::Reg(oid, _) => self.note_use(*oid),
                     Value::Enum(label)
-                        if self.cx.exec.new_labels.contains(&(ty.oid(), label.rank)) =>
+                        if self.cx.exec.new_labels.contains(&(ty.oid(), label.rank.clone())) =>
                     {
                         let error = error!(
                             UNSAFE_NEW_ENUM_VALUE_USAGE,

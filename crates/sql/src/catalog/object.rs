@@ -68,8 +68,8 @@ pub struct EnumType {
 pub struct EnumLabel {
     pub oid: Oid,
     pub name: String,
-    /// Never changes. Ranks start far apart, so that a label can be added between two others.
-    pub rank: i64,
+    /// Never changes. See [`ledgerline_value::EnumLabel::rank`].
+    pub rank: Vec<u8>,
 }
 
 /// What is stored under one key of the catalog's tree.

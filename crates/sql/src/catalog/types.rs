@@ -35,7 +35,10 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 impl EnumType {
     pub fn to_type(&self) -> Type {
         let labels = self.labels.iter().map(|label| {
-            Arc::new(value::EnumLabel { rank: label.rank, name: label.name.as_str().into() })
+            Arc::new(value::EnumLabel {
+                rank: label.rank.clone(),
+                name: label.name.as_str().into(),
+            })
         });
         Type::Enum(Arc::new(value::EnumType {
             oid: self.oid,

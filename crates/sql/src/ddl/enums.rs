@@ -12,9 +12,6 @@ use super::target;
 use crate::Context;
 use crate::catalog::{EnumLabel, EnumType, Oid, Relation};
 
-/// The distance between new labels' ranks. Each label put between two others halves it.
-const RANK_GAP: i64 = 1 << 24;
-
 pub(super) fn check_new_name(cx: &Context, schema: Oid, name: &str) -> Result<()> {
     if cx.require_free(schema, name).is_err() {
         bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
@@ -56,17 +53,34 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
 }
 
 fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result<()> {
-    let below = at.checked_sub(1).map(|below| ty.labels[below].rank);
-    let rank = match (below, ty.labels.get(at).map(|above| above.rank)) {
-        (Some(below), Some(above)) if above - below < 2 => {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "no room is left for a label at this place in the enum")
-        }
-        (Some(below), Some(above)) => below.midpoint(above),
-        (Some(below), None) => below + RANK_GAP,
-        (None, above) => above.map_or(0, |above| above - RANK_GAP),
-    };
+    let below = at.checked_sub(1).map_or(&[][..], |below| &ty.labels[below].rank);
+    let rank = rank_between(below, ty.labels.get(at).map(|above| &above.rank[..]));
     ty.labels.insert(at, EnumLabel { oid: cx.catalog.allocate(1)?, name: label.to_owned(), rank });
     Ok(())
+}
+
+/// A rank that sorts after `below` and before `above`. Ranks are read as fractions in base 256, so a
+/// digit is added whenever the neighbours leave no room in the digits so far.
+fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
+    let mut rank = Vec::new();
+    loop {
+        let digit_of = |other: &[u8]| other.get(rank.len()).copied().unwrap_or(0);
+        let low = digit_of(below);
+        let free_digit = match above.map(digit_of) {
+            // Labels are usually appended, and the smallest step keeps their ranks short.
+            None => low.checked_add(1),
+            Some(high) if high == low => None,
+            Some(high) if high == low + 1 => {
+                above = None;
+                None
+            }
+            Some(high) => Some(low.midpoint(high)),
+        };
+        rank.push(free_digit.unwrap_or(low));
+        if free_digit.is_some() {
+            return rank;
+        }
+    }
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
@@ -99,7 +113,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
             neighbor => position(neighbor)? + usize::from(statement.new_val_is_after),
         };
         insert(cx, &mut ty, at, label)?;
-        cx.exec.new_labels.push((ty.oid, ty.labels[at].rank));
+        cx.exec.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
         // A statement that locks a row reads its newest version, which must not have a label that
         // the statement's plan has never heard of.
         for (user, _) in dependents(&cx.catalog, item) {
