@@ -6,6 +6,7 @@ use ledgerline_value::{
     Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, wire,
 };
 
+use super::extra_checks;
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
 use crate::expr::set_json_path;
@@ -147,11 +148,14 @@ impl Frame<'_> {
     /// `INTO`: one row variable takes it all, or each target takes a column.
     pub fn assign_row(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         targets: &[Target],
         columns: &[ResultColumn],
         row: Option<&mut [Value]>,
     ) -> Result<()> {
+        if let Some(width) = self.width_of(targets).filter(|_| row.is_some()) {
+            extra_checks::check_widths(cx, columns.len(), width)?;
+        }
         let mut values =
             row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
         if let [only] = targets
@@ -165,6 +169,19 @@ impl Frame<'_> {
             self.assign(cx, target, values.next().unwrap_or_default(), ty)?;
         }
         Ok(())
+    }
+
+    /// How many columns the targets take; `None` for a `record`, which takes any number.
+    fn width_of(&self, targets: &[Target]) -> Option<usize> {
+        match targets {
+            [only] if self.takes_row(only) => {
+                match &self.routine.program.namespace.variables[only.slot].ty {
+                    Type::Composite(shape) => Some(shape.fields.len()),
+                    _ => None,
+                }
+            }
+            _ => Some(targets.len()),
+        }
     }
 
     fn takes_row(&self, target: &Target) -> bool {

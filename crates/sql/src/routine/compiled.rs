@@ -224,5 +224,5 @@ fn compile_sql(
     let steps =
         ops.chain([Op::End]).zip(1..).map(|(op, line)| Step { op, line, what: "" }).collect();
     let found = namespace.add(Variable::new("", Type::Bool));
-    Ok(Program { namespace, steps, iterations: 0, found })
+    Ok(Program { namespace, steps, found, ..Program::default() })
 }

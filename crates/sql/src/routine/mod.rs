@@ -2,6 +2,7 @@
 
 mod assign;
 mod compiled;
+mod extra_checks;
 mod fragment;
 mod habits;
 mod interpreter;
@@ -16,7 +17,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail};
+use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
 
@@ -25,6 +26,7 @@ pub(crate) use self::interpreter::Buffers;
 use self::interpreter::Frame;
 pub(crate) use self::procedure::ProcedureCall;
 use crate::catalog::{Function, Language, Relation, Trigger};
+use crate::session::settings::ExtraCheck;
 use crate::{Command, Context, Rows, stack};
 
 /// About what PostgreSQL's default stack allows.
@@ -126,7 +128,7 @@ pub(crate) fn run_inline<'a>(
 }
 
 /// Checks a body's syntax, for `CREATE FUNCTION`.
-pub fn validate(cx: &Context, function: &Function) -> Result<()> {
+pub fn validate(cx: &mut Context, function: &Function) -> Result<()> {
     let is_trigger = function.returns == Type::Trigger;
     if is_trigger && function.language == Language::Sql {
         bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
@@ -136,6 +138,13 @@ pub fn validate(cx: &Context, function: &Function) -> Result<()> {
         // A function's own settings could give its names another meaning than they have now.
         if function.language == Language::Sql && function.settings.is_empty() {
             routine.bind_statements(cx)?;
+        }
+        for name in &routine.program.shadowed {
+            let finding = error!(
+                DUPLICATE_ALIAS,
+                "variable \"{name}\" shadows a previously defined variable"
+            );
+            extra_checks::report(cx, ExtraCheck::ShadowedVariables, finding)?;
         }
     }
     Ok(())

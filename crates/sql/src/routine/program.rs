@@ -16,6 +16,8 @@ pub struct Program {
     pub steps: Vec<Step>,
     pub iterations: usize,
     pub found: Slot,
+    /// The names of declarations that hide a parameter or an outer block's variable.
+    pub shadowed: Vec<String>,
 }
 
 pub struct Step {

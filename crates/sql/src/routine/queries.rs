@@ -7,14 +7,15 @@ use ledgerline_value::{
 };
 use pg_query::NodeEnum;
 
-use super::ProcedureCall;
 use super::assign::{convert, record_of_row, reshape};
 use super::fragment::{Form, Fragment};
 use super::interpreter::Frame;
 use super::program::{Into, Query, Target};
+use super::{ProcedureCall, extra_checks};
 use crate::catalog::Language;
 use crate::ddl::Arguments;
 use crate::parse::parse;
+use crate::session::settings::ExtraCheck;
 use crate::session::{Stream, Tag, check_held_bytes, run_utility};
 use crate::{Command, Context, Plan, ResultColumn, compile};
 
@@ -124,7 +125,9 @@ impl Frame<'_> {
         into: Option<&Into>,
         discard: bool,
     ) -> Result<()> {
-        let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict));
+        let checks_rows =
+            matches!(query, Query::Static(_)) && extra_checks::is_on(cx, ExtraCheck::TooManyRows);
+        let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict || checks_rows));
         self.open(cx, query, first).await?;
         self.row_count = match (into, self.stream.columns().is_some()) {
             (None, false) => self.stream.count(),
@@ -142,6 +145,13 @@ impl Frame<'_> {
                 let is_write = self.stream.command() != Some(Command::Select);
                 let one_only = into.strict || (is_write && matches!(query, Query::Static(_)));
                 let (columns_of, row) = Box::pin(self.first_row(cx, one_only)).await?;
+                if checks_rows
+                    && !one_only
+                    && row.is_some()
+                    && Box::pin(self.stream.advance(cx, 1)).await?
+                {
+                    extra_checks::report(cx, ExtraCheck::TooManyRows, too_many_rows())?;
+                }
                 if into.strict && row.is_none() {
                     bail!(NO_DATA_FOUND, "query returned no rows");
                 }
@@ -167,7 +177,7 @@ impl Frame<'_> {
         self.stream.advance(cx, 1).await?;
         let row = self.stream.current().1.map(|row| row.iter_mut().map(std::mem::take).collect());
         if one_only && row.is_some() && self.stream.advance(cx, 1).await? {
-            bail!(TOO_MANY_ROWS, "query returned more than one row");
+            return Err(too_many_rows());
         }
         Ok((plan, row))
     }
@@ -349,4 +359,8 @@ async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) ->
         Tag::Counted(_, rows) => Stream::stored(rows),
         _ => Stream::default(),
     })
+}
+
+fn too_many_rows() -> SqlError {
+    error!(TOO_MANY_ROWS, "query returned more than one row")
 }

@@ -278,8 +278,12 @@ fn modes(options: &[Node]) -> impl Iterator<Item = (&str, String)> {
 
 /// A `SET`'s arguments as one value.
 pub(crate) fn joined(name: &str, arguments: &[Node]) -> Result<String> {
-    let is_names = table::find(name).is_some_and(|known| matches!(known.kind, Kind::Names));
-    if arguments.len() > 1 && !is_names && !name.eq_ignore_ascii_case("datestyle") {
+    let kind = table::find(name).map(|known| known.kind);
+    let is_names = matches!(kind, Some(Kind::Names));
+    let is_list = is_names
+        || matches!(kind, Some(Kind::ExtraChecks))
+        || name.eq_ignore_ascii_case("datestyle");
+    if arguments.len() > 1 && !is_list {
         bail!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument");
     }
     let text = |argument| {

@@ -252,6 +252,9 @@ impl Compiler<'_> {
         if self.program.namespace.declared_since(outer, &name) {
             bail!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\"");
         }
+        if self.program.namespace.declared_since(None, &name) {
+            self.program.shadowed.push(name.clone());
+        }
         if self.tokens.take("alias for") {
             let slot = self.target()?.slot;
             self.program.namespace.name(label, &name, slot);

@@ -1,5 +1,6 @@
 //! A session's settings. They change with its transactions, and roll back with them.
 
+mod extra_checks;
 pub mod table;
 
 use std::borrow::Cow;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use ledgerline_value::{Result, TimeZone, bail};
 
+pub use self::extra_checks::{ExtraCheck, ExtraChecks};
 use super::Severity;
 use crate::catalog::Oid;
 
@@ -30,6 +32,8 @@ pub struct Values {
     pub work_mem_bytes: usize,
     pub least_severity: Severity,
     pub default_modes: Modes,
+    pub extra_errors: ExtraChecks,
+    pub extra_warnings: ExtraChecks,
     /// `session_user`.
     pub session_role: Oid,
     /// What `SET ROLE` chose.
@@ -95,6 +99,12 @@ impl Values {
             "work_mem" => {
                 self.work_mem_bytes = table::kilobytes(value).unwrap_or(0) as usize * 1024
             }
+            "plpgsql.extra_errors" => {
+                self.extra_errors = ExtraChecks::parse(value).unwrap_or_default()
+            }
+            "plpgsql.extra_warnings" => {
+                self.extra_warnings = ExtraChecks::parse(value).unwrap_or_default()
+            }
             "client_min_messages" => self.least_severity = Severity::from_level(value),
             "default_transaction_isolation" => {
                 self.default_modes.set("transaction_isolation", value)
@@ -139,6 +149,8 @@ impl Settings {
                 read_only: false,
                 deferrable: false,
             },
+            extra_errors: ExtraChecks::default(),
+            extra_warnings: ExtraChecks::default(),
             session_role: crate::catalog::PUBLIC,
             role: None,
             set_at: BTreeMap::new(),

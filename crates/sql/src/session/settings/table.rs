@@ -23,6 +23,8 @@ pub enum Kind {
     /// Comma-separated identifiers.
     Names,
     TimeZone,
+    /// Some of PL/pgSQL's optional checks.
+    ExtraChecks,
     /// PostgreSQL has other values, which would change answers; we have only the default, under
     /// these other spellings too.
     Only(&'static [&'static str]),
@@ -107,6 +109,10 @@ definitions! {
     "password_encryption" = "scram-sha-256": Only(&[]),
     "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
     "plpgsql.check_asserts" = "on": Bool,
+    "plpgsql.extra_errors" = "none": ExtraChecks,
+    "plpgsql.extra_warnings" = "none": ExtraChecks,
+    "plpgsql.print_strict_params" = "off": Bool,
+    "plpgsql.variable_conflict" = "error": Only(&[]),
     "quote_all_identifiers" = "off": Only(FALSE),
     "restrict_nonsystem_relation_kind" = "": Text,
     "role" = "none": Text,
@@ -211,6 +217,9 @@ impl Definition {
             }
             Kind::Text => value.to_owned(),
             Kind::Names => split_names(value).map(|_| value.to_owned()).ok_or_else(invalid)?,
+            Kind::ExtraChecks => {
+                super::ExtraChecks::parse(value).map(|_| value.to_owned()).ok_or_else(invalid)?
+            }
             Kind::TimeZone => TimeZone::parse(value)?.to_string(),
             Kind::Only(spellings) => {
                 let plain = |text: &str| text.replace(' ', "").to_ascii_lowercase();
