@@ -293,28 +293,35 @@ impl Place<'_, '_> {
         if key(self.at).is_null() {
             return Ok(self.held.groups[self.group + usize::from(is_end)]);
         }
-        let eval =
-            |expr: &Expr, row| expr.eval(&self.run.scope(&[key(row).clone(), distance.clone()]));
-        // An edge that overflows is beyond every key.
-        let edge = match eval(edge, self.at) {
-            Err(error) if error.state == state::NUMERIC_VALUE_OUT_OF_RANGE => None,
-            other => Some(other?),
-        };
-        let place = |row: usize| -> Result<Ordering> {
-            let first = |is_first: bool| if is_first { Ordering::Less } else { Ordering::Greater };
-            Ok(match &edge {
-                _ if key(row).is_null() => first(order.nulls_first),
-                None => first(!preceding),
-                Some(edge) if order.descending => edge.cmp(&eval(comparable, row)?),
-                Some(edge) => eval(comparable, row)?.cmp(edge),
-            })
-        };
-        if place(self.at)? == if preceding { Ordering::Less } else { Ordering::Greater } {
+        if is_negative_or_nan(&distance) {
             bail!(
                 INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                 "invalid preceding or following size in window function"
             );
         }
+        let eval =
+            |expr: &Expr, row| expr.eval(&self.run.scope(&[key(row).clone(), distance.clone()]));
+        // An edge that overflows is infinite if it is a float, and otherwise beyond every key.
+        let edge = match eval(edge, self.at) {
+            Err(error) if error.state == state::NUMERIC_VALUE_OUT_OF_RANGE => {
+                let sign = if preceding == order.descending { 1.0 } else { -1.0 };
+                distance.as_float().map(|_| Value::Float8(sign * f64::INFINITY))
+            }
+            other => Some(other?),
+        };
+        // Infinity less infinity has no value. PostgreSQL takes every number to be on that edge.
+        let is_everywhere = edge.as_ref().is_some_and(is_nan) && !is_nan(key(self.at));
+        let place = |row: usize| -> Result<Ordering> {
+            let first = |is_first: bool| if is_first { Ordering::Less } else { Ordering::Greater };
+            Ok(match &edge {
+                _ if key(row).is_null() => first(order.nulls_first),
+                _ if is_everywhere && is_nan(key(row)) => first(order.descending),
+                _ if is_everywhere => Ordering::Equal,
+                None => first(!preceding),
+                Some(edge) if order.descending => edge.cmp(&eval(comparable, row)?),
+                Some(edge) => eval(comparable, row)?.cmp(edge),
+            })
+        };
         let (mut low, mut high) = (0, self.held.rows.len());
         while low < high {
             let middle = low.midpoint(high);
@@ -326,4 +333,21 @@ impl Place<'_, '_> {
         }
         Ok(low)
     }
+}
+
+fn is_nan(value: &Value) -> bool {
+    match value {
+        Value::Numeric(number) => number.is_nan(),
+        other => other.as_float().is_some_and(f64::is_nan),
+    }
+}
+
+fn is_negative_or_nan(distance: &Value) -> bool {
+    is_nan(distance)
+        || match distance {
+            Value::Int(number) => *number < 0,
+            Value::Numeric(number) => number.signum() < 0,
+            Value::Interval(_) => *distance < Value::Interval(Default::default()),
+            other => other.as_float().is_some_and(|number| number < 0.0),
+        }
 }
