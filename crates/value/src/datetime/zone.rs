@@ -119,18 +119,8 @@ impl TimeZone {
                 rules: Rules::Changing(zone),
             });
         }
-        // POSIX style, as in `UTC+3`: a label, then hours west.
         let name = name.to_ascii_uppercase();
-        let (label, offset) = match name.strip_prefix('<') {
-            Some(quoted) => quoted.split_once('>')?,
-            None => name.split_at(name.bytes().take_while(u8::is_ascii_alphabetic).count()),
-        };
-        let (is_east, offset) = wire::split_sign(offset);
-        let mut seconds = 0;
-        for (part, (unit, limit)) in offset.splitn(3, ':').zip([(3600, 168), (60, 60), (1, 60)]) {
-            seconds += unit * i32::from(part.parse::<u8>().ok().filter(|&part| part < limit)?);
-        }
-        let rules = Rules::Fixed(if is_east { seconds } else { -seconds }, label.into());
+        let rules = Rules::posix_fixed(&name).or_else(|| Rules::posix_changing(&name))?;
         Some(TimeZone { name: name.into(), rules })
     }
 
@@ -178,6 +168,28 @@ impl TimeZone {
             }
         };
         check_timestamp(i128::from(local) - i128::from(east) * i128::from(MICROS_PER_SECOND))
+    }
+}
+
+impl Rules {
+    /// As in `UTC+3`: a label, then hours west.
+    fn posix_fixed(name: &str) -> Option<Rules> {
+        let (label, offset) = match name.strip_prefix('<') {
+            Some(quoted) => quoted.split_once('>')?,
+            None => name.split_at(name.bytes().take_while(u8::is_ascii_alphabetic).count()),
+        };
+        let (is_east, offset) = wire::split_sign(offset);
+        let mut seconds = 0;
+        for (part, (unit, limit)) in offset.splitn(3, ':').zip([(3600, 168), (60, 60), (1, 60)]) {
+            seconds += unit * i32::from(part.parse::<u8>().ok().filter(|&part| part < limit)?);
+        }
+        Some(Rules::Fixed(if is_east { seconds } else { -seconds }, label.into()))
+    }
+
+    /// As in `CST7CDT,M4.1.0,M10.5.0`. Without its two dates, a zone changes when the USA does.
+    fn posix_changing(name: &str) -> Option<Rules> {
+        let dates = if name.contains(',') { "" } else { ",M3.2.0,M11.1.0" };
+        tz::TimeZone::posix(&format!("{name}{dates}")).ok().map(Rules::Changing)
     }
 }
 

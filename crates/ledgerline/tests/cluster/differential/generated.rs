@@ -97,7 +97,6 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
         "SELECT time '4:'",
         "SELECT timestamp '1999-01-08 PM'",
         "SELECT timestamptz '1999-07-08 04:05 MET'",
-        "SELECT timestamptz '1999-07-08 04:05 FOO3BAR'",
         "SELECT now() AT TIME ZONE 'IST'",
         "SELECT interval 'P0001-02-03T04:05:06'",
         "SELECT interval '04:05 2.5 days'",
