@@ -93,7 +93,7 @@ impl Array {
         &self.dimensions
     }
 
-    pub(crate) fn is_vector(&self) -> bool {
+    pub fn is_vector(&self) -> bool {
         self.vector
     }
 

@@ -291,8 +291,8 @@ impl Binder<'_> {
             let (items, ty, typmod) = self.unify("ARRAY", items)?;
             return Ok(Expr::new(Kind::Array, items, ty.array()).with_typmod(typmod));
         };
-        let (ty, nested) =
-            (element.clone().array(), items.iter().any(|item| item.ty.element().is_some()));
+        let ty = element.clone().array();
+        let nested = items.iter().any(|item| matches!(item.ty, Type::Array(_)));
         let each = if nested { &ty } else { element };
         let items = items.into_iter().map(|item| self.coerce(item, each, Coercion::Explicit));
         let items = items.collect::<Result<Vec<_>>>()?;

@@ -236,7 +236,7 @@ impl Run<'_> {
                     budget.require(row_bytes(rows.row()))?;
                     items.extend(rows.take());
                 }
-                if items.iter().any(|item| item.as_array().is_some()) {
+                if items.iter().any(|item| item.as_array().is_some_and(|it| !it.is_vector())) {
                     return Ok(Value::Array(Arc::new(Array::stack(&items)?)));
                 }
                 Value::array(items).bounded()

@@ -272,9 +272,10 @@ impl Expr {
     /// That of this node alone.
     pub fn own_volatility(&self) -> Volatility {
         match &self.kind {
-            Kind::Call(function)
-            | Kind::Distinct(function)
-            | Kind::Quantified { operator: function, .. } => function.volatility,
+            Kind::Call(function) => function.volatility_with(self.args.iter().map(|arg| &arg.ty)),
+            Kind::Distinct(function) | Kind::Quantified { operator: function, .. } => {
+                function.volatility
+            }
             Kind::Cast(cast) => cast.volatility(),
             Kind::System(function) => function.volatility,
             Kind::Routine(function) => function.volatility,

@@ -46,9 +46,9 @@ impl Moments {
             _ => None,
         };
         self.sums = match (&self.sums, exact, value.as_float()) {
-            (Sums::None, Some(x), _) => Sums::Exact { squares: x.mul(&x)?, sum: x },
+            (Sums::None, Some(x), _) => Sums::Exact { squares: x.mul_exact(&x)?, sum: x },
             (Sums::Exact { sum, squares }, Some(x), _) => {
-                Sums::Exact { sum: sum.add(&x)?, squares: squares.add(&x.mul(&x)?)? }
+                Sums::Exact { sum: sum.add(&x)?, squares: squares.add(&x.mul_exact(&x)?)? }
             }
             (Sums::None, _, Some(x)) => {
                 Sums::Float { sum: x + 0.0, deviations: if x.is_finite() { 0.0 } else { f64::NAN } }
@@ -80,7 +80,7 @@ impl Moments {
                 Value::Float8(if root { variance.sqrt() } else { variance })
             }
             Sums::Exact { sum, squares } => {
-                let spread = squares.mul(&rows.into())?.sub(&sum.mul(sum)?)?;
+                let spread = squares.mul_exact(&rows.into())?.sub(&sum.mul_exact(sum)?)?;
                 if spread.signum() <= 0 {
                     return Ok(Numeric::ZERO.into());
                 }

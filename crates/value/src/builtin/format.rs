@@ -31,13 +31,13 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("quote_literal({ty}) text"), |cx, a| {
             Ok(quote_literal(&as_text(cx, &a[0])).into())
         })
-        .stable();
+        .casts_to_text();
         r.scalar(format!("quote_nullable({ty}) text"), |cx, a| match &a[0] {
             Value::Null => Ok("NULL".into()),
             value => Ok(quote_literal(&as_text(cx, value)).into()),
         })
         .takes_nulls()
-        .stable();
+        .casts_to_text();
     }
     r.scalar("format(text, any...?) text", |cx, a| {
         a.optional_str(0).map_or(Ok(Value::Null), |template| format(cx, template, &a[1..]))

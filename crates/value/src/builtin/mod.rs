@@ -39,7 +39,7 @@ pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
 pub(crate) use missing::is_missing;
 pub(crate) use registry::Registry;
 
-use crate::{Aggregate, Context, Field, Resolved, Result, Signature, Type, Value};
+use crate::{Aggregate, Cast, Coercion, Context, Field, Resolved, Result, Signature, Type, Value};
 
 /// A longer list is sorted before it is searched again and again, since a call cannot be cancelled.
 const MAX_SCANNED: usize = 32;
@@ -72,6 +72,9 @@ pub struct Builtin {
     /// aggregate skips the row.
     pub strict: bool,
     pub volatility: Volatility,
+    /// Its only use of the session is to cast its arguments to text, so a call is as volatile as
+    /// those casts: `1 || 'x'` is immutable, and `now() || 'x'` is not.
+    pub casts_to_text: bool,
     pub body: Body,
     /// A set's column names and types, where it names them (`json_each`); else empty.
     pub columns: Arc<[Field]>,
@@ -81,6 +84,18 @@ pub struct Builtin {
     pub int_op: Option<IntOp>,
     /// An overload of PostgreSQL's that is listed only so that a call of it fails with 0A000.
     pub refused: bool,
+}
+
+impl Builtin {
+    /// The volatility of a call with arguments of these types.
+    pub fn volatility_with<'a>(&self, args: impl Iterator<Item = &'a Type>) -> Volatility {
+        if !self.casts_to_text {
+            return self.volatility;
+        }
+        let of_cast =
+            |ty| Cast::find(ty, &Type::Text, Coercion::Explicit).map(|it| it.volatility());
+        args.map(|ty| of_cast(ty).unwrap_or(self.volatility)).max().unwrap_or(self.volatility)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

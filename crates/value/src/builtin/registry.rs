@@ -64,6 +64,7 @@ impl Registry {
                 signature: signature.clone(),
                 strict: true,
                 volatility: Volatility::Immutable,
+                casts_to_text: false,
                 body,
                 columns: columns.clone().into(),
                 comparison: None,
@@ -99,6 +100,10 @@ impl Declared<'_> {
 
     pub fn stable(self) -> Self {
         self.with(|builtin| builtin.volatility = Volatility::Stable)
+    }
+
+    pub fn casts_to_text(self) -> Self {
+        self.stable().with(|builtin| builtin.casts_to_text = true)
     }
 
     pub fn volatile(self) -> Self {

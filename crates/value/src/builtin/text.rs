@@ -14,7 +14,7 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("||({pair}) text"), |cx, a| {
             join(a.iter().map(|arg| as_text(cx, arg)), "")
         })
-        .stable();
+        .casts_to_text();
     }
     r.scalar("concat(any...) text", |cx, a| join(shown(cx, a), "")).takes_nulls().stable();
     r.scalar("concat_ws(text, any...) text", |cx, a| {

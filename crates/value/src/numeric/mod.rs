@@ -135,7 +135,7 @@ impl Numeric {
     }
 
     /// -1, 0 or 1. NaN counts as positive.
-    pub(crate) fn signum(&self) -> i64 {
+    pub fn signum(&self) -> i64 {
         match &self.0 {
             Repr::Small { units, .. } => units.signum(),
             Repr::Large(number) => number.signum(),
@@ -216,6 +216,16 @@ impl Numeric {
             product.round(product.scale.min(MAX_SCALE)).bounded()
         } else {
             Ok(self.special(other, |a, b| a * b))
+        }
+    }
+
+    /// A product that is not rounded to the greatest scale, for use within a longer calculation.
+    pub(crate) fn mul_exact(&self, other: &Numeric) -> Result<Numeric> {
+        match (self.scale(), other.scale()) {
+            (Some(a), Some(b)) if a + b > MAX_SCALE => {
+                self.to_large().mul(&other.to_large()).bounded()
+            }
+            _ => self.mul(other),
         }
     }
 
