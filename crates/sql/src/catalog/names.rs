@@ -64,7 +64,7 @@ impl Namer {
 
     /// `pay(bigint,text)`.
     pub fn function_with_types(&self, function: &Function) -> String {
-        let types: Vec<_> = function.inputs().map(|input| self.ty(&input.ty, -1)).collect();
+        let types: Vec<_> = function.inputs().map(|input| self.bare_type(&input.ty)).collect();
         format!("{}({})", self.function(function), types.join(","))
     }
 
@@ -89,6 +89,12 @@ impl Namer {
         let Some((schema, name)) = self.type_parts(ty) else { return ty.with_typmod(typmod) };
         let brackets = if ty.element().is_some() { "[]" } else { "" };
         self.shown(self.type_is_visible(ty), schema, name) + brackets
+    }
+
+    /// A type where it cannot have a modifier, as in a function's signature. There `bpchar` is called
+    /// `character`, which elsewhere would be read back as `character(1)`.
+    pub fn bare_type(&self, ty: &Type) -> String {
+        if *ty.element().unwrap_or(ty) == Type::BpChar { ty.to_string() } else { self.ty(ty, -1) }
     }
 
     /// A function, a relation or a type.
@@ -136,7 +142,7 @@ impl ObjectNames for Namer {
         let catalog = &self.catalog;
         match kind {
             Type::RegClass => self.class(oid),
-            Type::RegType => Some(self.ty(&catalog.type_by_oid(oid)?, -1)),
+            Type::RegType => Some(self.bare_type(&catalog.type_by_oid(oid)?)),
             Type::RegProc => match catalog.function(oid) {
                 Some(function) => Some(self.function(function)),
                 None => crate::system::support_function_name(oid).map(str::to_owned),

@@ -260,8 +260,8 @@ fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> 
 
 fn named_type(namer: &Namer, parameter: &Parameter) -> String {
     match parameter.name.as_str() {
-        "" => namer.ty(&parameter.ty, -1),
-        name => format!("{} {}", quote_ident(name), namer.ty(&parameter.ty, -1)),
+        "" => namer.bare_type(&parameter.ty),
+        name => format!("{} {}", quote_ident(name), namer.bare_type(&parameter.ty)),
     }
 }
 
@@ -287,7 +287,11 @@ fn result(namer: &Namer, function: &Function) -> Option<String> {
     let columns: Vec<_> = columns.map(|column| named_type(namer, column)).collect();
     (!function.is_procedure).then(|| match columns[..] {
         [] => {
-            format!("{}{}", when(function.returns_set, "SETOF "), namer.ty(&function.returns, -1))
+            format!(
+                "{}{}",
+                when(function.returns_set, "SETOF "),
+                namer.bare_type(&function.returns)
+            )
         }
         _ => format!("TABLE({})", columns.join(", ")),
     })

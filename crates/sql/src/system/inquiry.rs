@@ -134,9 +134,8 @@ pub(super) fn class_oid(cx: &Context, value: &Value) -> Result<Oid> {
 fn format_type(cx: &Context, ty: &Value, typmod: &Value) -> Option<String> {
     let typmod = typmod.as_int().map(|typmod| typmod as i32);
     Some(match (cx.catalog.type_by_oid(ty.as_int()? as Oid), typmod) {
-        // A modifier of -1 gives `bpchar`, as plain `character` is read back as `character(1)`.
-        (Some(ty), None) if *ty.element().unwrap_or(&ty) == Type::BpChar => ty.to_string(),
-        (Some(ty), _) => cx.namer().ty(&ty, typmod.unwrap_or(-1)),
+        (Some(ty), None) => cx.namer().bare_type(&ty),
+        (Some(ty), Some(typmod)) => cx.namer().ty(&ty, typmod),
         (None, _) if oid(ty) == 0 => "-".into(),
         (None, _) => "???".into(),
     })
