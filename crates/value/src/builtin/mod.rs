@@ -26,6 +26,8 @@ mod text;
 mod time;
 mod time_fields;
 mod time_format;
+mod time_scan;
+mod time_template;
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
@@ -159,6 +161,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time::register,
         time_fields::register,
         time_format::register,
+        time_scan::register,
         number_format::register,
         network::register,
         json_read::register,

@@ -47,22 +47,45 @@ enum Sign {
     Brackets,
 }
 
+/// What a template has before or after its number.
+#[derive(Clone, Copy)]
+enum Affix {
+    Literal(char),
+    /// `L`.
+    Currency,
+}
+
+impl Affix {
+    fn shown(&self) -> char {
+        match self {
+            Affix::Literal(c) => *c,
+            // The C locale has no currency symbol.
+            Affix::Currency => ' ',
+        }
+    }
+
+    /// A literal takes any character, even a digit. A currency leaves what may be the number's.
+    fn takes(self, c: char) -> bool {
+        matches!(self, Affix::Literal(_)) || !"0123456789.,+-".contains(c)
+    }
+}
+
 struct Template {
     compact: bool,
     sign: Sign,
-    prefix: String,
+    prefix: Vec<Affix>,
     /// `9`, `0` and `,`.
     whole: String,
     has_point: bool,
     /// `9` and `0`.
     fraction: String,
-    suffix: String,
+    suffix: Vec<Affix>,
 }
 
 impl Template {
     fn parse(text: &str) -> Result<Template> {
         let refused = || SqlError::unsupported(format_args!("the number template \"{text}\""));
-        let (mut prefix, mut body, mut suffix) = (String::new(), String::new(), String::new());
+        let (mut prefix, mut body, mut suffix) = (Vec::new(), String::new(), Vec::new());
         let (mut compact, mut rest) = (false, text);
         while let Some(first) = rest.chars().next() {
             let (literal, length) = match first {
@@ -70,8 +93,7 @@ impl Template {
                     let (quoted, _) = rest[1..].split_once('"').ok_or_else(refused)?;
                     (quoted, quoted.len() + 2)
                 }
-                // The C locale has no currency symbol.
-                'L' | 'l' => (" ", 1),
+                'L' | 'l' => ("", 1),
                 '$' | '%' | '€' | '£' | ' ' => (&rest[..first.len_utf8()], first.len_utf8()),
                 _ if rest.starts_with("FM") || rest.starts_with("fm") => {
                     compact = true;
@@ -86,7 +108,11 @@ impl Template {
             if literal.contains('\\') {
                 return Err(refused());
             }
-            (if body.is_empty() { &mut prefix } else { &mut suffix }).push_str(literal);
+            let affixes = if body.is_empty() { &mut prefix } else { &mut suffix };
+            affixes.extend(literal.chars().map(Affix::Literal));
+            if matches!(first, 'L' | 'l') {
+                affixes.push(Affix::Currency);
+            }
             rest = &rest[length..];
         }
         let body = &*body.replace('D', ".").replace('G', ",");
@@ -96,7 +122,9 @@ impl Template {
             .or(body.strip_suffix("PR").map(|rest| (Sign::Brackets, rest)))
             .unwrap_or((Sign::Default, body));
         let (whole, fraction) = body.split_once('.').unwrap_or((body, ""));
+        let has_more = body.contains('.') || matches!(sign, Sign::After | Sign::Brackets);
         if !whole.starts_with(['9', '0'])
+            || (whole.ends_with(',') && has_more)
             || !whole.chars().all(|c| "90,".contains(c))
             || !fraction.chars().all(|c| "90".contains(c))
         {
@@ -115,8 +143,8 @@ impl Template {
 
     /// Each place in the template takes one byte, whatever it is, as in PostgreSQL.
     fn read(&self, mut text: &str) -> Result<Value> {
-        for _ in self.prefix.chars() {
-            text = text.strip_prefix(|c| !"0123456789.,+-".contains(c)).unwrap_or(text);
+        for affix in &self.prefix {
+            text = text.strip_prefix(|c| affix.takes(c)).unwrap_or(text);
         }
         let mut input = text.bytes().peekable();
         let places = self.whole.bytes().chain(self.has_point.then_some(b'.'));
@@ -124,7 +152,8 @@ impl Template {
         let is_sign = |c: &u8| matches!(c, b'-' | b'+');
         for place in places.chain(self.fraction.bytes()) {
             if place == b',' {
-                input.next_if_eq(&b',');
+                // In fill mode a comma is left for the next place to take.
+                input.next_if(|&c| c == b',' && !self.compact);
                 continue;
             }
             input.next_if_eq(&b' ');
@@ -207,9 +236,13 @@ impl Template {
                 _ => padding.push_str(blank),
             }
         }
+        let [prefix, suffix] =
+            [&self.prefix, &self.suffix].map(|it| it.iter().map(Affix::shown).collect::<String>());
+        // PostgreSQL's output stops at a point that has no places after it.
+        if self.has_point && self.fraction.is_empty() && !overflows {
+            return Ok([&prefix, &padding, before, &shown].concat().into());
+        }
         let point = if self.has_point { "." } else { "" };
-        Ok([&self.prefix, &padding, before, &shown, point, &fraction, after, &self.suffix]
-            .concat()
-            .into())
+        Ok([&prefix, &padding, before, &shown, point, &fraction, after, &suffix].concat().into())
     }
 }

@@ -9,13 +9,14 @@ use super::client::{Format, connect_in, run};
 use super::expression::Expressions;
 use super::query::Queries;
 use super::statement::SCHEMA;
-use super::{Servers, pattern};
+use super::{Servers, pattern, template};
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
 const PATTERNS: usize = 5000;
+const TEMPLATES_PER_STREAM: usize = 10_000;
 /// Refusing with 0A000 is allowed, but must not become a way to pass.
 const MAX_REFUSED_PER_THOUSAND: usize = 2;
 const MAX_REPORTED: usize = 40;
@@ -81,6 +82,21 @@ async fn regular_expressions_choose_the_matches_that_postgresql_chooses() {
         pair.compare(&sql, true).await;
     }
     conclude(vec![pair]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn templates_read_and_write_what_they_do_in_postgresql() {
+    let servers = Servers::start().await;
+    let streams = (0..STREAMS).map(async |stream| {
+        let (mut pair, mut rng) = Pair::open(&servers, stream).await;
+        let zone = if stream % 2 == 0 { "UTC" } else { "America/St_Johns" };
+        pair.set_up(&format!("SET TIME ZONE '{zone}'")).await;
+        while pair.sent < TEMPLATES_PER_STREAM {
+            pair.compare(&format!("SELECT {}", template::any(&mut rng)), true).await;
+        }
+        pair
+    });
+    conclude(join_all(streams).await);
 }
 
 /// Each is valid in PostgreSQL, so any error but 0A000 is a difference.

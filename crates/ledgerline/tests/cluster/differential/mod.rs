@@ -11,6 +11,7 @@ mod query;
 mod schedules;
 mod scripts;
 mod statement;
+mod template;
 
 use crate::harness::{Cluster, Postgres};
 

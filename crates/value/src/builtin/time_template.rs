@@ -1,0 +1,89 @@
+//! The templates of `to_char`, `to_date` and `to_timestamp`, divided into their parts.
+
+use crate::wire;
+
+/// Longer patterns come before those that they start with. Each may also be in lower case.
+const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 FX \
+    HH24 HH12 HH IDDD ID IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS \
+    SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
+
+pub(super) const ROMAN_MONTHS: [&str; 12] =
+    ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+
+pub(super) enum Token<'a> {
+    /// A space or a punctuation mark outside quotes.
+    Separator(char),
+    /// Any other character that is not part of a pattern.
+    Literal(char),
+    Pattern(Pattern<'a>),
+}
+
+pub(super) struct Pattern<'a> {
+    /// In upper case.
+    pub key: String,
+    /// As in the template, whose case a word that is shown follows.
+    pub written: &'a str,
+    /// The prefix `FM`: no padding.
+    pub fill_mode: bool,
+    /// The prefix `TM`. In the C locale it only takes the padding off names.
+    pub translated: bool,
+    /// The suffix `TH` or `th`.
+    pub ordinal: Option<&'a str>,
+}
+
+/// Whether a character is a space or an ASCII punctuation mark.
+pub(super) fn is_separator(c: char) -> bool {
+    c.is_ascii_punctuation() || wire::is_space(c)
+}
+
+pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
+    let mut tokens = Vec::new();
+    loop {
+        // A prefix that no pattern follows is dropped.
+        let prefix = take_one_of(&mut template, &["FM", "fm", "TM", "tm"]).unwrap_or_default();
+        if let Some(written) = take_pattern(&mut template) {
+            // `SP` is accepted and has no effect.
+            let suffix = take_one_of(&mut template, &["TH", "th", "SP"]);
+            tokens.push(Token::Pattern(Pattern {
+                key: written.to_ascii_uppercase(),
+                written,
+                fill_mode: prefix.eq_ignore_ascii_case("fm"),
+                translated: prefix.eq_ignore_ascii_case("tm"),
+                ordinal: suffix.filter(|suffix| *suffix != "SP"),
+            }));
+            continue;
+        }
+        let mut chars = template.chars();
+        match chars.next() {
+            None => return tokens,
+            Some('"') => {
+                while let Some(c) = chars.next().filter(|&c| c != '"') {
+                    let escaped = if c == '\\' { chars.next() } else { None };
+                    tokens.push(Token::Literal(escaped.unwrap_or(c)));
+                }
+            }
+            Some('\\') if chars.as_str().starts_with('"') => {
+                tokens.extend(chars.next().map(Token::Separator));
+            }
+            Some(c) if is_separator(c) => tokens.push(Token::Separator(c)),
+            Some(c) => tokens.push(Token::Literal(c)),
+        }
+        template = chars.as_str();
+    }
+}
+
+fn take_one_of(text: &mut &str, choices: &[&'static str]) -> Option<&'static str> {
+    let found = choices.iter().find(|choice| text.starts_with(**choice))?;
+    *text = &text[found.len()..];
+    Some(found)
+}
+
+fn take_pattern<'a>(text: &mut &'a str) -> Option<&'a str> {
+    let (written, rest) = PATTERNS.split(' ').find_map(|name| {
+        let (start, rest) = text.split_at_checked(name.len())?;
+        let lower_case = name.bytes().map(|byte| byte.to_ascii_lowercase());
+        (start == name || start.bytes().eq(lower_case)).then_some((start, rest))
+    })?;
+    *text = rest;
+    Some(written)
+}
