@@ -2,6 +2,7 @@
 //! and a disk. Product code reaches these only through a [`Host`], so that the simulator can run
 //! the shipped code from a seed.
 
+mod bad_frames;
 mod disk;
 mod metrics;
 mod net;
@@ -11,6 +12,7 @@ mod time;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use bad_frames::BadFrames;
 pub use disk::{Disk, File};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{BoxFuture, Inbox, Link, Network};
+use ledgerline_host::{BadFrames, BoxFuture, Host, Inbox, Link, Network};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,26 +52,28 @@ fn encode(id: u64, body: &impl Serialize) -> Bytes {
     bytes.into()
 }
 
-fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<(u64, T)> {
-    serde_json::from_slice(message.strip_prefix(&[TAG])?).ok()
+fn decode<T: DeserializeOwned>(message: &[u8]) -> serde_json::Result<(u64, T)> {
+    serde_json::from_slice(message.strip_prefix(&[TAG]).unwrap_or_default())
 }
 
 /// A network whose listener answers control calls itself, and passes everything else on.
 pub struct Controlled {
     pub inner: Arc<dyn Network>,
     pub handler: Handler,
+    pub bad_frames: Arc<BadFrames>,
 }
 
 impl Network for Controlled {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
         let (handler, slots) =
             (self.handler.clone(), Arc::new(Semaphore::new(MAX_CALLS_IN_PROGRESS)));
+        let bad_frames = self.bad_frames.clone();
         let sort = move |link: &Link, message: Bytes| {
             if message.first() != Some(&TAG) {
                 return inbox(link, message);
             }
             if let (Some((id, call)), Ok(slot)) =
-                (decode(&message), slots.clone().try_acquire_owned())
+                (bad_frames.check(decode(&message)), slots.clone().try_acquire_owned())
             {
                 let (link, answer) = (link.clone(), handler(call));
                 tokio::spawn(async move {
@@ -95,12 +97,14 @@ pub struct Caller {
     links: Mutex<HashMap<Address, Link>>,
     waiting: Waiting,
     next_id: AtomicU64,
+    bad_frames: Arc<BadFrames>,
 }
 
 impl Caller {
-    pub fn new(network: Arc<dyn Network>) -> Self {
+    pub fn new(host: &Host) -> Self {
         Self {
-            network,
+            network: host.network.clone(),
+            bad_frames: Arc::new(BadFrames::new(host)),
             links: Mutex::default(),
             waiting: Arc::default(),
             next_id: AtomicU64::new(0),
@@ -133,8 +137,9 @@ impl Caller {
 
     fn link(&self, address: &Address) -> Link {
         let waiting = self.waiting.clone();
+        let bad_frames = self.bad_frames.clone();
         let deliver = move |_: &Link, message: Bytes| {
-            if let Some((id, answer)) = decode(&message)
+            if let Some((id, answer)) = bad_frames.check(decode(&message))
                 && let Some(caller) = waiting.lock().remove(&id)
             {
                 caller.send(answer).ok();

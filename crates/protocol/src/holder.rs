@@ -194,15 +194,26 @@ impl Holder {
         self.registrations = registrations;
     }
 
-    /// Takes a reply. [`Self::flush`] draws the consequences.
-    pub fn handle_reply(&mut self, now: Instant, reply: Reply) {
-        let Answer::Relayed(frames) = reply.body else { return self.handle_answer(now, reply) };
-        for reply in frames.iter().filter_map(|frame| codec::decode::<Reply>(frame).ok()) {
-            if let Some(relays) = &mut self.relays {
-                relays.handle_relayed(now, reply.from);
-            }
+    /// Takes a reply. [`Self::flush`] draws the consequences. Returns an error for each reply
+    /// that a relay passed on and that does not decode, for the caller to report.
+    pub fn handle_reply(&mut self, now: Instant, reply: Reply) -> Vec<codec::DecodeError> {
+        let Answer::Relayed(frames) = reply.body else {
             self.handle_answer(now, reply);
+            return Vec::new();
+        };
+        let mut undecodable = Vec::new();
+        for frame in frames {
+            match codec::decode::<Reply>(&frame) {
+                Ok(reply) => {
+                    if let Some(relays) = &mut self.relays {
+                        relays.handle_relayed(now, reply.from);
+                    }
+                    self.handle_answer(now, reply);
+                }
+                Err(cause) => undecodable.push(cause),
+            }
         }
+        undecodable
     }
 
     fn handle_answer(&mut self, now: Instant, Reply { from, view, body }: Reply) {

@@ -41,7 +41,9 @@ impl Door {
 
     fn receive(&self, link: &Link, message: &Bytes, depth: u32) {
         let Some(store) = self.store.lock().clone() else { return };
-        let Ok(request) = codec::decode::<Request>(message) else { return };
+        let Some(request) = store.bad_frames.check(codec::decode::<Request>(message)) else {
+            return;
+        };
         match request.body {
             Ask::Relay(branches) if depth < MAX_RELAY_DEPTH => {
                 let sender = (store.identity.id, store.view());
@@ -93,9 +95,8 @@ fn bypass_journal(store: &Store, link: &Link, request: Request) -> Option<Reques
 pub fn peer_inbox(store: &Arc<Store>) -> Inbox {
     let store = Arc::downgrade(store);
     Arc::new(move |_, message| {
-        let (Some(store), Ok(reply)) = (store.upgrade(), codec::decode::<Reply>(&message)) else {
-            return;
-        };
+        let Some(store) = store.upgrade() else { return };
+        let Some(reply) = store.bad_frames.check(codec::decode::<Reply>(&message)) else { return };
         // These belong to an offer whose view has been checked, and no cut touches a layer.
         if let Answer::Peer(bytes) = &reply.body
             && let Ok(answer @ (PeerAnswer::Chunk { call, .. } | PeerAnswer::Declined { call })) =

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Counter, Host, Instant, Link, Route};
+use ledgerline_host::{BadFrames, Counter, Host, Instant, Link, Route};
 use ledgerline_protocol::message::{Answer, Branch, Reply};
 use ledgerline_protocol::{NodeId, View, codec};
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ pub struct Relay {
     /// Each upstream link has links of its own to the branches, so a reply needs no address.
     sessions: Arc<Mutex<Vec<Session>>>,
     forwarded: Counter,
+    bad_frames: Arc<BadFrames>,
 }
 
 struct Session {
@@ -41,6 +42,7 @@ struct Upstream {
     host: Host,
     link: Link,
     gathered: Mutex<Gathered>,
+    bad_frames: Arc<BadFrames>,
 }
 
 struct Gathered {
@@ -59,7 +61,8 @@ impl Relay {
         let sessions = Arc::<Mutex<Vec<Session>>>::default();
         let forwarded = host.metrics.counter("storage_relayed", "Frames passed on as a relay");
         host.spawn(close_idle(host.clone(), sessions.clone()));
-        Self { host, own_address, sessions, forwarded }
+        let bad_frames = Arc::new(BadFrames::new(&host));
+        Self { host, own_address, sessions, forwarded, bad_frames }
     }
 
     /// Frames for this node go to `deliver`, after the others are on their way.
@@ -122,6 +125,7 @@ impl Relay {
             host: self.host.clone(),
             link: link.clone(),
             gathered: Mutex::new(gathered),
+            bad_frames: self.bad_frames.clone(),
         });
         sessions.push(Session { upstream, branches: BTreeMap::new(), used: self.host.now() });
         sessions.last_mut().expect("just pushed")
@@ -166,7 +170,9 @@ impl Upstream {
 
 impl Route for Upstream {
     fn send(&self, message: Bytes) -> bool {
-        let Ok(reply) = codec::decode::<Reply>(&message) else { return false };
+        let Some(reply) = self.bad_frames.check(codec::decode::<Reply>(&message)) else {
+            return false;
+        };
         let mut gathered = self.gathered.lock();
         gathered.messages += 1;
         gathered.bytes += message.len();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{Host, Inbox, Link};
+use ledgerline_host::{BadFrames, Host, Inbox, Link};
 use ledgerline_meta as meta;
 use ledgerline_protocol::layout::{READ_QUORUM, Seats};
 use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
@@ -24,8 +24,10 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)
 pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &str) {
     let sound = Arc::<Mutex<BTreeSet<NodeId>>>::default();
     let heard = sound.clone();
+    let bad_frames = BadFrames::new(host);
     let inbox: Inbox = Arc::new(move |_, frame| {
-        if let Ok(Reply { from, body: Answer::Description(_), .. }) = codec::decode(&frame) {
+        let reply = bad_frames.check(codec::decode(&frame));
+        if let Some(Reply { from, body: Answer::Description(_), .. }) = reply {
             heard.lock().insert(from);
         }
     });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use ledgerline_host::{Disk, Host, Instant, Link};
+use ledgerline_host::{BadFrames, Disk, Host, Instant, Link};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Answer, Reply};
 use ledgerline_protocol::{History, View, codec};
@@ -60,6 +60,7 @@ pub struct Store {
     pub identity: Identity,
     pub limits: Limits,
     pub metrics: Metrics,
+    pub bad_frames: BadFrames,
 
     pub known: Mutex<Known>,
     pub segments: Mutex<Segments>,
@@ -103,6 +104,7 @@ impl Store {
         let files = files_of(manifest);
         Self {
             metrics: Metrics::new(&host.metrics),
+            bad_frames: BadFrames::new(&host),
             host,
             disk,
             identity,

@@ -109,7 +109,7 @@ impl Follower<'_> {
         match input {
             Input::Notice(epoch, delivery) => match delivery.notice {
                 Ok(notice) => self.handle_notice(now, epoch, notice).await,
-                Err(cause) => self.complain(now, &format!("the writer sent a {cause}")),
+                Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
             Input::Looked(outcome) => {
                 self.looking_since = None;

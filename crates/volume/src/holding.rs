@@ -19,6 +19,7 @@ use ledgerline_meta::Version;
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
+use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::status::Role;
 use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
@@ -213,8 +214,10 @@ impl Holding<'_> {
         match input {
             Input::Reply(frame) => {
                 self.gauges.replies.inc();
-                if let Ok(reply) = codec::decode(&frame) {
-                    self.holder.handle_reply(now, reply);
+                if let Some(reply) = self.node.bad_frames.check(codec::decode(&frame)) {
+                    for cause in self.holder.handle_reply(now, reply) {
+                        self.node.bad_frames.record::<Reply>(&cause);
+                    }
                 }
             }
             Input::Probe(link, probe) if probe.claim != self.holder.state().holder.nonce => {

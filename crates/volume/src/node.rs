@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ledgerline_host::{Host, Instant, Link};
+use ledgerline_host::{BadFrames, Host, Instant, Link};
 use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, Notice, Probe};
@@ -52,12 +52,14 @@ pub struct Node {
     /// Alive while this node follows a writer.
     pub feed_inbox: Mutex<Weak<FeedInbox>>,
     pub bulletin: Mutex<Bulletin>,
+    pub bad_frames: BadFrames,
 }
 
 impl Node {
     pub fn new(host: Host, meta: Arc<dyn Store>, config: Config) -> Self {
         let reader = Reader::new(host.clone(), config.zone.clone());
         Self {
+            bad_frames: BadFrames::new(&host),
             host,
             meta,
             config,
@@ -79,7 +81,7 @@ impl Node {
                     inbox.receive_from_neighbour(claim, batches, frame.len());
                 }
             }
-            Err(_) => {}
+            Err(cause) => node.bad_frames.record::<Call>(&cause),
         };
         self.host.network.listen(&self.config.listen, Arc::new(inbox))
     }

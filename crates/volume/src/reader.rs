@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{BoxFuture, Counter, Histogram, Host, Instant, Link};
+use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, Link};
 use ledgerline_log::port::{Pages, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::{Map, MapVersion};
@@ -70,8 +70,11 @@ impl Reader {
     pub fn new(host: Host, zone: String) -> Self {
         Self(Arc::new_cyclic(|shared: &Weak<Shared>| {
             let shared = shared.clone();
+            let bad_frames = BadFrames::new(&host);
             let inbox = move |link: &Link, frame: Bytes| {
-                if let (Some(shared), Ok(reply)) = (shared.upgrade(), codec::decode(&frame)) {
+                if let Some(shared) = shared.upgrade()
+                    && let Some(reply) = bad_frames.check(codec::decode(&frame))
+                {
                     Self(shared).handle_reply(link, reply);
                 }
             };

@@ -68,6 +68,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     let mut host = real::host(cluster.node_tls()?);
     let handler = controls.clone();
     host.network = Arc::new(Controlled {
+        bad_frames: Arc::new(ledgerline_host::BadFrames::new(&host)),
         inner: host.network,
         handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
     });

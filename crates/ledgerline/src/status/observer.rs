@@ -71,7 +71,7 @@ impl Observer {
             meta: metadata::connect(&cluster, host)?,
             cluster,
             dir: dir.map(Path::to_owned),
-            caller: Caller::new(host.network.clone()),
+            caller: Caller::new(host),
             registered: Mutex::default(),
             last: tokio::sync::Mutex::default(),
         })

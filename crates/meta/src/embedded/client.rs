@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{BoxFuture, Host, Instant, Link};
+use ledgerline_host::{BadFrames, BoxFuture, Host, Instant, Link};
 use ledgerline_protocol::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -69,8 +69,9 @@ impl Client {
     pub fn new(host: &Host, address: &str) -> Self {
         let state = Arc::new(Mutex::new(State { patience: FIRST_REPEAT, ..State::default() }));
         let (shared, clock) = (state.clone(), host.clone());
+        let bad_frames = BadFrames::new(host);
         let inbox = move |_: &Link, message: Bytes| {
-            if let Ok(reply) = codec::decode(&message) {
+            if let Some(reply) = bad_frames.check(codec::decode(&message)) {
                 shared.lock().handle_reply(clock.now(), reply);
             }
         };

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{Disk, Host, Link, Priority};
+use ledgerline_host::{BadFrames, Disk, Host, Link, Priority};
 use ledgerline_protocol::codec;
 use tokio::sync::mpsc;
 
@@ -23,8 +23,9 @@ const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// the file turns out to be damaged, the process halts.
 pub fn serve(host: &Host, disk: Arc<dyn Disk>, address: &str) -> io::Result<()> {
     let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
+    let bad_frames = BadFrames::new(host);
     let inbox = move |link: &Link, message: bytes::Bytes| {
-        if let Ok(request) = codec::decode(&message) {
+        if let Some(request) = bad_frames.check(codec::decode(&message)) {
             _ = queue.try_send((link.clone(), request));
         }
     };

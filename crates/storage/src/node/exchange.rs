@@ -32,7 +32,7 @@ impl Node {
                 }
                 store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
             }
-            Err(_) => {}
+            Err(cause) => store.bad_frames.record::<PeerAsk>(&cause),
         }
     }
 
@@ -82,6 +82,7 @@ impl Node {
             _ => return,
         };
         match answer {
+            Err(cause) => self.store.bad_frames.record::<PeerAnswer>(&cause),
             Ok(PeerAnswer::History(history)) => {
                 _ = self.learn(reply.view.epoch, Some(&history)).await
             }
