@@ -4,23 +4,36 @@
 //! unknown fields, since a build that skipped one could ignore a constraint or a privilege, and would
 //! erase it with the object's next change. `docs/formats.md` has the rules.
 
-use ledgerline_value::{Result, error};
+use std::fmt::Display;
+
+use ledgerline_value::{Result, SqlError, error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The first byte of the catalog's header. It covers the encoding of rows and keys too. Raise it when
 /// what is already stored would no longer be read, or would mean something else.
-pub const CATALOG_VERSION: u8 = 6;
+pub const CATALOG_VERSION: u8 = 7;
+/// LZ4 cannot expand its input further, so this bounds what a false length can make us allocate.
+const MAX_EXPANSION: usize = 255;
 
+/// A table repeats the same field names for each column and index, so LZ4 halves its size.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    rmp_serde::to_vec_named(value).expect("catalog structs always encode")
+    let tagged = rmp_serde::to_vec_named(value).expect("catalog structs always encode");
+    lz4_flex::compress_prepend_size(&tagged)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    rmp_serde::from_slice(bytes).map_err(|cause| {
-        error!(DATA_CORRUPTED, "the catalog cannot be read: {cause}")
-            .with_hint("If a newer build has written to this volume, run that build.")
-    })
+    let (length, compressed) = lz4_flex::block::uncompressed_size(bytes).map_err(unreadable)?;
+    if length > compressed.len().saturating_mul(MAX_EXPANSION) {
+        return Err(unreadable("an object's length is impossible"));
+    }
+    let tagged = lz4_flex::decompress(compressed, length).map_err(unreadable)?;
+    rmp_serde::from_slice(&tagged).map_err(unreadable)
+}
+
+fn unreadable(cause: impl Display) -> SqlError {
+    error!(DATA_CORRUPTED, "the catalog cannot be read: {cause}")
+        .with_hint("If a newer build has written to this volume, run that build.")
 }
 
 /// For `#[serde(default, skip_serializing_if = "is_default")]`. A field that is marked so takes no
