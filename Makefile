@@ -2,7 +2,7 @@ DIR ?= data
 LEDGERLINE := target/release/ledgerline
 PROMTOOL := $(shell command -v promtool || echo target/promtool/usr/bin/promtool)
 
-.PHONY: run demo stop build test lint fuzz
+.PHONY: run demo stop build test lint fuzz pin-formats
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -25,6 +25,9 @@ test: ## Every test, optimised because many run whole clusters
 fuzz: ## Ten minutes of bad bytes at every door
 	@scripts/setup.sh test
 	fuzz/run
+
+pin-formats: ## Add the missing samples of messages and stored data (docs/formats.md)
+	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 
 lint:
 	@scripts/setup.sh test

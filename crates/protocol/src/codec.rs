@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use postcard::ser_flavors::Size;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The first byte of a metadata value. Raise it when values that are already stored would no longer
@@ -107,7 +107,8 @@ pub fn read_tagged<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> 
     input.set_max_depth(MAX_DEPTH);
     let value = T::deserialize(&mut input).map_err(DecodeError::new)?;
     // The reader does not tell its position, but at the end it fails to find another value's marker.
-    match IgnoredAny::deserialize(&mut input) {
+    // Asking for a boolean reads that one byte and no more.
+    match bool::deserialize(&mut input) {
         Err(rmp_serde::decode::Error::InvalidMarkerRead(_)) => Ok(value),
         _ => Err(DecodeError::new("bytes follow the value")),
     }

@@ -32,3 +32,10 @@ pub use boot::{StartError, start};
 pub use config::{Config, Limits};
 pub use files::LoadError;
 pub use inspect::{Inspection, SegmentInspection, inspect};
+
+/// What a node stores and says to its peers, for the tests that pin those formats.
+pub mod formats {
+    pub use crate::files::{DISK_VERSION, Identity, Manifest};
+    pub use crate::orders::Orders;
+    pub use crate::peer::{PeerAnswer, PeerAsk};
+}

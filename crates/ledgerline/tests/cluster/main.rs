@@ -9,6 +9,7 @@ mod console;
 mod differential;
 mod doors;
 mod failover;
+mod formats;
 mod harness;
 mod main_job;
 mod operations;

@@ -1,0 +1,145 @@
+//! A small volume, as the folders of six storage nodes and of the metadata store. It pins what is
+//! not a struct: journal frames, layers, log records, pages, trees, rows and keys.
+//!
+//! The archive also holds the versions and scripts that it was made with.
+
+use std::fs;
+use std::path::Path;
+
+use ledgerline_protocol::codec::METADATA_VERSION;
+use ledgerline_sql::catalog::encoding::CATALOG_VERSION;
+use ledgerline_storage::formats::DISK_VERSION;
+use serde_json::Value;
+use tokio::process::Command;
+
+use super::{is_pinning, pinned_file};
+use crate::harness::{Cluster, ledgerline, query, run, succeed, until};
+
+const ARCHIVE: &str = "volume.tar.gz";
+/// The first script's changes are flushed to layers, and the second's stay in the journals.
+const SCRIPTS: [&str; 2] = ["flushed.sql", "journaled.sql"];
+const CHECKS: &str = "checks.txt";
+const VERSIONS: &str = "versions.txt";
+const FLAGS: &str = "--storage-nodes 6 --groups 2 --replicas 0 --cache-mb 64";
+/// The superuser's, in this volume only. The archive holds no key or certificate.
+const PASSWORD: &str = "not-a-secret";
+
+#[tokio::test]
+async fn the_pinned_volume_opens_and_behaves_as_it_did() {
+    let old = tempfile::tempdir().unwrap();
+    unpack(old.path()).await;
+    let made_with = |name| fs::read_to_string(old.path().join(name)).unwrap();
+    let current = |name| fs::read_to_string(pinned_file(name)).unwrap();
+    let pinned: Vec<u8> = made_with(VERSIONS).split_whitespace().flat_map(str::parse).collect();
+    assert!(versions().iter().zip(&pinned).all(|(now, then)| now >= then), "a version has fallen");
+
+    let same_versions = pinned == versions();
+    if same_versions && SCRIPTS.iter().all(|name| made_with(name) == current(name)) {
+        return check(old.path(), &current(CHECKS)).await;
+    }
+    assert!(is_pinning(), "Run `make pin-formats`: a version or a script has changed");
+    if same_versions {
+        // Editing a script must not hide a break. The old volume lacks what the edit adds, so it
+        // has to pass the checks of its own time.
+        check(old.path(), &made_with(CHECKS)).await;
+    }
+    let new = tempfile::tempdir().unwrap();
+    make(new.path()).await;
+    check(new.path(), &current(CHECKS)).await;
+    pack(new.path()).await;
+}
+
+fn versions() -> [u8; 3] {
+    [DISK_VERSION, METADATA_VERSION, CATALOG_VERSION]
+}
+
+async fn unpack(folder: &Path) {
+    succeed(Command::new("tar").arg("-xzf").arg(pinned_file(ARCHIVE)).current_dir(folder)).await;
+}
+
+async fn pack(folder: &Path) {
+    let mut tar = Command::new("tar");
+    tar.args(["--owner=0", "--group=0", "--numeric-owner", "-czf"]).arg(pinned_file(ARCHIVE));
+    succeed(tar.arg(".").current_dir(folder)).await;
+}
+
+async fn copy(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-r").args([from, to])).await;
+}
+
+/// A cluster with ports and certificates of its own, on a copy of `data` or else on empty disks.
+async fn start(data: Option<&Path>) -> Cluster {
+    let mut cluster = Cluster::up(FLAGS).await;
+    cluster.run("down").await;
+    fs::write(cluster.dir.join("secrets/password"), PASSWORD).unwrap();
+    fs::remove_dir_all(cluster.dir.join("data")).unwrap();
+    if let Some(data) = data {
+        copy(data, &cluster.dir.join("data")).await;
+    }
+    cluster.run("up --detach").await;
+    cluster.dsn = cluster.until_healthy().await.dsn;
+    cluster
+}
+
+async fn make(folder: &Path) {
+    let cluster = start(None).await;
+    let [flushed, journaled] = SCRIPTS.map(pinned_file);
+    succeed(cluster.psql().arg("-f").arg(flushed)).await;
+    for node in cluster.names(|node| node.role == "storage").await {
+        until("the journal is flushed for its age", async || {
+            is_flushed(&cluster.data(&node)).await.then_some(())
+        })
+        .await;
+    }
+    succeed(cluster.psql().arg("-f").arg(journaled)).await;
+    cluster.until_healthy().await;
+    cluster.run("down").await;
+
+    copy(&cluster.dir.join("data"), &folder.join("data")).await;
+    for name in SCRIPTS.into_iter().chain([CHECKS]) {
+        fs::copy(pinned_file(name), folder.join(name)).unwrap();
+    }
+    let [disk, metadata, catalog] = versions();
+    let text = format!("disk {disk}\nmetadata {metadata}\ncatalog {catalog}\n");
+    fs::write(folder.join(VERSIONS), text).unwrap();
+}
+
+/// Whether each of a node's segments has a layer, and some page has been folded into an image.
+async fn is_flushed(folder: &Path) -> bool {
+    // A running node may change its files under the reader, so a failure only means "not yet".
+    let output = run(ledgerline("inspect --json").arg(folder)).await;
+    let inspection: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    inspection["segments"].as_array().is_some_and(|segments| {
+        segments.iter().all(|it| it["layers"] != 0) && segments.iter().any(|it| it["images"] != 0)
+    })
+}
+
+/// Each paragraph of `checks` is some SQL, a line `----`, and the rows or the error's code.
+async fn check(folder: &Path, checks: &str) {
+    eprintln!(
+        "If this fails, the build misreads {ARCHIVE}. To break a format on purpose, raise \
+         DISK_VERSION, METADATA_VERSION or CATALOG_VERSION, and run `make pin-formats`."
+    );
+    let data = folder.join("data");
+    let cluster = start(Some(&data)).await;
+    let client = cluster.writer().await;
+    let mut wrong = Vec::new();
+    for paragraph in checks.split("\n\n") {
+        let (sql, expected) = paragraph.split_once("\n----").expect(paragraph);
+        let found = match query(&client, sql).await {
+            Ok(rows) => rows,
+            Err(error) => format!("ERROR {}", error.code().expect("the session lives").code()),
+        };
+        if found.trim() != expected.trim() {
+            wrong.push(format!("{paragraph}\n---- but this build gives\n{found}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n\n"));
+
+    // A node that cannot read its disk may start afresh and be repaired, which no query would show.
+    for node in cluster.names(|node| node.role == "storage").await {
+        let identity = |folder: &Path| fs::read(folder.join("identity")).unwrap();
+        assert_eq!(identity(&cluster.data(&node)), identity(&data.join(&node)), "{node}");
+        succeed(ledgerline("inspect --verify").arg(data.join(&node))).await;
+    }
+}

@@ -1,0 +1,90 @@
+-- The pinned volume's contents: every kind of object, and every type in a row and in a key.
+-- After a change here, add to checks.txt and run `make pin-formats`.
+
+CREATE ROLE auditors;
+CREATE ROLE clerk LOGIN CREATEDB PASSWORD 'not-a-secret';
+GRANT auditors TO clerk WITH ADMIN OPTION;
+ALTER ROLE clerk SET statement_timeout = '7s';
+ALTER DATABASE ledgerline SET lock_timeout = '9s';
+CREATE SCHEMA books;
+GRANT USAGE ON SCHEMA books TO auditors;
+ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT SELECT ON TABLES TO auditors;
+CREATE EXTENSION pgcrypto;
+
+CREATE TYPE mood AS ENUM ('sad', 'glad');
+ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad';
+CREATE TYPE pair AS (number integer, word text);
+
+CREATE TABLE every_type (
+    id integer PRIMARY KEY, b boolean, i2 smallint, i8 bigint, n numeric, f4 real,
+    f8 double precision, t text, v varchar(9), c char(4), y bytea, u uuid, d date, tm time,
+    ts timestamp, tz timestamptz, iv interval, j json, jb jsonb, ip inet, m mood, o oid, nm name,
+    ints integer[], words text[], moods mood[]
+);
+INSERT INTO every_type VALUES
+    (1, true, -32768, 9223372036854775807, 12.50, 1.5, -2.25e100, 'żółw', 'short', 'ab', '\x00ff',
+     'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '2024-02-29', '23:59:59.5', '1999-12-31 01:02:03',
+     '2024-06-01 12:00+02', '1 year 2 days 00:00:03', '{"a":  1}', '{"b": [1, null]}',
+     '10.1.2.3/8', 'calm', 4000000000, 'named', '{{1,2},{3,NULL}}', '{x,"y z"}', '{glad,sad}'),
+    (2, false, 0, -1, 123456789012345678901234567890.123, 'NaN', 'Infinity', '', '', '', '',
+     '00000000-0000-0000-0000-000000000000', '-infinity', '00:00', 'infinity', '1900-01-01 00:00Z',
+     '-5 minutes', 'null', '"s"', '::1', 'sad', 0, '', '[0:0]={7}', '{}', '{}');
+INSERT INTO every_type (id) VALUES (3);
+-- A duplicate is refused only if this build encodes its key to the same bytes.
+CREATE UNIQUE INDEX every_key ON every_type
+    (b, i2, i8, n, f4, f8, t, v, c, y, u, d, tm, ts, tz, iv, jb, ip, m, o, nm, ints, words, moods);
+CREATE UNIQUE INDEX descending_key ON every_type (t DESC NULLS LAST, n DESC);
+
+CREATE TABLE books.accounts (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    email text COLLATE "C" NOT NULL,
+    code integer,
+    nickname text,
+    obsolete text,
+    balance numeric(12, 2) DEFAULT 10 CHECK (balance >= 0),
+    doubled numeric GENERATED ALWAYS AS (balance * 2) STORED
+);
+CREATE UNIQUE INDEX by_email ON books.accounts (lower(email)) INCLUDE (code);
+CREATE UNIQUE INDEX by_code ON books.accounts (code) NULLS NOT DISTINCT;
+CREATE UNIQUE INDEX by_nickname ON books.accounts (nickname) WHERE balance > 5;
+CREATE INDEX by_balance ON books.accounts (balance);
+INSERT INTO books.accounts (email, code, nickname, obsolete)
+    VALUES ('Ann@example.com', 1, 'ann', 'x'), ('bob@example.com', NULL, NULL, 'y');
+ALTER TABLE books.accounts DROP COLUMN obsolete, ADD COLUMN tier text DEFAULT 'basic';
+COMMENT ON TABLE books.accounts IS 'who owes what';
+
+CREATE TABLE books.entries (
+    id serial PRIMARY KEY,
+    account bigint REFERENCES books.accounts ON DELETE CASCADE,
+    witness bigint REFERENCES books.accounts ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED
+);
+INSERT INTO books.entries (account, witness) VALUES (1, 2), (2, 1);
+
+-- No primary key, so its rows have ids.
+CREATE TABLE audit_log (note text);
+CREATE FUNCTION note_entry() RETURNS trigger LANGUAGE plpgsql AS
+    $$ BEGIN INSERT INTO audit_log VALUES (TG_ARGV[0] || NEW.account); RETURN NEW; END $$;
+CREATE TRIGGER noted AFTER INSERT ON books.entries FOR EACH ROW WHEN (NEW.account = 1)
+    EXECUTE FUNCTION note_entry('entry for ');
+CREATE FUNCTION paired(n integer, w text DEFAULT 'w') RETURNS pair LANGUAGE sql IMMUTABLE STRICT
+    AS 'SELECT n, w';
+CREATE FUNCTION log_size() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = public
+    RETURN (SELECT count(*) FROM audit_log);
+CREATE PROCEDURE triple(INOUT n integer) LANGUAGE plpgsql AS $$ BEGIN n := n * 3; END $$;
+
+CREATE VIEW books.rich AS SELECT id, email FROM books.accounts WHERE balance >= 10;
+CREATE MATERIALIZED VIEW frozen AS SELECT count(*) AS accounts FROM books.accounts;
+CREATE SEQUENCE tickets START 1000 INCREMENT -5 MINVALUE 0 MAXVALUE 1000 CYCLE;
+SELECT nextval('tickets');
+
+-- A tree of two levels, a value larger than a page, and freed pages.
+CREATE TABLE many (id integer PRIMARY KEY, word text);
+INSERT INTO many SELECT n, 'row ' || n FROM generate_series(1, 1200) n;
+CREATE TABLE large (id integer PRIMARY KEY, body text);
+INSERT INTO large VALUES (1, repeat('0123456789', 2500));
+CREATE TABLE dropped AS SELECT * FROM many;
+DROP TABLE dropped;
+-- One change of each kind to cells that exist.
+UPDATE many SET word = upper(word) WHERE id % 100 = 1;
+UPDATE many SET word = word || ' grown' WHERE id % 100 = 2;
+DELETE FROM many WHERE id % 100 = 3;
