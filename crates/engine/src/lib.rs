@@ -20,7 +20,7 @@ pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use lock::{LockInfo, LockMode, LockName, RowLock, Wait};
-pub use transaction::{Counter, Cursor, Isolation, Savepoint, Transaction};
+pub use transaction::{Counter, Cursor, Followed, Isolation, Savepoint, Transaction};
 pub use tree::{
     BadPage, Direction, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId, TreeSize,
 };

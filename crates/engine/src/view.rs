@@ -143,6 +143,7 @@ pub struct Snapshot {
     pub(crate) stamp: u32,
     /// Whether this is the one snapshot of a transaction above READ COMMITTED.
     pub(crate) fixed: bool,
+    pub(crate) newest_catalog_version: u64,
 }
 
 impl Snapshot {
@@ -150,6 +151,12 @@ impl Snapshot {
     /// later state has a higher version.
     pub fn catalog_version(&self) -> u64 {
         self.view.catalog_version
+    }
+
+    /// The catalog's version when the statement began. Only above READ COMMITTED can that be later
+    /// than the version in the snapshot.
+    pub fn newest_catalog_version(&self) -> u64 {
+        self.newest_catalog_version
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 //! when their [`Ticket`] is ready.
 
 mod applier;
-mod deletions;
+mod departures;
 mod lane;
 mod overlay;
 mod progress;
@@ -13,7 +13,7 @@ mod unsettled;
 mod writer;
 mod writes;
 
-pub(crate) use deletions::{Deletions, RowName};
+pub(crate) use departures::{Departure, Departures, Fate};
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub use ticket::Ticket;

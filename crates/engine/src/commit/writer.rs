@@ -42,7 +42,7 @@ pub(crate) struct Writer {
     pub host: Host,
     pub progress: Progress,
     pub sequences: Sequences,
-    pub deletions: Box<super::Deletions>,
+    pub departures: Box<super::Departures>,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -146,7 +146,7 @@ impl Writer {
         let writer = Arc::new(Self {
             term,
             epoch: first.epoch(),
-            deletions: Box::new(super::Deletions::new()),
+            departures: Box::new(super::Departures::new()),
             host: host.clone(),
             progress: Progress::new(cut.base.lsn()),
             sequences: Sequences::default(),

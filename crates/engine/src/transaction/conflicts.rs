@@ -31,6 +31,8 @@ struct Reads {
     hashes: FxHashSet<u64>,
     ranges: Vec<(TreeId, KeyRange)>,
     trees: FxHashSet<TreeId>,
+    /// Every tree of which anything was read.
+    visited: FxHashSet<TreeId>,
     /// The first commit that has not been checked against them.
     unchecked: Option<(Arc<Chunk>, usize)>,
 }
@@ -86,7 +88,7 @@ impl Fixed {
 
 impl Reads {
     fn is_empty(&self) -> bool {
-        self.hashes.is_empty() && self.ranges.is_empty() && self.trees.is_empty()
+        self.visited.is_empty()
     }
 
     fn contains(&self, row: RowKey<'_>) -> bool {
@@ -95,18 +97,28 @@ impl Reads {
             || self.ranges.iter().any(|(tree, range)| *tree == row.tree && range.contains(row.key))
     }
 
+    /// Dropping a tree counts as writing all of it: later writes go to its successor, or to other
+    /// indexes, and would never be seen to overlap.
     fn overlap(&self, Commit { writes, .. }: &Commit) -> bool {
         writes.all().iter().any(|write| {
-            self.contains(RowKey { tree: write.tree, key: writes.key(write), hash: write.hash })
+            let key = writes.key(write);
+            if write.tree == TreeId::DOOMED {
+                let is_drop = writes.row(write).value.is_some();
+                return is_drop && self.visited.iter().any(|tree| tree.key() == key);
+            }
+            self.contains(RowKey { tree: write.tree, key, hash: write.hash })
         })
     }
 }
 
 impl Transaction {
+    /// Where a read of `tree` is to be noted, if it must be.
     #[inline]
     fn reads(&mut self, tree: TreeId) -> Option<&mut Reads> {
         let shared = !tree.is_built_in() && !self.owns(tree);
-        self.fixed.as_mut()?.reads.as_mut().filter(|_| shared)
+        let reads = self.fixed.as_mut()?.reads.as_mut().filter(|_| shared)?;
+        reads.visited.insert(tree);
+        Some(reads)
     }
 
     pub(super) fn note_read(&mut self, row: RowKey<'_>) {
@@ -140,6 +152,27 @@ impl Transaction {
         }
         self.note_read(row);
         Ok(())
+    }
+
+    /// An insert found its key free. If the snapshot still has a row there, the new one would hide it
+    /// in this tree and not in the table's others, so that reads would mix the two rows.
+    pub(super) async fn check_free_in_snapshot(
+        &mut self,
+        row: RowKey<'_>,
+        source: Source,
+    ) -> Result<()> {
+        let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
+        if row.tree.is_built_in()
+            || self.owns(row.tree)
+            || fixed.was_written(row, source) == Some(false)
+        {
+            return Ok(());
+        }
+        let snapshot = fixed.snapshot.clone();
+        match self.read_committed(&snapshot, row).await? {
+            Some(_) => Err(Error::ConcurrentUpdate),
+            None => Ok(()),
+        }
     }
 
     /// The value that a locked row has for this transaction. `found_in` is where the caller looks.

@@ -4,6 +4,7 @@ mod conflicts;
 mod counters;
 mod cursor;
 mod dependence;
+mod follow;
 mod rows;
 mod trees;
 
@@ -13,11 +14,12 @@ use conflicts::Fixed;
 pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
+pub use follow::Followed;
 use ledgerline_log::PAGE_SIZE;
 use smallvec::SmallVec;
 use trees::Trees;
 
-use crate::commit::{Commit, Handle, RowName, Seen, Writes};
+use crate::commit::{Commit, Departure, Handle, Seen, Writes};
 use crate::lock::HeldRow;
 use crate::view::{Local, State};
 use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
@@ -61,8 +63,8 @@ pub struct Transaction {
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
     writes: Writes,
-    /// The rows that it has deleted, each with its write's stamp.
-    deleted: Vec<(u32, RowName)>,
+    /// The rows that it has deleted or moved, in order, each with its write's stamp.
+    departed: Vec<(u32, Departure)>,
     row_locks: SmallVec<[HeldRow; 8]>,
     last_read: rows::LastRead,
     foresight: Option<Box<Foresight>>,
@@ -86,7 +88,7 @@ impl Transaction {
             unsure: Default::default(),
             fixed: None,
             writes: Writes::default(),
-            deleted: Vec::new(),
+            departed: Vec::new(),
             row_locks: SmallVec::new(),
             last_read: Default::default(),
             foresight: None,
@@ -150,9 +152,9 @@ impl Transaction {
         if self.isolation == Isolation::ReadCommitted {
             return Ok(latest);
         }
-        let stamp = latest.stamp;
+        let Snapshot { stamp, newest_catalog_version, .. } = latest;
         let fixed = self.fixed.get_or_insert_with(|| Fixed::new(latest, self.isolation));
-        Ok(Snapshot { stamp, ..fixed.snapshot.clone() })
+        Ok(Snapshot { stamp, newest_catalog_version, ..fixed.snapshot.clone() })
     }
 
     /// The newest commits at any isolation level: for foreign keys, the catalog and index builds.
@@ -198,7 +200,7 @@ impl Transaction {
     /// Undoes later writes and frees later locks. May be repeated.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.writes.truncate(savepoint.stamp);
-        self.deleted.truncate(self.deleted.partition_point(|row| row.0 < savepoint.stamp));
+        self.departed.truncate(self.departed.partition_point(|row| row.0 < savepoint.stamp));
         self.unlock_rows(savepoint.row_locks);
         self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
     }
@@ -244,7 +246,7 @@ impl Transaction {
         if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
             trees.into_suspects().for_each(|tree| writer.suspect(tree));
         }
-        (self.writes, self.deleted, self.last_read, self.fixed) = Default::default();
+        (self.writes, self.departed, self.last_read, self.fixed) = Default::default();
         (self.foresight, self.view) = (None, self.blank.clone());
     }
 
@@ -258,6 +260,7 @@ impl Transaction {
             Box::pin(self.prebuild(&mut commit)).await?;
             Box::pin(self.fetch_leaves(&commit)).await?;
         }
+        let departures = Departure::net(self.departed.drain(..).map(|(_, step)| step).collect());
         self.writer()?;
         let handle = self.writer.as_ref().expect("just checked");
         if !handle.has_room() {
@@ -269,8 +272,8 @@ impl Transaction {
         validate()?;
         let number = handle.writer.order(commit, validate)?;
         self.seen.add_commit(number);
-        if !self.deleted.is_empty() {
-            handle.writer.deletions.note(number, self.deleted.iter().map(|row| row.1));
+        if !departures.is_empty() {
+            handle.writer.departures.note(number, departures);
         }
 
         while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
@@ -346,7 +349,8 @@ impl Transaction {
     #[inline]
     fn newest(&self, stamp: u32) -> Snapshot {
         let visible = self.view.overlay().visible;
-        Snapshot { view: self.view.clone(), visible, stamp, fixed: false }
+        let newest_catalog_version = self.view.catalog_version;
+        Snapshot { view: self.view.clone(), visible, stamp, fixed: false, newest_catalog_version }
     }
 
     /// Counts work done, and says when it is time to call `pause`.

@@ -1,7 +1,7 @@
 //! Reading and writing single rows.
 
 use super::{Isolation, Transaction};
-use crate::commit::{RowKey, RowName};
+use crate::commit::{Departure, RowKey};
 use crate::lock::HeldRow;
 use crate::tree::{Hint, lookup, lookup_locked};
 use crate::{
@@ -95,7 +95,7 @@ impl Transaction {
         self.lock_row_of(None, tree, key, mode, wait)
     }
 
-    /// The same, but a row that was deleted after `snapshot` is gone, even if another has its key;
+    /// The same, but a row that left its key after `snapshot` is gone, even if another has that key;
     /// and one that `snapshot` lacks is not waited for.
     pub async fn lock_row_of(
         &mut self,
@@ -141,7 +141,8 @@ impl Transaction {
     }
 
     /// Inserts and returns `None`, or returns the value that is already there, unlocked. Waits for
-    /// other writers of the key.
+    /// other writers of the key. Above READ COMMITTED, fails if the snapshot has a row there that
+    /// was deleted since.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
         self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
@@ -151,6 +152,9 @@ impl Transaction {
             self.unlock_rows(held);
             self.note_duplicate(row, newest.source)?;
             return Ok(newest.value);
+        }
+        if self.fixed.is_some() {
+            Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
         }
         self.buffer(row, Some(value), self.last_read.hint)?;
         Ok(None)
@@ -164,13 +168,30 @@ impl Transaction {
     }
 
     /// Takes `Update`.
-    pub async fn delete(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+    pub fn delete(&mut self, tree: TreeId, key: &[u8]) -> impl Future<Output = Result<()>> {
+        self.vacate(tree, key, None)
+    }
+
+    /// Gives a row another key, to which [`Transaction::follow_and_lock`] will follow it. If that key
+    /// is taken, returns what is there, and the caller must roll back.
+    pub async fn move_row(
+        &mut self,
+        tree: TreeId,
+        from: &[u8],
+        to: &[u8],
+        value: &[u8],
+    ) -> Result<Option<Blob>> {
+        self.vacate(tree, from, Some(to)).await?;
+        self.insert(tree, to, value).await
+    }
+
+    async fn vacate(&mut self, tree: TreeId, key: &[u8], to: Option<&[u8]>) -> Result<()> {
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::Update, Wait::Block, None).await?;
         let stamp = self.writes.stamp();
         self.write(row, None).await?;
         if !self.owns(tree) {
-            self.deleted.push((stamp, RowName::of(row)));
+            self.departed.push((stamp, Departure::new(row, to)));
         }
         Ok(())
     }
@@ -187,29 +208,6 @@ impl Transaction {
             self.pause().await?;
         }
         self.write(RowKey::new(tree, key), value).await
-    }
-
-    #[inline]
-    pub(super) fn was_replaced(
-        &self,
-        snapshot: Option<&Snapshot>,
-        row: RowKey<'_>,
-        newest: &Newest,
-    ) -> Result<bool> {
-        let (Some(snapshot), Some(writer)) = (snapshot, &self.writer) else { return Ok(false) };
-        let last_commit = snapshot.overlay().last_commit();
-        let may_be_newer = || match newest.source {
-            Source::Own => false,
-            Source::Commit(commit) => commit > last_commit,
-            Source::Pages(lsn) => lsn > snapshot.view.base.lsn(),
-        };
-        if writer.deletions.may_have_any_after(last_commit, row.tree)
-            && newest.value.is_some()
-            && may_be_newer()
-        {
-            return writer.deletions.has_after(last_commit, row).ok_or(Error::ConcurrentUpdate);
-        }
-        Ok(false)
     }
 
     /// The committed value in a snapshot.

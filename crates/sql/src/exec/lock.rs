@@ -3,14 +3,13 @@
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
 //! in its newest version, if that still satisfies the query's conditions.
 
-use ledgerline_engine::{Error, Wait};
+use ledgerline_engine::{Error, Followed, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
 use crate::expr::{Expr, identical};
 use crate::logical::WhenBusy;
 use crate::plan::{Node, RowLocks};
-use crate::table::lock_newest;
 use crate::{EngineResult, Rows};
 
 pub struct Locker<'p> {
@@ -46,21 +45,21 @@ impl Locker<'_> {
             let Value::Bytea(seen) = &row[target.key] else { continue };
             let tree = target.layout.tree;
             seen[..].clone_into(key);
-            if run.cx.txn.wrote_since(run.snapshot(), tree, key) {
-                return Ok(false);
-            }
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
             let snapshot = run.state.snapshot();
-            let value = match lock_newest(run.cx, snapshot, tree, key, target.mode, wait).await {
-                Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => None,
-                Err(Error::LockNotAvailable) => bail!(
-                    LOCK_NOT_AVAILABLE,
-                    "could not obtain lock on row in relation \"{}\"",
-                    target.table
-                ),
-                other => other.sql()?,
-            };
-            let Some(value) = value else { return Ok(false) };
+            let found =
+                match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
+                    Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
+                        return Ok(false);
+                    }
+                    Err(Error::LockNotAvailable) => bail!(
+                        LOCK_NOT_AVAILABLE,
+                        "could not obtain lock on row in relation \"{}\"",
+                        target.table
+                    ),
+                    other => other.sql()?,
+                };
+            let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
             for &(column, at) in &target.columns {

@@ -4,7 +4,7 @@
 //! locked. If it has changed meanwhile the choice is made again, and if it is gone or no longer
 //! matches, its source row counts as not matched.
 
-use ledgerline_engine::Wait;
+use ledgerline_engine::{Followed, Wait};
 use ledgerline_value::{Result, Value, error};
 
 use super::write::{Scratch, Writer};
@@ -13,7 +13,7 @@ use crate::EngineResult;
 use crate::expr::identical;
 use crate::logical::{Merge, MergeStep};
 use crate::plan::Found;
-use crate::table::{Target, lock_newest};
+use crate::table::Target;
 
 impl Merge<Found> {
     /// What the first clause that applies to `row` does, unless that is nothing.
@@ -70,17 +70,22 @@ impl Writer<'_> {
             return Ok(true);
         };
         let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
-        if run.cx.txn.wrote_since(snapshot, layout.tree, key) {
-            return Err(error!(
-                CARDINALITY_VIOLATION,
-                "MERGE command cannot affect row a second time"
-            )
-            .with_hint("Ensure that not more than one source row matches any one target row."));
-        }
         key.clone_into(&mut writing.key);
-        let locked =
-            lock_newest(run.cx, snapshot, layout.tree, &mut writing.key, target.lock, Wait::Block);
-        let Some(value) = locked.await.sql()? else { return Ok(false) };
+        let (txn, key) = (&mut run.cx.txn, &mut writing.key);
+        let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+        let value = match found.await.sql()? {
+            Followed::Locked(value) => value,
+            Followed::Gone => return Ok(false),
+            Followed::Rewritten => {
+                return Err(error!(
+                    CARDINALITY_VIOLATION,
+                    "MERGE command cannot affect row a second time"
+                )
+                .with_hint(
+                    "Ensure that not more than one source row matches any one target row.",
+                ));
+            }
+        };
         layout.decode(&writing.key, &value, old)?;
         if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
             for term in &merge.on {

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use ledgerline_engine::{Isolation, Wait};
+use ledgerline_engine::{Blob, Followed, Isolation, Wait};
 use ledgerline_value::{Result, Value, error};
 use rustc_hash::FxHashSet;
 
@@ -15,7 +15,7 @@ use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Found, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
-use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger, lock_newest};
+use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger};
 use crate::{EngineResult, Rows, engine_error};
 
 /// The buffers that a statement needs.
@@ -274,9 +274,13 @@ impl Writer<'_> {
                 return Ok(());
             }
         }
-        let (snapshot, tree) = (Some(run.state.snapshot()), layout.tree);
-        let locked = run.cx.txn.lock_row_of(snapshot, tree, &writing.key, target.lock, Wait::Block);
-        let Some(value) = locked.await.sql()? else { return Ok(()) };
+        let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &writing.key);
+        let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
+        let mut value = locked.await.sql()?;
+        if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
+            value = Box::pin(lock_if_returned(run, target, key)).await?;
+        }
+        let Some(value) = value else { return Ok(()) };
         if seen.as_ref() != Some(&value) {
             layout.decode(&writing.key, &value, old)?;
             if !run.passes(change.recheck.as_ref(), old).await? {
@@ -301,24 +305,16 @@ impl Writer<'_> {
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { continue };
             let is_first = self.plan.calls_out && found.insert(key.clone());
-            // A join may find a row twice, and only the first finding counts.
-            if run.cx.txn.wrote_since(run.snapshot(), layout.tree, key) {
-                if is_first {
-                    return Err(changed_by_trigger(target.event));
-                }
-                continue;
-            }
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
-            let (snapshot, tree) = (run.state.snapshot(), layout.tree);
-            let locked =
-                lock_newest(run.cx, snapshot, tree, &mut writing.key, target.lock, Wait::Block);
-            let Some(value) = locked.await.sql()? else { continue };
-            if writing.key != **key
-                && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)
-            {
-                continue;
-            }
+            let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
+            let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+            let value = match newest.await.sql()? {
+                Followed::Locked(value) => value,
+                Followed::Rewritten if is_first => return Err(changed_by_trigger(target.event)),
+                // A join may find a row twice, and only the first finding counts.
+                Followed::Rewritten | Followed::Gone => continue,
+            };
             old.resize(layout.width, Value::Null);
             layout.decode(&writing.key, &value, old)?;
             old.extend_from_slice(others);
@@ -389,4 +385,15 @@ impl Writer<'_> {
         }
         Ok(())
     }
+}
+
+/// Locks the row that the snapshot has at `key`, if other transactions have moved it away and back.
+async fn lock_if_returned(run: &mut Run<'_>, target: &Target, key: &[u8]) -> Result<Option<Blob>> {
+    let (txn, snapshot, mut place) = (&mut run.cx.txn, run.state.snapshot(), key.to_vec());
+    let found =
+        txn.follow_and_lock(snapshot, target.layout.tree, &mut place, target.lock, Wait::Block);
+    Ok(match found.await.sql()? {
+        Followed::Locked(value) if place == key => Some(value),
+        _ => None,
+    })
 }

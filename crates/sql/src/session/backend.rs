@@ -16,7 +16,6 @@ use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
 pub struct Node {
     pub engine: Arc<Engine>,
     pub catalogs: Arc<CatalogCache>,
-    pub(crate) moves: crate::table::Moves,
     pub max_connections: usize,
     pub started: i64,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
@@ -68,7 +67,6 @@ impl Node {
         Arc::new(Node {
             engine,
             catalogs: Arc::default(),
-            moves: Default::default(),
             max_connections,
             started: datetime::now(),
             backends: Mutex::default(),

@@ -9,13 +9,13 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{RowLock, Wait};
+use ledgerline_engine::{Error, Followed, RowLock, Snapshot, Transaction, TreeId, Wait};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
 use rustc_hash::FxHashMap;
 
-use super::{AfterQueue, lock_newest, violation};
+use super::{AfterQueue, violation};
 use crate::catalog::{ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
 use crate::statement::{Plan, compile_trusted, execute_on_latest};
 use crate::{Context, EngineResult, parse};
@@ -101,7 +101,7 @@ pub fn locate_parent(
     key: &ForeignKey,
     values: &[Value],
     in_child_types: bool,
-) -> Result<(ledgerline_engine::TreeId, Vec<u8>)> {
+) -> Result<(TreeId, Vec<u8>)> {
     let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
     let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
     let mut bytes = Vec::with_capacity(USUAL_KEY_BYTES);
@@ -130,11 +130,40 @@ async fn lock_parent(
 ) -> Result<bool> {
     let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
     let (tree, bytes) = locate_parent(cx, [child, parent], key, values, in_child_types)?;
-    let (snapshot, mut place) = (cx.txn.statement().sql()?, bytes.clone());
-    match lock_newest(cx, &snapshot, tree, &mut place, RowLock::KeyShare, wait).await {
-        Err(ledgerline_engine::Error::LockNotAvailable) => Ok(false),
-        locked => Ok(locked.sql()?.is_some() && place == bytes),
+    let rows = parent.table().map_or(tree, |table| table.tree);
+    let (snapshot, txn) = (cx.txn.statement().sql()?, &mut cx.txn);
+    let locked = match txn.lock_row_of(Some(&snapshot), tree, &bytes, RowLock::KeyShare, wait).await
+    {
+        Ok(None) if txn.may_have_moved_rows(&snapshot, tree) => {
+            Box::pin(lock_returned_parent(txn, &snapshot, [rows, tree], &bytes, wait)).await
+        }
+        locked => locked.map(|value| value.is_some()),
+    };
+    match locked {
+        Err(Error::LockNotAvailable) => Ok(false),
+        locked => locked.sql(),
     }
+}
+
+/// The parent that `snapshot` has at `key` of `index` has lost that key since. It still counts if it
+/// has the key again, though another row that has taken the key does not.
+async fn lock_returned_parent(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    [rows, index]: [TreeId; 2],
+    key: &[u8],
+    wait: Wait,
+) -> Result<bool, Error> {
+    let Some(entry) = txn.get(snapshot, index, key).await? else { return Ok(false) };
+    let mut row_key = if index == rows { key.to_vec() } else { entry.to_vec() };
+    let parent = txn.follow_and_lock(snapshot, rows, &mut row_key, RowLock::KeyShare, wait).await?;
+    if !matches!(parent, Followed::Locked(_)) {
+        return Ok(false);
+    } else if index == rows {
+        return Ok(row_key == key);
+    }
+    let entry = txn.lock_row(index, key, RowLock::KeyShare, wait).await?;
+    Ok(entry.is_some_and(|holder| *holder == *row_key))
 }
 
 /// Meets an obligation, or if `may_defer` and its constraint is deferred, keeps it for the commit.

@@ -170,9 +170,7 @@ impl Target {
 
     async fn relocate(&self, run: &mut Run<'_>, writing: &Writing, new: &[Value]) -> Result<()> {
         let (txn, tree) = (&mut run.cx.txn, self.layout.tree);
-        txn.delete(tree, &writing.key).await.sql()?;
-        run.cx.session.node.moves.moved(tree, &writing.key, &writing.moved_key);
-        match txn.insert(tree, &writing.moved_key, &writing.value).await.sql()? {
+        match txn.move_row(tree, &writing.key, &writing.moved_key, &writing.value).await.sql()? {
             Some(_) => Err(violation::duplicate_row(run.cx, &self.relation, new)),
             None => Ok(()),
         }
@@ -192,7 +190,6 @@ impl Target {
             self.confirm_untouched(run, writing)?;
         }
         run.cx.txn.delete(self.layout.tree, &writing.key).await.sql()?;
-        run.cx.session.node.moves.deleted(self.layout.tree, &writing.key);
         if self.has_dependents() {
             Box::pin(self.propagate(run, writing, Some(old), None, &[])).await?;
         }
