@@ -6,7 +6,7 @@ use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction};
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
 use crate::catalog::{Catalog, CatalogCache, Namer, Oid, SearchPath};
-use crate::table::{ActionPlans, Deferred};
+use crate::table::{ActionPlans, Deferred, TablesInUse};
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
 pub struct Context {
@@ -31,6 +31,7 @@ pub struct ExecState {
     /// with their caller's snapshot and may not write.
     pub pinned: Option<Snapshot>,
     pub(crate) deferred: Deferred,
+    pub(crate) tables_in_use: TablesInUse,
     pub(crate) action_plans: ActionPlans,
     /// How many triggers are running, one inside another.
     pub(crate) trigger_depth: i32,

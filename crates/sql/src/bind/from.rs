@@ -204,9 +204,10 @@ impl Binder<'_> {
         self.note_lock(relation.oid, mode);
         let columns: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
+        let catalog = &self.cx.catalog;
         let indexes = relation
             .indexes()
-            .filter(|index| index.valid)
+            .filter(|index| catalog.may_read(index))
             .map(|index| self.index(relation, index, &columns));
         let indexes = indexes.collect::<Result<_>>()?;
         let key = self.new_column("row key");

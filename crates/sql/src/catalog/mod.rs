@@ -1,5 +1,6 @@
 //! The catalog: every schema, table, function and role, as an immutable snapshot.
 
+mod amend;
 mod collation;
 mod constraint;
 mod default_grants;

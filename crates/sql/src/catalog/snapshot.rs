@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_value::{Result, bail, error};
 use rustc_hash::FxHashMap;
 
+use super::amend::Sources;
 use super::store::{Header, Origin};
 use super::{
     Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
@@ -43,6 +44,12 @@ struct Names {
 pub struct Catalog {
     pub(super) header: Header,
     pub(super) origin: Origin,
+    /// Zero unless this differs from the stored catalog of its header, by the next two fields.
+    pub(super) variant: u64,
+    /// Set exactly if the origin is [`Origin::Amended`].
+    pub(super) sources: Option<Sources>,
+    /// The trees of indexes that the transaction built from rows newer than its snapshot.
+    pub(super) withheld: Vec<super::TreeId>,
     /// Everything below this field is derived from it by `insert` and `remove`.
     pub(super) objects: BTreeMap<Oid, Object>,
     schemas: FxHashMap<String, Oid>,
@@ -76,7 +83,7 @@ impl Catalog {
     /// Two catalogs with the same generation are the same: a plan made against
     /// one is good for the other.
     pub fn generation(&self) -> u64 {
-        self.header.generation
+        self.header.generation ^ self.variant
     }
 
     by_oid!(schema, schemas, Schema, Schema);

@@ -9,10 +9,11 @@ use ledgerline_engine::{
 use ledgerline_value::{Result, SqlError, bail, error};
 use serde::{Deserialize, Serialize};
 
+use super::amend::Sources;
 use super::encoding::{CATALOG_VERSION, decode, encode};
 use super::{
-    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Object, Oid, Relation,
-    Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Index, Object, Oid,
+    Relation, Role, Schema, ScramVerifier,
 };
 use crate::EngineResult;
 
@@ -44,8 +45,24 @@ pub(super) enum Origin {
     Unread,
     /// Those with this [`Snapshot::catalog_version`].
     Committed(u64),
-    /// Those of the transaction that changed it, until that rolls back to a savepoint.
+    /// Those of a transaction above READ COMMITTED that has `in_snapshot`, while `newest` is the
+    /// newest version. See `amend.rs`.
+    Amended { in_snapshot: u64, newest: u64 },
+    /// Those of the transaction that changed it, which holds the catalog's lock. It has exactly the
+    /// changes that are among the transaction's writes: a rollback to a savepoint puts back the
+    /// earlier catalog, and the transaction's end calls [`Catalog::expire`].
     Changed,
+}
+
+impl Origin {
+    /// That of the catalog for a statement whose transaction has changed none.
+    #[inline]
+    fn of(snapshot: &Snapshot) -> Origin {
+        match (snapshot.catalog_version(), snapshot.newest_catalog_version()) {
+            (in_snapshot, newest) if in_snapshot == newest => Origin::Committed(newest),
+            (in_snapshot, newest) => Origin::Amended { in_snapshot, newest },
+        }
+    }
 }
 
 /// The newest committed catalog that this node has read, shared by its sessions.
@@ -59,10 +76,11 @@ impl CatalogCache {
     /// Makes `catalog` the one that the transaction's next statement sees. A session keeps its
     /// `Arc` for good, starting from the default; unless there was DDL, this compares two integers.
     ///
-    /// Above READ COMMITTED this takes the transaction's snapshot, and the catalog is the one in it.
+    /// Above READ COMMITTED this takes the transaction's snapshot, and the catalog is the one in it,
+    /// amended if there is a newer one.
     pub async fn refresh(&self, txn: &mut Transaction, catalog: &mut Arc<Catalog>) -> Result<()> {
         let snapshot = txn.statement().sql()?;
-        if catalog.origin == Origin::Committed(snapshot.catalog_version()) {
+        if catalog.is_current(&snapshot) {
             return Ok(());
         }
         Box::pin(self.reload(txn, &snapshot, catalog)).await
@@ -74,30 +92,49 @@ impl CatalogCache {
         snapshot: &Snapshot,
         catalog: &mut Arc<Catalog>,
     ) -> Result<()> {
-        if catalog.origin == Origin::Changed && txn.has_writes() {
-            if read_header(txn, snapshot).await?.generation != catalog.generation() {
-                *catalog = Arc::new(load(txn, snapshot, Origin::Changed).await?);
-            }
+        let known = catalog.unamended().unwrap_or(catalog);
+        let in_snapshot = self.committed(txn, snapshot, known).await?;
+        if Origin::of(snapshot) == in_snapshot.origin {
+            *catalog = in_snapshot;
             return Ok(());
         }
+        let latest = txn.latest().sql()?;
+        let newest = self.committed(txn, &latest, &in_snapshot).await?;
+        let mut amended = Catalog::amended(Sources { in_snapshot, newest });
+        amended.origin = Origin::Amended {
+            in_snapshot: snapshot.catalog_version(),
+            newest: latest.catalog_version(),
+        };
+        *catalog = Arc::new(amended);
+        Ok(())
+    }
+
+    /// The catalog in a snapshot whose transaction has not changed it. `known` may be that one.
+    async fn committed(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        known: &Arc<Catalog>,
+    ) -> Result<Arc<Catalog>> {
         let version = snapshot.catalog_version();
-        let mut newest = self.newest.lock().await;
-        if newest.origin == Origin::Committed(version) {
-            *catalog = newest.clone();
-            return Ok(());
-        }
         let origin = Origin::Committed(version);
+        if known.origin == origin {
+            return Ok(known.clone());
+        }
+        let mut newest = self.newest.lock().await;
+        if newest.origin == origin {
+            return Ok(newest.clone());
+        }
         let generation = read_header(txn, snapshot).await?.generation;
-        *catalog =
-            Arc::new(match [&*newest, catalog].iter().find(|c| c.generation() == generation) {
+        let catalog =
+            Arc::new(match [&*newest, known].iter().find(|c| c.generation() == generation) {
                 Some(same) => same.with_origin(origin),
                 None => load(txn, snapshot, origin).await?,
             });
-        let superseded = matches!(newest.origin, Origin::Committed(known) if known > version);
-        if !superseded && !txn.has_writes() {
+        if !matches!(newest.origin, Origin::Committed(later) if later > version) {
             *newest = catalog.clone();
         }
-        Ok(())
+        Ok(catalog)
     }
 }
 
@@ -105,25 +142,73 @@ impl Catalog {
     /// Whether this is the catalog in `snapshot`. A statement asks once it has its table locks and
     /// its snapshot, and is planned again if not. On a replica nothing else keeps DDL out.
     pub fn is_current(&self, snapshot: &Snapshot) -> bool {
-        self.origin == Origin::Committed(snapshot.catalog_version())
-            || self.origin == Origin::Changed
+        self.origin == Origin::of(snapshot) || self.origin == Origin::Changed
+    }
+
+    /// Whether it has changes that its transaction has not committed.
+    #[inline]
+    pub(crate) fn is_changed(&self) -> bool {
+        self.origin == Origin::Changed
+    }
+
+    /// Call as a transaction ends. Whether its changes committed or not, others may now follow them.
+    #[inline]
+    pub(crate) fn expire(self: &mut Arc<Self>) {
+        if self.is_changed() {
+            Arc::make_mut(self).origin = Origin::Unread;
+        }
+    }
+
+    /// Whether queries may read an index.
+    pub(crate) fn may_read(&self, index: &Index) -> bool {
+        index.valid && !self.withheld.contains(&index.tree)
+    }
+
+    /// Keeps this transaction's queries off an index that it has built. The index has the newest
+    /// rows, and above READ COMMITTED those need not be the rows that the transaction sees.
+    pub(crate) fn withhold(self: &mut Arc<Self>, index: &Index) {
+        let catalog = self.change();
+        catalog.withheld.push(index.tree);
+        catalog.variant = rand::random();
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
-    /// would then miss an index or a constraint. For writers above READ COMMITTED, once they hold
-    /// the table's lock.
-    pub async fn confirm_unaltered(&self, txn: &mut Transaction, table: Oid) -> Result<()> {
-        let snapshot = txn.latest().sql()?;
-        if self.is_current(&snapshot) {
-            return Ok(());
-        }
-        let newest = Box::pin(load(txn, &snapshot, Origin::Unread)).await?;
+    /// would then miss an index or a constraint. The caller locked the table before it found this
+    /// catalog to be current.
+    #[inline]
+    pub fn confirm_unaltered(&self, table: Oid) -> Result<()> {
+        let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
         if newest.relation(table) == self.relation(table)
             && newest.references_to(table) == self.references_to(table)
         {
             return Ok(());
         }
         Err(altered_concurrently())
+    }
+
+    /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
+    /// through which these tables would be read.
+    pub(crate) async fn confirm_readable_in(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        tables: &[Oid],
+    ) -> Result<()> {
+        if read_header(txn, snapshot).await?.generation == self.header.generation {
+            return Ok(());
+        }
+        let readable = |table: &Relation| -> Vec<TreeId> {
+            let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
+            indexes.chain(table.table().map(|table| table.tree)).collect()
+        };
+        for table in tables.iter().filter_map(|&oid| self.relation(oid)) {
+            let then = read_relation(txn, snapshot, table.oid).await?;
+            let then = then.as_deref().map(readable).unwrap_or_default();
+            if !readable(table).iter().all(|tree| then.contains(tree)) {
+                return Err(altered_concurrently());
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the transaction's own DDL changed how `table` is stored while a statement was
@@ -161,11 +246,7 @@ impl Catalog {
         if self.is_current(&snapshot) {
             return Ok(self.relation(oid).cloned());
         }
-        let stored = txn.get(&snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
-        match stored.map(|bytes| decode(&bytes)).transpose()? {
-            Some(Object::Relation(relation)) => Ok(Some(relation)),
-            _ => Ok(None),
-        }
+        read_relation(txn, &snapshot, oid).await
     }
 
     fn with_origin(&self, origin: Origin) -> Catalog {
@@ -184,7 +265,7 @@ impl Catalog {
         txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::Block).await.sql()?;
         cache.refresh(txn, catalog).await?;
         let latest = txn.latest().sql()?;
-        if read_header(txn, &latest).await?.generation != catalog.generation() {
+        if read_header(txn, &latest).await?.generation != catalog.header.generation {
             return Err(altered_concurrently());
         }
         Ok(())
@@ -230,7 +311,7 @@ impl Catalog {
 
     fn change(self: &mut Arc<Self>) -> &mut Catalog {
         let catalog = Arc::make_mut(self);
-        catalog.origin = Origin::Changed;
+        (catalog.origin, catalog.sources) = (Origin::Changed, None);
         catalog.header.generation = rand::random();
         catalog
     }
@@ -289,6 +370,18 @@ async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Heade
         );
     }
     decode(header)
+}
+
+async fn read_relation(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    oid: Oid,
+) -> Result<Option<Arc<Relation>>> {
+    let stored = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+    match stored.map(|bytes| decode(&bytes)).transpose()? {
+        Some(Object::Relation(relation)) => Ok(Some(relation)),
+        _ => Ok(None),
+    }
 }
 
 async fn load(txn: &mut Transaction, snapshot: &Snapshot, origin: Origin) -> Result<Catalog> {

@@ -155,7 +155,7 @@ async fn lock_target(
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
         if locked.replace(table.oid) == Some(table.oid) {
-            cx.catalog.confirm_unaltered(&mut cx.txn, table.oid).await?;
+            cx.catalog.confirm_unaltered(table.oid)?;
             return Ok((table, ids));
         }
         let lock = LockName::Object(table.oid.into());

@@ -33,10 +33,6 @@ impl Context {
     }
 
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
-        if mode == LockMode::AccessExclusive && self.exec.deferred.has_events_on(oid) {
-            let name = self.draft(oid)?.name;
-            bail!(OBJECT_IN_USE, "cannot change \"{name}\" because it has pending trigger events");
-        }
         self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
     }
 

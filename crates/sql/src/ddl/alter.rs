@@ -28,6 +28,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     };
     let mode = commands.iter().map(|command| lock_mode(command)).max();
     cx.claim(&cx.draft(oid)?, mode.unwrap_or(LockMode::AccessExclusive)).await?;
+    cx.require_idle(&cx.draft(oid)?, "ALTER TABLE")?;
     commands.sort_by_key(|command| pass(command));
     column::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
     let before = cx.catalog.clone();
@@ -102,7 +103,12 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
                 AtDropColumn => target::column(&table, name),
                 _ => target::constraint(&table, name),
             };
-            let items = cx.or_skip(command.missing_ok, found)?.into_iter().collect();
+            let items: Vec<_> = cx.or_skip(command.missing_ok, found)?.into_iter().collect();
+            for key in &table_of(&table)?.foreign_keys {
+                if items.contains(&Item::ForeignKey(oid, key.oid)) {
+                    cx.require_idle(&cx.draft(key.parent)?, "ALTER TABLE")?;
+                }
+            }
             return drop::items(cx, items, command.behavior() == DropBehavior::DropCascade).await;
         }
         AtColumnDefault => column::set_default(cx, &mut table, name, command.def.as_deref())?,

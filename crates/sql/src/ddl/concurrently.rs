@@ -38,13 +38,13 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         else {
             break;
         };
-        let (start, before) = (cx.txn.savepoint(), after.clone());
+        let (start, before) = (cx.savepoint(), after.clone());
         let batch = async |cx: &mut Context| backfill_index(cx, table, index, &mut after).await;
         match cx.as_owner(table.owner, batch).await {
             Ok(true) => {}
             Ok(false) => break,
             Err(error) if error.state == state::DEADLOCK_DETECTED => {
-                cx.txn.rollback_to(start);
+                cx.return_to(&start);
                 after = before;
             }
             Err(error) => return Err(error),

@@ -144,6 +144,9 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
             continue;
         };
         cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
+        if *item == Item::Relation(relation.oid) {
+            cx.require_idle(&relation, "DROP TABLE")?;
+        }
         // A parent's writers read the child to enforce the key, with plans that name its trees.
         for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
             if goes(&doomed, Item::ForeignKey(relation.oid, key.oid)) {
@@ -272,6 +275,7 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
             }
         }
         cx.lock_object(oid, LockMode::AccessExclusive).await?;
+        cx.require_idle(&table, "TRUNCATE")?;
     }
     fire_truncate_triggers(cx, &tables, true).await?;
     for &oid in &tables {

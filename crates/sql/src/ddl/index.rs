@@ -88,6 +88,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
     cx.claim(&found, mode).await?;
+    cx.require_idle(&found, "CREATE INDEX")?;
     table_of(&found)?;
     let mut table = Relation::clone(&found);
 

@@ -108,6 +108,7 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let old = cx.draft(*required(&item.relation())?)?;
     table_of(&old)?;
+    cx.require_unused(&old, "REINDEX")?;
     let mut new = old.clone();
     new.table_mut().into_iter().flat_map(|t| &mut t.indexes).for_each(|index| index.valid = true);
     cx.as_owner(old.owner, async |cx| rewrite::rewrite(cx, &old, &mut new, None).await).await?;

@@ -57,6 +57,7 @@ pub(super) async fn refresh(cx: &mut Context, statement: &RefreshMatViewStmt) ->
     }
     let mode = if statement.concurrent { LockMode::Exclusive } else { LockMode::AccessExclusive };
     cx.claim(&relation, mode).await?;
+    cx.require_idle(&relation, "REFRESH MATERIALIZED VIEW")?;
     refill(cx, relation.oid, !statement.skip_data).await.map(drop)
 }
 

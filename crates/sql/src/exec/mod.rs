@@ -83,6 +83,8 @@ pub struct RunState {
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
     /// Counts it in [`crate::context::ExecState::open_statements`].
     pub open: Option<Arc<()>>,
+    /// Keeps the session's own DDL off the statement's tables.
+    pub in_use: Option<crate::table::InUse>,
 }
 
 #[derive(Clone, Copy, Default)]

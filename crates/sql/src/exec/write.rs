@@ -12,6 +12,7 @@ use ledgerline_value::{Result, Value, error};
 use rustc_hash::FxHashSet;
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
+use crate::catalog::ReferentialAction;
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Found, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
@@ -144,6 +145,16 @@ impl WritePlan {
             target.end(run, after).await?;
         }
         Ok(())
+    }
+
+    /// Whether it may fire its table's triggers or, by a foreign key's action, another table's.
+    pub fn may_fire_triggers(&self) -> bool {
+        let acts =
+            |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        [&self.target].into_iter().chain(self.other_targets()).any(|target| {
+            target.relation.table().is_some_and(|table| !table.triggers.is_empty())
+                || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
+        })
     }
 
     fn has_statement_triggers(&self) -> bool {

@@ -6,7 +6,7 @@ use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state}
 
 use super::assign::convert;
 use super::compiled::{Routine, in_body};
-use super::fragment::{Form, Fragment, Slot};
+use super::fragment::{Form, Fragment, Slot, VariantRef};
 use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
 use crate::catalog::Language;
@@ -26,6 +26,8 @@ pub struct Frame<'a> {
     /// For the statement that is running.
     pub stream: Stream,
     pub iterations: Vec<Option<Iterating>>,
+    /// How many loops and cursors the call has started.
+    started: u64,
     protected: Vec<Protected<'a>>,
     /// The errors whose handlers are running, innermost last.
     pub handling: Vec<SqlError>,
@@ -41,6 +43,8 @@ pub struct Iterating {
     passed: i64,
     /// The name under which the session gets this cursor if the routine leaves it open.
     portal: Option<String>,
+    /// [`Frame::started`] as it was before this one.
+    number: u64,
 }
 
 enum Items {
@@ -75,6 +79,8 @@ struct Protected<'a> {
     state: Slot,
     message: Slot,
     handling: usize,
+    /// Loops and cursors with this number or a higher one were started inside it.
+    started: u64,
 }
 
 enum Flow {
@@ -102,6 +108,7 @@ impl<'a> Frame<'a> {
             values,
             stream,
             iterations: (0..program.iterations).map(|_| None).collect(),
+            started: 0,
             protected: Vec::new(),
             handling: Vec::new(),
             row_count: 0,
@@ -131,6 +138,9 @@ impl<'a> Frame<'a> {
                     Err(error) => self.catch(cx, error)?,
                 },
                 Ok(Flow::Return(value)) => {
+                    if let Some(outermost) = self.protected.first() {
+                        cx.leave(&outermost.savepoint);
+                    }
                     routine.habits.note(ran);
                     if !self.iterations.is_empty() {
                         self.hand_over_cursors(cx)?;
@@ -186,9 +196,14 @@ impl<'a> Frame<'a> {
                     state: *state,
                     message: *message,
                     handling,
+                    started: self.started,
                 });
             }
-            Op::LeaveProtected => drop(self.protected.pop()),
+            Op::LeaveProtected => {
+                if let Some(block) = self.protected.pop() {
+                    cx.leave(&block.savepoint);
+                }
+            }
             Op::LeaveHandler => drop(self.handling.pop()),
             _ => return Box::pin(self.rarer_step(cx, op)).await,
         }
@@ -201,7 +216,9 @@ impl<'a> Frame<'a> {
             Op::Start(iteration, source) => {
                 let portal = self.claim_cursor(cx, *iteration, source)?;
                 let items = self.start(cx, source).await?;
-                self.iterations[*iteration] = Some(Iterating { items, passed: 0, portal });
+                self.iterations[*iteration] =
+                    Some(Iterating { items, passed: 0, portal, number: self.started });
+                self.started += 1;
             }
             Op::Next { iteration, targets, done } => {
                 if !self.advance(cx, *iteration, targets, false).await? {
@@ -250,7 +267,10 @@ impl<'a> Frame<'a> {
         cx: &mut Context,
         fragment: &Fragment,
     ) -> Result<(Value, Type)> {
-        let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
+        let variant = match fragment.variant(cx, &self.routine.program.namespace, &self.values) {
+            Ok(variant) => variant,
+            Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
+        };
         let Form::Scalar(scalar) = &variant.form else {
             return Box::pin(self.evaluate_query(cx, fragment)).await;
         };
@@ -259,6 +279,22 @@ impl<'a> Frame<'a> {
             None => Box::pin(scalar.eval(cx, &self.values)).await,
         };
         Ok((value?, scalar.ty.clone()))
+    }
+
+    /// A fragment that did not compile may name what another session has made since the routine's
+    /// last statement.
+    pub async fn compile_again<'f>(
+        &mut self,
+        cx: &mut Context,
+        fragment: &'f Fragment,
+        error: SqlError,
+    ) -> Result<VariantRef<'f>> {
+        let generation = cx.catalog.generation();
+        cx.refresh_catalog().await?;
+        if cx.catalog.generation() == generation {
+            return Err(error);
+        }
+        fragment.variant(cx, &self.routine.program.namespace, &self.values)
     }
 
     pub async fn evaluate_as(
@@ -446,6 +482,9 @@ impl<'a> Frame<'a> {
             if let Some(handler) = block.handlers.iter().find(matches) {
                 self.stream.close();
                 cx.close_adopted_cursors(block.cursors);
+                for iteration in &mut self.iterations {
+                    iteration.take_if(|open| open.number >= block.started);
+                }
                 cx.return_to(&block.savepoint);
                 self.values[block.state] = Value::text(error.state.as_str());
                 self.values[block.message] = Value::text(&error.message);

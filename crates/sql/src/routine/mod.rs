@@ -94,6 +94,7 @@ pub async fn fire_trigger(
     ];
     let invocation =
         Invocation { function: &function, args, table: Some(table), set: None, may_commit: false };
+    let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
     cx.exec.trigger_depth += 1;
     let returned = invoke(cx, invocation).await;
     cx.exec.trigger_depth -= 1;

@@ -37,7 +37,11 @@ impl Frame<'_> {
         first: usize,
     ) -> Result<()> {
         loop {
-            let variant = fragment.variant(cx, &self.routine.program.namespace, &self.values)?;
+            let variant = match fragment.variant(cx, &self.routine.program.namespace, &self.values)
+            {
+                Ok(variant) => variant,
+                Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
+            };
             match &variant.form {
                 Form::Plan(plan) => {
                     if self.stream.start(cx, plan, &self.values, first).await? {
@@ -179,6 +183,7 @@ impl Frame<'_> {
         if one_only && row.is_some() && self.stream.advance(cx, 1).await? {
             return Err(too_many_rows());
         }
+        self.stream.abandon();
         Ok((plan, row))
     }
 
@@ -207,7 +212,10 @@ impl Frame<'_> {
         statement: &Fragment,
         targets: &[Option<Target>],
     ) -> Result<()> {
-        let variant = statement.variant(cx, &self.routine.program.namespace, &self.values)?;
+        let variant = match statement.variant(cx, &self.routine.program.namespace, &self.values) {
+            Ok(variant) => variant,
+            Err(error) => Box::pin(self.compile_again(cx, statement, error)).await?,
+        };
         let Form::Call(call) = &variant.form else { return Err(SqlError::internal("not a CALL")) };
         let target = |position: &Option<usize>| targets.get((*position)?)?.as_ref();
         let Some(targets) = call.output_positions.iter().map(target).collect::<Option<Vec<_>>>()

@@ -183,6 +183,16 @@ impl Context {
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"
             );
+        } else if self.session.has_savepoint && new.isolation != old.isolation {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
+            );
+        } else if self.session.has_savepoint && old.read_only && !new.read_only {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "cannot set transaction read-write mode inside a read-only transaction"
+            );
         } else if new.isolation != old.isolation {
             self.txn.set_isolation(new.engine_isolation());
         }

@@ -37,6 +37,8 @@ pub struct State {
     pub(super) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
+    /// Whether the client has a savepoint open.
+    pub(super) has_savepoint: bool,
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
     pub(super) applied_settings: u64,
@@ -86,6 +88,7 @@ impl State {
             notice_bytes: 0,
             in_transaction: false,
             has_queried: false,
+            has_savepoint: false,
             owed: Clearance::default(),
             applied_settings: 0,
             naming: 0,

@@ -71,6 +71,11 @@ impl Stream {
         (self.plan, self.position, self.rest, self.count) = (None, 0, None, 0);
     }
 
+    /// Ends the statement without reading its other rows, so that its tables are no longer in use.
+    pub fn abandon(&mut self) {
+        self.rest = None;
+    }
+
     pub fn plan(&self) -> Option<&Arc<Plan>> {
         self.plan.as_ref()
     }

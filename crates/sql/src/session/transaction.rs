@@ -1,5 +1,6 @@
 //! Beginning and ending transactions, and the statements that ask for it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_engine::{self as engine, Isolation};
@@ -8,11 +9,14 @@ use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::settings::{Mark, Modes};
 use super::{Session, Severity, Tag};
+use crate::catalog::Catalog;
 use crate::table::DeferredMark;
 use crate::{Context, EngineResult, ddl};
 
 /// Bounds a transaction's memory, which the engine's own limit on writes does not.
 const MAX_SAVEPOINTS: usize = 100_000;
+/// The same for savepoints with DDL between them, each of which keeps a catalog of its own.
+const MAX_SAVED_OBJECTS: usize = 10_000_000;
 
 /// Where the client's transaction block stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +28,13 @@ pub enum Block {
     Failed,
 }
 
+/// All that a rollback to a savepoint, or an exception handler, puts back.
 pub struct Savepoint {
+    /// Writes and locks.
     writes: engine::Savepoint,
+    catalog: Arc<Catalog>,
+    /// How many enum labels the transaction had added.
+    new_labels: usize,
     settings: Mark,
     modes: Modes,
     deferred: DeferredMark,
@@ -36,6 +45,8 @@ pub(super) struct NamedSavepoint {
     savepoint: Savepoint,
     /// Portals with this number or a higher one were opened after it.
     portals: u64,
+    /// The objects in all the distinct catalogs that it and the earlier savepoints keep.
+    saved_objects: usize,
 }
 
 impl Modes {
@@ -103,6 +114,8 @@ impl Context {
 
     fn end(&mut self) {
         self.exec.reset();
+        self.catalog.expire();
+        self.session.has_savepoint = false;
         self.env.holdings.forget();
         self.session.in_transaction = false;
     }
@@ -111,6 +124,8 @@ impl Context {
         let (settings, modes) = (self.session.settings.mark(), self.session.modes);
         Savepoint {
             writes: self.txn.savepoint(),
+            catalog: self.catalog.clone(),
+            new_labels: self.exec.new_labels.len(),
             settings,
             modes,
             deferred: self.exec.deferred.mark(),
@@ -118,12 +133,24 @@ impl Context {
     }
 
     pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
-        self.txn.rollback_to(savepoint.writes);
-        self.exec.deferred.return_to(&savepoint.deferred);
-        self.session.settings.return_to(savepoint.settings.clone());
+        let Savepoint { writes, catalog, new_labels, settings, modes: _, deferred } = savepoint;
+        self.txn.rollback_to(*writes);
+        self.exec.new_labels.truncate(*new_labels);
+        self.exec.deferred.return_to(deferred);
+        self.session.settings.return_to(settings.clone());
+        // A committed catalog has nothing to undo, and may be newer than the savepoint's.
+        if self.catalog.is_changed() && !Arc::ptr_eq(&self.catalog, catalog) {
+            self.catalog = catalog.clone();
+            self.resolve_path();
+        }
+        self.leave(savepoint);
+        self.apply_settings();
+    }
+
+    /// Ends what lasts only as long as a savepoint, whether that is released or rolled back to.
+    pub(crate) fn leave(&mut self, savepoint: &Savepoint) {
         self.session.modes.read_only = savepoint.modes.read_only;
         self.exec.read_only = savepoint.modes.read_only;
-        self.apply_settings();
     }
 }
 
@@ -152,20 +179,14 @@ impl Session {
             Kind::TransStmtRollback => self.end_block(false, statement.chain).await,
             Kind::TransStmtSavepoint => {
                 self.require_block("SAVEPOINT")?;
-                if self.savepoints.len() >= MAX_SAVEPOINTS {
-                    bail!(
-                        PROGRAM_LIMIT_EXCEEDED,
-                        "a transaction can have {MAX_SAVEPOINTS} savepoints"
-                    );
-                }
-                let (savepoint, portals) =
-                    (self.cx.savepoint(), self.cx.session.portals.next_number());
-                self.savepoints.push(NamedSavepoint { name: name.clone(), savepoint, portals });
+                self.push_savepoint(name)?;
                 Ok(Tag::Plain("SAVEPOINT"))
             }
             Kind::TransStmtRelease => {
                 let depth = self.find_savepoint("RELEASE SAVEPOINT", name)?;
+                self.cx.leave(&self.savepoints[depth].savepoint);
                 self.savepoints.truncate(depth);
+                self.cx.session.has_savepoint = depth > 0;
                 Ok(Tag::Plain("RELEASE"))
             }
             Kind::TransStmtRollbackTo => {
@@ -178,6 +199,35 @@ impl Session {
             }
             _ => Err(SqlError::unsupported("two-phase commit")),
         }
+    }
+
+    fn push_savepoint(&mut self, name: &str) -> Result<()> {
+        if self.savepoints.len() >= MAX_SAVEPOINTS {
+            bail!(PROGRAM_LIMIT_EXCEEDED, "a transaction can have {MAX_SAVEPOINTS} savepoints");
+        }
+        let saved_objects = match self.savepoints.last() {
+            Some(last) if Arc::ptr_eq(&last.savepoint.catalog, &self.cx.catalog) => {
+                last.saved_objects
+            }
+            Some(last) => last.saved_objects + self.cx.catalog.objects().count(),
+            None => 0,
+        };
+        if saved_objects > MAX_SAVED_OBJECTS {
+            return Err(error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "this transaction has too many savepoints with changes of schema between them"
+            )
+            .with_hint("Release the savepoints that are no longer needed."));
+        }
+        let (savepoint, portals) = (self.cx.savepoint(), self.cx.session.portals.next_number());
+        self.savepoints.push(NamedSavepoint {
+            name: name.into(),
+            savepoint,
+            portals,
+            saved_objects,
+        });
+        self.cx.session.has_savepoint = true;
+        Ok(())
     }
 
     async fn end_block(&mut self, commit: bool, chain: bool) -> Result<Tag> {

@@ -76,6 +76,10 @@ pub struct Plan {
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
+    /// The tables that it reads or writes.
+    tables: Vec<Oid>,
+    /// Whether a function or a trigger, and so DDL, may run while it does.
+    runs_routines: bool,
     needs_snapshot: bool,
     /// See [`Found::failure`].
     failure: Option<SqlError>,
@@ -223,7 +227,15 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
             (write.target.event, Body::Write(Box::new(plan_write(&mut planner, *write)?)))
         }
     };
+    let main_write = match &body {
+        Body::Write(write) => Some(&**write),
+        Body::Query(_) => None,
+    };
+    let mut all_writes = writes.iter().map(|(_, write)| write).chain(main_write);
+    let runs_routines = routines || all_writes.any(WritePlan::may_fire_triggers);
     let plan = Plan {
+        tables: found.tables.iter().map(|table| table.relation.oid).collect(),
+        runs_routines,
         command,
         param_types,
         columns,

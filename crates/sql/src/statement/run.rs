@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
+use ledgerline_engine::{LockMode, LockName, Snapshot, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Body, Expectations, Plan};
@@ -105,6 +105,11 @@ impl Plan {
         }
         if self.needs_snapshot {
             state.snapshot = cx.exec.pinned.clone();
+            if let Some(pinned) = &state.snapshot
+                && (cx.catalog.is_changed() || !cx.catalog.is_current(pinned))
+            {
+                Box::pin(self.confirm_readable_in(cx, pinned)).await?;
+            }
             while state.snapshot.is_none() {
                 state.snapshot = Some(cx.txn.statement().sql()?)
                     .filter(|snapshot| cx.catalog.is_current(snapshot));
@@ -113,15 +118,28 @@ impl Plan {
                 }
             }
         }
-        if self.modifies.is_some() && cx.txn.isolation() != Isolation::ReadCommitted {
+        if self.modifies.is_some() {
             for (oid, _) in self.locks.iter().filter(|(_, mode)| *mode != LockMode::AccessShare) {
-                Box::pin(cx.catalog.confirm_unaltered(&mut cx.txn, *oid)).await?;
+                cx.catalog.confirm_unaltered(*oid)?;
             }
+        }
+        if self.runs_routines {
+            state.in_use = Some(cx.exec.tables_in_use.hold(&self.tables));
         }
         match (self.is_current(cx), &self.failure) {
             (true, Some(error)) => Err(error.clone()),
             (is_current, _) => Ok(is_current),
         }
+    }
+
+    /// A stable function reads with its caller's snapshot, which the session's catalog may have
+    /// overtaken since, or not reached yet.
+    async fn confirm_readable_in(&self, cx: &mut Context, pinned: &Snapshot) -> Result<()> {
+        cx.refresh_catalog().await?;
+        if self.is_current(cx) {
+            cx.catalog.confirm_readable_in(&mut cx.txn, pinned, &self.tables).await?;
+        }
+        Ok(())
     }
 
     /// Makes all of the statement's writes, and only then checks their foreign keys and fires their
@@ -253,6 +271,7 @@ fn open_portal<'a>(
                 Body::Query(node) => Source::open(node),
                 Body::Write(_) => unreachable!("it is a query"),
             });
+            state.in_use = Some(cx.exec.tables_in_use.hold(&plan.tables));
             Remaining::Computed(operators)
         } else {
             let (mut result, run) = (Spool::new(cx), &mut Run::new(cx, params, &mut state));

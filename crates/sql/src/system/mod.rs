@@ -94,7 +94,13 @@ pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<Vec<Vec<Value
         return Ok(vec![row![position.last, 0, position.called]]);
     }
     let system = RELATIONS.get(&relation.oid);
-    system.ok_or_else(|| SqlError::internal("not a system relation"))?.rows(cx).await
+    let system = system.ok_or_else(|| SqlError::internal("not a system relation"))?;
+    // Like any table, a system catalog shows what the snapshot has. A dump relies on that.
+    let Some(in_snapshot) = cx.catalog.unamended().cloned() else { return system.rows(cx).await };
+    let amended = std::mem::replace(&mut cx.catalog, in_snapshot);
+    let rows = system.rows(cx).await;
+    cx.catalog = amended;
+    rows
 }
 
 /// The objects that are part of the program and not of the volume.

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
+use ledgerline_engine::{Cursor, Direction, Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, apply_typmod};
 
 use super::target::IndexRule;
@@ -36,6 +36,13 @@ impl TableWriter {
             let name = LockName::Object(key.parent.into());
             cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
         }
+        // A parent may have been given new trees during the wait.
+        cx.refresh_catalog().await?;
+        writer
+            .target
+            .parents
+            .iter()
+            .try_for_each(|key| cx.catalog.confirm_unaltered(key.parent))?;
         let run = &mut Run::new(cx, &[], &mut writer.state);
         writer.target.begin(run, &mut writer.writing.after).await?;
         Ok(writer)
@@ -181,6 +188,9 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
         run.cx.txn.write_unlocked(index.tree, key, Some(row_key)).await.sql()?;
         run.cx.txn.spill(index.tree).await.sql()?;
         run.cx.breathe().await?;
+    }
+    if cx.txn.isolation() != Isolation::ReadCommitted {
+        cx.catalog.withhold(index);
     }
     Ok(())
 }

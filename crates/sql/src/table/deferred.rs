@@ -1,7 +1,5 @@
 //! The checks that wait for the end of a transaction: foreign keys and constraint triggers.
 
-use std::sync::Arc;
-
 use ledgerline_value::{Result, Value, bail};
 
 use super::AfterQueue;
@@ -13,12 +11,11 @@ use crate::{Command, Context, routine};
 
 #[derive(Default)]
 pub struct Deferred {
-    /// None is forgotten before the end, since a rollback to a savepoint can bring back a violation
-    /// that was mended after it.
-    pub(super) obligations: Vec<Obligation>,
-    events: Vec<Event>,
-    /// Positions in `events`, in the order in which they were fired.
-    fired: Vec<usize>,
+    /// In the order in which they were put off. One that is done keeps its place, since a rollback
+    /// to a savepoint can make it pending again.
+    entries: Vec<Entry>,
+    /// Positions in `entries`, in the order in which they were done.
+    done: Vec<usize>,
     budget: Option<Budget>,
     timing: Timing,
 }
@@ -26,29 +23,35 @@ pub struct Deferred {
 /// `SET CONSTRAINTS`, oldest first: a constraint, or all, and whether it is deferred.
 type Timing = Vec<(Option<Oid>, bool)>;
 
+struct Entry {
+    /// The table whose row was changed.
+    table: Oid,
+    check: Check,
+    is_done: bool,
+}
+
 #[derive(Clone)]
-struct Event {
-    table: Arc<Relation>,
-    trigger: Oid,
-    command: Command,
-    /// The old row and the new.
-    rows: [Option<Vec<Value>>; 2],
-    /// How many obligations were put off before it, and so are met before it.
-    follows: usize,
-    is_fired: bool,
+enum Check {
+    Key(Obligation),
+    /// With the old row and the new.
+    Trigger {
+        trigger: Oid,
+        command: Command,
+        rows: [Option<Vec<Value>>; 2],
+    },
 }
 
 /// What a savepoint returns to.
 pub struct DeferredMark {
-    events: usize,
-    fired: usize,
+    entries: usize,
+    done: usize,
     timing: Timing,
 }
 
 impl Deferred {
     #[inline]
     fn is_empty(&self) -> bool {
-        self.obligations.is_empty() && self.events.is_empty()
+        self.entries.is_empty()
     }
 
     #[inline]
@@ -60,26 +63,40 @@ impl Deferred {
 
     pub fn mark(&self) -> DeferredMark {
         DeferredMark {
-            events: self.events.len(),
-            fired: self.fired.len(),
+            entries: self.entries.len(),
+            done: self.done.len(),
             timing: self.timing.clone(),
         }
     }
 
     pub fn return_to(&mut self, mark: &DeferredMark) {
-        for at in self.fired.drain(mark.fired.min(self.fired.len())..) {
-            self.events[at].is_fired = false;
+        for at in self.done.drain(mark.done.min(self.done.len())..) {
+            self.entries[at].is_done = false;
         }
-        self.events.truncate(mark.events);
+        self.entries.truncate(mark.entries);
         self.timing.clone_from(&mark.timing);
     }
 
-    pub fn has_obligations_of(&self, key: Oid) -> bool {
-        self.obligations.iter().any(|obligation| obligation.constraint == key)
+    /// `table` is the one whose row was changed.
+    pub(super) fn put_off_key(&mut self, table: Oid, obligation: Obligation) {
+        self.entries.push(Entry { table, check: Check::Key(obligation), is_done: false });
     }
 
-    pub fn has_events_on(&self, table: Oid) -> bool {
-        self.events.iter().any(|event| !event.is_fired && event.table.oid == table)
+    pub fn has_obligations_of(&self, key: Oid) -> bool {
+        self.pending().any(|entry| matches!(&entry.check, Check::Key(it) if it.constraint == key))
+    }
+
+    pub fn has_pending_on(&self, table: Oid) -> bool {
+        self.pending().any(|entry| entry.table == table)
+    }
+
+    fn pending(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| !entry.is_done)
+    }
+
+    fn mark_done(&mut self, at: usize) {
+        self.entries[at].is_done = true;
+        self.done.push(at);
     }
 
     fn is_put_off(&self, constraint: Oid, initially: bool) -> bool {
@@ -101,23 +118,17 @@ impl Deferred {
 impl Context {
     pub(super) fn defer_trigger(
         &mut self,
-        table: &Arc<Relation>,
+        table: &Relation,
         trigger: Oid,
         command: Command,
         rows: [Option<Vec<Value>>; 2],
     ) -> Result<()> {
         let bytes =
-            size_of::<Event>() + rows.iter().flatten().map(|row| row_bytes(row)).sum::<usize>();
+            size_of::<Entry>() + rows.iter().flatten().map(|row| row_bytes(row)).sum::<usize>();
         let fresh = Budget::new(self);
         let deferred = &mut self.exec.deferred;
-        deferred.events.push(Event {
-            table: table.clone(),
-            trigger,
-            command,
-            rows,
-            follows: deferred.obligations.len(),
-            is_fired: false,
-        });
+        let check = Check::Trigger { trigger, command, rows };
+        deferred.entries.push(Entry { table: table.oid, check, is_done: false });
         deferred.budget.get_or_insert(fresh).require(bytes)
     }
 
@@ -172,32 +183,55 @@ impl Context {
         found
     }
 
-    /// A trigger may itself put off more, so this goes on until both lists are at their ends.
+    /// Makes the pending checks or, if `may_defer`, those whose constraints are not deferred now. A
+    /// trigger may itself put off more, so this goes on to the end of a growing list.
     async fn meet_deferred(&mut self, may_defer: bool) -> Result<()> {
-        let (mut met, mut passed) = (0, 0);
-        loop {
-            let count = self.exec.deferred.obligations.len();
-            let due = self.exec.deferred.events.get(passed).map_or(count, |event| event.follows);
-            for at in std::mem::replace(&mut met, due)..due {
-                let obligation = self.exec.deferred.obligations[at].clone();
-                // Only checks are put off, and nothing follows a check.
-                meet(self, obligation, may_defer, &mut AfterQueue::default()).await?;
-                self.exec.deferred.obligations.truncate(count);
+        // A trigger's function may have been replaced since the last statement.
+        self.refresh_catalog().await?;
+        let mut at = 0;
+        while let Some(entry) = self.exec.deferred.entries.get(at) {
+            if !entry.is_done {
+                let (table, check) = (entry.table, entry.check.clone());
+                self.make_check(at, table, check, may_defer).await?;
             }
-            let Some(event) = self.exec.deferred.events.get(passed).cloned() else { return Ok(()) };
-            let mut triggers = event.table.table().into_iter().flat_map(|table| &table.triggers);
-            if let Some(trigger) = triggers.find(|trigger| trigger.oid == event.trigger)
-                && !event.is_fired
-                && !(may_defer && self.exec.deferred.defers_trigger(trigger))
-            {
-                self.exec.deferred.events[passed].is_fired = true;
-                self.exec.deferred.fired.push(passed);
-                let [old, new] = event.rows.each_ref().map(Option::as_deref);
-                let table = (&*event.table, &event.table.row_type());
-                routine::fire_trigger(self, table, trigger, event.command, old, new).await?;
-            }
-            passed += 1;
+            at += 1;
             self.breathe().await?;
+        }
+        Ok(())
+    }
+
+    /// A check whose constraint has been dropped is done, with nothing to do.
+    async fn make_check(
+        &mut self,
+        at: usize,
+        table: Oid,
+        check: Check,
+        may_defer: bool,
+    ) -> Result<()> {
+        let (catalog, deferred) = (self.catalog.clone(), &mut self.exec.deferred);
+        match check {
+            Check::Key(obligation) => {
+                if may_defer && obligation.key(&catalog).is_some_and(|key| deferred.defers_key(key))
+                {
+                    return Ok(());
+                }
+                deferred.mark_done(at);
+                // Only checks are put off, and nothing follows a check.
+                meet(self, obligation, false, &mut AfterQueue::default()).await
+            }
+            Check::Trigger { trigger, command, rows } => {
+                let found = catalog.relation(table).and_then(|table| {
+                    Some((table, table.table()?.triggers.iter().find(|it| it.oid == trigger)?))
+                });
+                if may_defer && found.is_some_and(|(_, trigger)| deferred.defers_trigger(trigger)) {
+                    return Ok(());
+                }
+                deferred.mark_done(at);
+                let Some((table, trigger)) = found else { return Ok(()) };
+                let [old, new] = rows.each_ref().map(Option::as_deref);
+                let table = (&**table, &table.row_type());
+                routine::fire_trigger(self, table, trigger, command, old, new).await.map(drop)
+            }
         }
     }
 }

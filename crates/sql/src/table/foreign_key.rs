@@ -5,18 +5,20 @@
 //! the newest state of the table. So one of the two always sees the other.
 //!
 //! What cannot be settled at once becomes an [`Obligation`]. It names key values and not rows, and is
-//! tested against the tables as they are by then, so one that a rollback made needless is harmless.
+//! tested against the tables as they are by then, so one that a later write made needless is harmless.
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Error, Followed, RowLock, Snapshot, Transaction, TreeId, Wait};
+use ledgerline_engine::{
+    Error, Followed, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId, Wait,
+};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
 use rustc_hash::FxHashMap;
 
 use super::{AfterQueue, violation};
-use crate::catalog::{ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
+use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
 use crate::statement::{Plan, compile_trusted, execute_on_latest};
 use crate::{Context, EngineResult, parse};
 
@@ -49,6 +51,12 @@ fn pick(row: &[Value], columns: &[ColumnId]) -> Vec<Value> {
 }
 
 impl Obligation {
+    /// `None` if the constraint has been dropped.
+    pub(super) fn key<'c>(&self, catalog: &'c Catalog) -> Option<&'c ForeignKey> {
+        let child = catalog.relation(self.child)?.table()?;
+        child.foreign_keys.iter().find(|key| key.oid == self.constraint)
+    }
+
     /// For a parent row that lost its key; `new` is `None` if it was deleted.
     pub fn to_children(key: &ForeignKey, old: &[Value], new: Option<&[Value]>) -> Option<Self> {
         let values = pick(old, &key.parent_columns);
@@ -175,6 +183,10 @@ pub async fn meet(
     after: &mut AfterQueue,
 ) -> Result<()> {
     cx.breathe().await?;
+    // A parent's writer has not locked the child yet, which may be renamed or altered until it does.
+    let lock = LockName::Object(obligation.child.into());
+    cx.txn.lock(lock, LockMode::RowShare, Wait::Block).await.sql()?;
+    cx.refresh_catalog().await?;
     let Some(child) = cx.catalog.relation(obligation.child).cloned() else { return Ok(()) };
     let mut keys = child.table().into_iter().flat_map(|table| &table.foreign_keys);
     let Some(key) = keys.find(|key| key.oid == obligation.constraint) else { return Ok(()) };
@@ -186,7 +198,8 @@ pub async fn meet(
         Cause::ParentUpdated(_) => (key.on_update, false),
     };
     if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
-        cx.exec.deferred.obligations.push(obligation);
+        let changed = if from_child { key.child } else { key.parent };
+        cx.exec.deferred.put_off_key(changed, obligation);
         return Ok(());
     }
 
@@ -200,10 +213,8 @@ pub async fn meet(
         let terms = names.iter().enumerate().map(|(at, name)| format!("{name} = {}", term(at + 1)));
         terms.collect::<Vec<_>>().join(separator)
     };
-    let schema = quote_ident(cx.catalog.schema_name(child.schema));
-    let table = format!("{schema}.{}", quote_ident(&child.name));
     let matching = each(" AND ", &|number| format!("${number}"));
-    let update = |set: String| format!("UPDATE {table} SET {set} WHERE {matching}");
+    let update = |set: String| ("UPDATE", format!("SET {set} WHERE {matching}"));
 
     let mut params = values.clone();
     let change = match (action, &obligation.cause) {
@@ -211,13 +222,13 @@ pub async fn meet(
             params.extend(new.iter().cloned());
             Some(update(each(", ", &|number| format!("${}", number + new.len()))))
         }
-        (ReferentialAction::Cascade, _) => Some(format!("DELETE FROM {table} WHERE {matching}")),
+        (ReferentialAction::Cascade, _) => Some(("DELETE FROM", format!("WHERE {matching}"))),
         (ReferentialAction::SetNull, _) => Some(update(each(", ", &|_| "NULL".into()))),
         (ReferentialAction::SetDefault, _) => Some(update(each(", ", &|_| "DEFAULT".into()))),
         _ => None,
     };
     if let Some(sql) = change {
-        run(cx, sql, &types, &params, after).await?;
+        run(cx, &child, sql, &types, &params, after).await?;
         // A default may be the very key that is gone.
         if action != ReferentialAction::SetDefault {
             return Ok(());
@@ -229,24 +240,29 @@ pub async fn meet(
     {
         return Ok(());
     }
-    let sql = format!("SELECT FROM {table} WHERE {matching} LIMIT 1 FOR KEY SHARE");
-    match run(cx, sql, &types, values, after).await? {
+    let sql = ("SELECT FROM", format!("WHERE {matching} LIMIT 1 FOR KEY SHARE"));
+    match run(cx, &child, sql, &types, values, after).await? {
         0 => Ok(()),
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
         _ => Err(violation::still_referenced(cx, tables, key, values)),
     }
 }
 
-/// `params` are of `types`, once or twice over.
+/// Runs the statement that has the name of `child` between `verb` and `clauses`. `params` are of
+/// `types`, once or twice over.
 async fn run(
     cx: &mut Context,
-    sql: String,
+    child: &Relation,
+    (verb, clauses): (&str, String),
     types: &[Type],
     params: &[Value],
     after: &mut AfterQueue,
 ) -> Result<u64> {
     let types = || types.iter().cycle().take(params.len());
     loop {
+        // The table's lock does not keep its schema from being renamed.
+        let schema = quote_ident(cx.catalog.schema_name(child.schema));
+        let sql = format!("{verb} {schema}.{} {clauses}", quote_ident(&child.name));
         let cached = (cx.exec.action_plans.get(&sql))
             .filter(|plan| plan.is_current(cx) && plan.param_types.iter().eq(types()));
         let plan = match cached {

@@ -1,0 +1,82 @@
+//! The catalog of a transaction whose snapshot is older than the newest DDL.
+//!
+//! Its tables must be those of the snapshot, since they name the trees that the snapshot can read.
+//! But a right that was revoked, or a function that was replaced, must not stay in use for as long as
+//! someone keeps a transaction open. So those are taken from the newest catalog, as in PostgreSQL.
+
+use std::sync::Arc;
+
+use super::{Catalog, FIRST_USER_OID, Function, Object, Role};
+
+/// The two committed catalogs of which an amended one is made.
+#[derive(Clone, Debug)]
+pub(super) struct Sources {
+    pub in_snapshot: Arc<Catalog>,
+    pub newest: Arc<Catalog>,
+}
+
+impl Catalog {
+    /// The objects of the snapshot, with the newest roles, owners, grants and functions' bodies.
+    pub(super) fn amended(sources: Sources) -> Catalog {
+        let Sources { in_snapshot, newest } = &sources;
+        let mut catalog = Catalog::clone(in_snapshot);
+        // A name may have passed from one role to another, so all go before any comes back.
+        for role in in_snapshot.roles() {
+            catalog.remove(role.oid);
+        }
+        for role in in_snapshot.roles().filter(|role| newest.role(role.oid).is_none()) {
+            // The snapshot's objects may still name a role that was dropped. It has no powers left.
+            catalog.insert(Role::new(role.oid, &role.name).into());
+        }
+        for role in newest.roles() {
+            catalog.insert(Object::Role(role.clone()));
+        }
+        for old in in_snapshot.objects() {
+            if let Some(amended) = amend(old, newest.object(old.oid())) {
+                catalog.insert(amended);
+            }
+        }
+        catalog.variant = newest.generation().rotate_left(1);
+        catalog.sources = Some(sources);
+        catalog
+    }
+
+    /// The catalog exactly as the snapshot has it, if this one is amended.
+    pub(crate) fn unamended(&self) -> Option<&Arc<Catalog>> {
+        self.sources.as_ref().map(|sources| &sources.in_snapshot)
+    }
+}
+
+/// What takes the place of `old`, unless it can stay as it is. `new` is `None` if it was dropped.
+fn amend(old: &Object, new: Option<&Object>) -> Option<Object> {
+    match (old, new) {
+        (Object::Function(old), Some(Object::Function(new))) if old.oid >= FIRST_USER_OID => {
+            // Stored SQL names it as the snapshot does, and its types are linked to the snapshot's.
+            let mut function = Function {
+                schema: old.schema,
+                name: old.name.clone(),
+                returns: old.returns.clone(),
+                ..Function::clone(new)
+            };
+            for (parameter, was) in function.parameters.iter_mut().zip(&old.parameters) {
+                parameter.ty = was.ty.clone();
+            }
+            (function != **old).then(|| function.into())
+        }
+        // The snapshot's views and indexes may still call it, but it lends its owner's rights no more.
+        (Object::Function(old), None) if old.security_definer => {
+            Some(Function { security_definer: false, ..Function::clone(old) }.into())
+        }
+        (_, Some(new)) => {
+            let (was, is) = (old.secured()?, new.secured()?);
+            if (was.owner(), was.acl()) == (is.owner(), is.acl()) {
+                return None;
+            }
+            let mut amended = old.clone();
+            let (owner, acl) = amended.owner_and_acl_mut()?;
+            (*owner, *acl) = (is.owner(), is.acl().clone());
+            Some(amended)
+        }
+        (_, None) => None,
+    }
+}
