@@ -8,6 +8,7 @@ use pg_query::NodeEnum;
 
 use super::{Catalog, Function, Object, Oid, Relation, SearchPath};
 use crate::parse::parse_expression;
+use crate::routine::built_in::{SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME};
 
 /// Writes and reads names as one search path sees them.
 #[derive(Clone)]
@@ -145,6 +146,9 @@ impl ObjectNames for Namer {
             Type::RegType => Some(self.bare_type(&catalog.type_by_oid(oid)?)),
             Type::RegProc => match catalog.function(oid) {
                 Some(function) => Some(self.function(function)),
+                None if oid == SUPPRESS_REDUNDANT_UPDATES => {
+                    Some(SUPPRESS_REDUNDANT_UPDATES_NAME.to_owned())
+                }
                 None => crate::system::support_function_name(oid).map(str::to_owned),
             },
             Type::RegProcedure => Some(self.function_with_types(catalog.function(oid)?)),

@@ -9,8 +9,9 @@ use super::access::{column_of, plain_table_of, refuse_system_relation, table_mut
 use super::stored;
 use super::syntax::{Name, refuse, required, strings};
 use crate::catalog::mentions::{self, Kind};
-use crate::catalog::{Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
+use crate::catalog::{Oid, Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
 use crate::parse::Mode;
+use crate::routine::built_in::{SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME};
 use crate::{Context, Scalar, Variable, Variables};
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Result<()> {
@@ -29,16 +30,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 
-    let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
-    let overloads = cx.catalog.find_functions(&cx.path, schema, name)?;
-    let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()).cloned()
-    else {
-        bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
-    };
-    cx.catalog.require(cx.path.role, &*function, Privileges::EXECUTE)?;
-    if function.returns != Type::Trigger {
-        bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
-    }
+    let function = trigger_function(cx, Name::from_parts(&strings(&statement.funcname))?)?;
     let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
     let oid = cx.catalog.allocate(2)?;
     let (deferrable, initially_deferred) = (statement.deferrable, statement.initdeferred);
@@ -51,7 +43,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         }),
         on_truncate,
         name: statement.trigname.clone(),
-        function: function.oid,
+        function,
         arguments: strings(&statement.args).into_iter().map(str::to_owned).collect(),
         before: has(statement.timing, TriggerType::Before),
         for_each_row: statement.row,
@@ -82,6 +74,25 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         ),
     }
     cx.save(table).await
+}
+
+/// The function that a new trigger names, which the current role must be allowed to call.
+fn trigger_function(cx: &Context, Name { schema, name }: Name) -> Result<Oid> {
+    if matches!(schema, "" | "pg_catalog") {
+        refuse(name.starts_with("tsvector_update_trigger"), "text search")?;
+        if name == SUPPRESS_REDUNDANT_UPDATES_NAME {
+            return Ok(SUPPRESS_REDUNDANT_UPDATES);
+        }
+    }
+    let overloads = cx.catalog.find_functions(&cx.path, schema, name)?;
+    let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()) else {
+        bail!(UNDEFINED_FUNCTION, "function {name}() does not exist");
+    };
+    cx.catalog.require(cx.path.role, &**function, Privileges::EXECUTE)?;
+    if function.returns != Type::Trigger {
+        bail!(INVALID_OBJECT_DEFINITION, "function {name} must return type trigger");
+    }
+    Ok(function.oid)
 }
 
 /// `old` and `new`, of one row type.

@@ -1,6 +1,7 @@
 //! Calls of users' functions, procedures and triggers.
 
 mod assign;
+pub(crate) mod built_in;
 mod compiled;
 mod extra_checks;
 mod fragment;
@@ -61,6 +62,9 @@ pub async fn fire_trigger(
     old: Option<&[Value]>,
     new: Option<&[Value]>,
 ) -> Result<Option<Vec<Value>>> {
+    if trigger.function == built_in::SUPPRESS_REDUNDANT_UPDATES {
+        return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
+    }
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
     };

@@ -1,7 +1,7 @@
 //! `pg_get_…def`: objects written back as the SQL that would create them.
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
-use ledgerline_value::{Value, Volatility};
+use ledgerline_value::{ObjectNames, Type, Value, Volatility};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CoercionForm, Token};
 
@@ -226,8 +226,7 @@ pub(super) fn trigger_events(trigger: &Trigger) -> impl Iterator<Item = &'static
 }
 
 pub(super) fn trigger_action(namer: &Namer, trigger: &Trigger) -> String {
-    let function =
-        namer.catalog.function(trigger.function).map(|function| namer.function(function));
+    let function = namer.name_of(&Type::RegProc, trigger.function);
     let arguments: Vec<_> =
         trigger.arguments.iter().map(|argument| quote_literal(argument)).collect();
     format!("EXECUTE FUNCTION {}({})", function.unwrap_or_default(), arguments.join(", "))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_value::{Type, Value};
+use rustc_hash::FxHashMap;
 
 use super::classes::{relkind, visible_default};
 use super::constraints::{self, Constraint, Kind, spelling};
@@ -125,8 +126,11 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "triggers",
             "trigger_catalog name, trigger_schema name, trigger_name name, \
              event_manipulation varchar, event_object_catalog name, event_object_schema name, \
-             event_object_table name, action_condition varchar, action_statement varchar, \
-             action_orientation varchar, action_timing varchar",
+             event_object_table name, action_order int4, action_condition varchar, \
+             action_statement varchar, action_orientation varchar, action_timing varchar, \
+             action_reference_old_table name=null, action_reference_new_table name=null, \
+             action_reference_old_row name=null, action_reference_new_row name=null, \
+             created timestamptz=null",
             triggers,
         ),
         SystemRelation::new(
@@ -400,24 +404,32 @@ fn sequences(cx: &Context) -> Vec<Row> {
     cx.catalog.relations().filter(|it| is_visible(cx, &***it)).filter_map(describe).collect()
 }
 
+/// As the standard asks, a role that may only read a table is not shown its triggers, and only the
+/// owner is shown their conditions.
 fn triggers(cx: &Context) -> Vec<Row> {
     let (namer, mut rows) = (cx.namer(), Vec::new());
-    for (table, trigger) in constraints::triggers(&cx.catalog).filter(|it| is_visible(cx, it.0)) {
-        let rest = row![
-            trigger.when.as_ref().map(|when| definitions::as_written(&when.shown(&namer), false)),
+    // A table's triggers come in name order, which is the order in which those of one kind fire.
+    let mut last_order = FxHashMap::default();
+    for (table, trigger) in constraints::triggers(&cx.catalog) {
+        let is_owner = cx.catalog.acts_as(cx.path.role, table.owner);
+        let held = cx.catalog.privileges(cx.path.role, table).without(Privileges::SELECT);
+        if !is_owner && held == Privileges::NONE {
+            continue;
+        }
+        let condition = trigger.when.as_ref().filter(|_| is_owner);
+        let action = row![
+            condition.map(|when| definitions::as_written(&when.shown(&namer), false)),
             definitions::trigger_action(&namer, trigger),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" },
             if trigger.before { "BEFORE" } else { "AFTER" },
         ];
-        rows.extend(definitions::trigger_events(trigger).map(|event| {
-            [
-                name(cx, table.schema, &trigger.name),
-                row![event],
-                table_name(cx, table),
-                rest.clone(),
-            ]
-            .concat()
-        }));
+        for event in definitions::trigger_events(trigger) {
+            let kind = (table.oid, event, trigger.for_each_row, trigger.before);
+            let order = last_order.entry(kind).or_insert(0);
+            *order += 1;
+            let heading = [name(cx, table.schema, &trigger.name), row![event]].concat();
+            rows.push([heading, table_name(cx, table), row![*order], action.clone()].concat());
+        }
     }
     rows
 }
