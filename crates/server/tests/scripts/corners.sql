@@ -85,3 +85,10 @@ CREATE FUNCTION touch_next(n int) RETURNS int LANGUAGE sql AS 'UPDATE t SET v = 
 UPDATE t SET g = touch_next(id) WHERE id IN (10, 11);
 -- Large values come a few to a batch.
 SELECT count(*), sum(length(a || b)) FROM (SELECT repeat('x', 300000 + g) a FROM generate_series(1, 20) g OFFSET 0) x LEFT JOIN (SELECT repeat('y', 300000 + g) b FROM generate_series(1, 9) g OFFSET 0) y ON length(a) > length(b);
+CREATE TABLE tuned (a int PRIMARY KEY) WITH (autovacuum_enabled = true, toast.autovacuum_enabled = false);
+ALTER TABLE tuned RESET (toast.autovacuum_enabled);
+SELECT reloptions FROM pg_class WHERE relname = 'tuned';
+ALTER TABLE tuned SET (heap.fillfactor = 50);
+CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED REFERENCES tuned ON UPDATE CASCADE);
+CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED REFERENCES tuned ON DELETE SET NULL);
+CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED REFERENCES tuned ON DELETE CASCADE);

@@ -244,12 +244,28 @@ async fn add_foreign_key(
         validated: contents == Contents::Empty || !constraint.skip_validation,
         comment: None,
     };
+    check_actions(&key, table)?;
     check_key_types(&key, table, &parent)?;
     if contents == Contents::Unknown && key.validated {
         validate_foreign_key(cx, table, &parent, &key).await?;
     }
     table_mut(table)?.foreign_keys.push(key);
     Ok(())
+}
+
+/// An action that assigns to the child's columns could never run if one of them is generated.
+fn check_actions(key: &ForeignKey, child: &Relation) -> Result<()> {
+    use ReferentialAction::*;
+    let event = match (key.on_update, key.on_delete) {
+        _ if !key.columns.iter().any(|id| child.columns[*id].generated) => return Ok(()),
+        (Cascade | SetNull | SetDefault, _) => "UPDATE",
+        (_, SetNull | SetDefault) => "DELETE",
+        _ => return Ok(()),
+    };
+    bail!(
+        SYNTAX_ERROR,
+        "invalid ON {event} action for foreign key constraint containing generated column"
+    )
 }
 
 /// The parent's key on `columns`, or its primary key if there are none.

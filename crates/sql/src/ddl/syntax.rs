@@ -84,7 +84,10 @@ impl<'a> Name<'a> {
 pub(super) fn options(list: &[Node]) -> Result<Vec<&DefElem>> {
     let mut options: Vec<&DefElem> = Vec::new();
     for option in each!(list, DefElem) {
-        if option.defname != "set" && options.iter().any(|seen| seen.defname == option.defname) {
+        let is_same = |seen: &&DefElem| {
+            seen.defname == option.defname && seen.defnamespace == option.defnamespace
+        };
+        if option.defname != "set" && options.iter().any(is_same) {
             return Err(
                 error!(SYNTAX_ERROR, "conflicting or redundant options").at(option.location)
             );

@@ -67,6 +67,13 @@ pub(super) fn storage_options(list: &[Node]) -> Result<Vec<String>> {
     let mut kept = Vec::new();
     for option in options(list)? {
         let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        match option.defnamespace.as_str() {
+            "" => {}
+            // There is no TOAST table to tune. PostgreSQL too drops these for a table without one.
+            "toast" if name.starts_with("autovacuum_") => continue,
+            "toast" => return Err(SqlError::unsupported(format_args!("toast.{name}"))),
+            other => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter namespace \"{other}\""),
+        }
         match name.as_str() {
             "oids" => refuse(value != "false", "WITH OIDS")?,
             "fillfactor" if option.arg.is_some() => {
