@@ -87,6 +87,10 @@ pub enum Logical {
         /// The sort keys, for `WITH TIES`.
         ties: Vec<ColId>,
     },
+    /// The top of a `security_barrier` view. Only leakproof conditions may be moved beneath it.
+    Barrier {
+        input: Box<Logical>,
+    },
     /// `UNION ALL`. Passes on nothing: each branch's columns become `columns`, by position.
     Append {
         branches: Vec<Branch>,
@@ -306,6 +310,7 @@ impl Logical {
             | Sort { input, .. }
             | FirstOfRun { input, .. }
             | Limit { input, .. }
+            | Barrier { input }
             | Lock { input, .. } => vec![input],
             Join { left, right, .. } => vec![left, right],
             Append { branches, .. } => branches.iter().map(|branch| &branch.query).collect(),
@@ -345,6 +350,7 @@ impl Logical {
             | Recursive { .. }
             | Sort { .. }
             | FirstOfRun { .. }
+            | Barrier { .. }
             | Lock { .. } => {}
         }
     }
@@ -392,6 +398,7 @@ impl Logical {
                 | Limit { .. }
                 | Sort { .. }
                 | FirstOfRun { .. }
+                | Barrier { .. }
                 | Lock { .. } => {}
             }
         }

@@ -164,6 +164,9 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     if message.to_lowercase().ends_with("near \"system_user\"") {
         return SqlError::unsupported("system_user as a name without quotes");
     }
+    if message.starts_with("invalid byte sequence for encoding") {
+        return SqlError::new(state::CHARACTER_NOT_IN_REPERTOIRE, message);
+    }
     // The library does not pass on the SQLSTATE, and the grammar raises just these two often.
     let refused = message.contains("not implemented") || message.contains("not supported");
     let code = if refused { state::FEATURE_NOT_SUPPORTED } else { state::SYNTAX_ERROR };

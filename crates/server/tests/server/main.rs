@@ -13,4 +13,5 @@ mod roles;
 mod schedules;
 mod scripts;
 mod seating;
+mod security;
 mod verify;

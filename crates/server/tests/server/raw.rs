@@ -92,7 +92,7 @@ impl Raw {
         assert_eq!(other.replies().await, "closed");
     }
 
-    async fn next(&mut self) -> Option<(u8, BytesMut)> {
+    pub async fn next(&mut self) -> Option<(u8, BytesMut)> {
         loop {
             let length = self.input.get(1..5).map(|mut length| length.get_u32() as usize);
             if let Some(length) = length.filter(|&length| self.input.len() > length) {

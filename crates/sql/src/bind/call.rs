@@ -389,7 +389,9 @@ impl Binder<'_> {
         if ty == Type::Trigger {
             bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
         }
-        self.cx.catalog.require(self.cx.path.role, &**function, Privileges::EXECUTE)?;
+        if self.checks_execute {
+            self.cx.catalog.require(self.cx.path.role, &**function, Privileges::EXECUTE)?;
+        }
         self.note_use(function.oid);
         self.found.calls_routines = true;
         self.found.calls_stable_routines |= function.volatility != Volatility::Volatile;

@@ -173,6 +173,7 @@ impl Binder<'_> {
             RelationKind::View(view) => {
                 if relation.oid >= crate::catalog::FIRST_USER_OID {
                     self.note_lock(relation.oid, LockMode::AccessShare);
+                    self.found.reads_views = true;
                 }
                 let branch = self.view(&relation, view, lock)?;
                 (branch.query, branch.columns)
@@ -205,11 +206,15 @@ impl Binder<'_> {
         let columns: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
         let catalog = &self.cx.catalog;
+        // These only tell the planner what each index holds, so their functions are not called.
+        let checked = std::mem::replace(&mut self.checks_execute, false);
         let indexes = relation
             .indexes()
             .filter(|index| catalog.may_read(index))
             .map(|index| self.index(relation, index, &columns));
-        let indexes = indexes.collect::<Result<_>>()?;
+        let indexes = indexes.collect::<Result<_>>();
+        self.checks_execute = checked;
+        let indexes = indexes?;
         let key = self.new_column("row key");
         let table = Arc::new(Table {
             relation: relation.clone(),

@@ -52,6 +52,8 @@ pub struct Binder<'a> {
     path: SearchPath,
     /// Whose privileges on tables count; `None` for the statements that enforce foreign keys.
     reader: Option<Oid>,
+    /// Whether the current role needs `EXECUTE` on the functions that are being bound.
+    checks_execute: bool,
     variables: Option<&'a dyn Variables>,
     /// The enclosing queries, the innermost last.
     levels: Vec<Level>,
@@ -99,6 +101,8 @@ pub struct Found {
     pub writes: Vec<(usize, Write)>,
     /// How the statement is named when a read-only transaction refuses it.
     pub modifies: Option<&'static str>,
+    /// Whether it reads a view that a user defined.
+    pub reads_views: bool,
     pub calls_routines: bool,
     pub calls_stable_routines: bool,
     /// Set if binding stopped at something that a lone expression cannot hold.
@@ -141,6 +145,7 @@ impl<'a> Binder<'a> {
             cx,
             path: cx.path.clone(),
             reader: Some(cx.path.role),
+            checks_execute: true,
             variables,
             levels: Vec::new(),
             forbids_subqueries: None,
@@ -168,6 +173,13 @@ impl<'a> Binder<'a> {
     /// Reads every literal now, and notes those that would later be read otherwise.
     pub fn storing(mut self) -> Binder<'a> {
         self.found.literals = Some(Vec::new());
+        self
+    }
+
+    /// For SQL that the catalog keeps, and that named `uses` when it was stored. The session's search
+    /// path plays no part, or its owner could put a function of their own in a built-in's place.
+    pub fn for_stored_sql(mut self, uses: &[Oid]) -> Binder<'a> {
+        (self.path, self.stored_uses) = (stored::path(), Some(uses.to_vec()));
         self
     }
 

@@ -13,7 +13,7 @@ use crate::catalog::{
     BOOTSTRAP_SUPERUSER, ColumnId, Index, KeySource, Relation, SearchPath, StoredSql, View,
 };
 use crate::expr::{ColId, Expr};
-use crate::logical::{BoundIndex, Branch};
+use crate::logical::{BoundIndex, Branch, Logical};
 use crate::parse::{parse, parse_expression, too_deep};
 
 const MAX_DEFAULT_DEPTH: usize = 16;
@@ -70,7 +70,8 @@ impl Binder<'_> {
         lock: Option<LockRequest>,
     ) -> Result<Branch> {
         let reader = self.reader;
-        self.reader = reader.and(Some(relation.owner));
+        let role = if view.is_security_invoker() { self.cx.path.role } else { relation.owner };
+        self.reader = reader.and(Some(role));
         let branch = self.apart(&view.query, |binder| {
             let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
             let mut query = binder.select_node(&Node { node: Some(node) }, lock)?;
@@ -86,7 +87,11 @@ impl Binder<'_> {
             Ok(binder.branch(query)?.0)
         });
         self.reader = reader;
-        branch
+        let mut branch = branch?;
+        if view.is_security_barrier() {
+            branch.query = Logical::Barrier { input: Box::new(branch.query) };
+        }
+        Ok(branch)
     }
 
     /// `ids` are those of the table's columns.

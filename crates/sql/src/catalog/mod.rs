@@ -10,6 +10,7 @@ pub(crate) mod mentions;
 mod names;
 mod object;
 mod password;
+pub(crate) mod predefined;
 mod privilege;
 mod relation;
 pub(crate) mod sequence;

@@ -1,6 +1,7 @@
 //! Passwords, which are kept only as SCRAM-SHA-256 verifiers (RFC 5802, RFC 7677).
 
 use std::fmt;
+use std::num::NonZeroU32;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -22,16 +23,28 @@ pub struct ScramVerifier {
 
 impl ScramVerifier {
     pub fn from_password(password: &str, salt: [u8; 16]) -> ScramVerifier {
-        // Clients use the raw bytes of a password that SASLprep refuses, so the server must too.
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
+        ScramVerifier::derive(password, &salt, ITERATIONS)
+    }
+
+    /// Whether it was made from `password`. This is not timing-safe, so it is not for logins.
+    pub fn is_of(&self, password: &str) -> bool {
+        let other = ScramVerifier::derive(password, &self.salt, self.iterations);
+        other.stored_key == self.stored_key
+    }
+
+    fn derive(password: &str, salt: &[u8], iterations: u32) -> ScramVerifier {
+        // libpq uses the raw bytes of a password that SASLprep refuses or would leave empty, so the
+        // server must too.
+        let prepared = stringprep::saslprep(password).ok().filter(|it| !it.is_empty());
+        let password = prepared.unwrap_or(password.into());
         let mut salted = [0; 32];
-        let rounds = ITERATIONS.try_into().expect("ITERATIONS is not zero");
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, &salt, password.as_bytes(), &mut salted);
+        let rounds = NonZeroU32::new(iterations).unwrap_or(NonZeroU32::MIN);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, salt, password.as_bytes(), &mut salted);
         let key = hmac::Key::new(hmac::HMAC_SHA256, &salted);
         let stored_key = digest::digest(&digest::SHA256, hmac::sign(&key, b"Client Key").as_ref());
         let sized = |bytes: &[u8]| bytes.try_into().expect("SHA-256 gives 32 bytes");
         ScramVerifier {
-            iterations: ITERATIONS,
+            iterations,
             salt: salt.to_vec(),
             stored_key: sized(stored_key.as_ref()),
             server_key: sized(hmac::sign(&key, b"Server Key").as_ref()),

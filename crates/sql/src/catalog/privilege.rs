@@ -3,7 +3,8 @@
 use ledgerline_value::{Result, SqlError, error};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Function, Oid, Relation, Schema};
+use super::predefined::{READ_ALL_DATA, WRITE_ALL_DATA};
+use super::{Catalog, FIRST_USER_OID, Function, Oid, Relation, Schema};
 
 /// The grantee that stands for every role.
 pub const PUBLIC: Oid = 0;
@@ -153,6 +154,10 @@ pub trait Secured {
     fn public_by_default(&self) -> Privileges {
         Privileges::NONE
     }
+    /// What the predefined roles may do to it, whatever its access list says.
+    fn predefined_grants(&self) -> &'static [Grant] {
+        &[]
+    }
     /// As in "permission denied for table accounts".
     fn noun_and_name(&self) -> (&'static str, &str);
 
@@ -178,6 +183,13 @@ impl Secured for Relation {
         } else {
             Privileges::ALL_ON_TABLE
         }
+    }
+    fn predefined_grants(&self) -> &'static [Grant] {
+        const WRITES: Privileges =
+            Privileges::INSERT.with(Privileges::UPDATE).with(Privileges::DELETE);
+        const READER: Grant = Grant { grantee: READ_ALL_DATA, privileges: Privileges::SELECT };
+        const WRITER: Grant = Grant { grantee: WRITE_ALL_DATA, privileges: WRITES };
+        if self.oid < FIRST_USER_OID { &[READER] } else { &[READER, WRITER] }
     }
     fn noun_and_name(&self) -> (&'static str, &str) {
         (self.noun(), &self.name)
@@ -211,6 +223,12 @@ impl Secured for Schema {
     }
     fn all_privileges(&self) -> Privileges {
         Privileges::ALL_ON_SCHEMA
+    }
+    fn predefined_grants(&self) -> &'static [Grant] {
+        &[
+            Grant { grantee: READ_ALL_DATA, privileges: Privileges::USAGE },
+            Grant { grantee: WRITE_ALL_DATA, privileges: Privileges::USAGE },
+        ]
     }
     fn noun_and_name(&self) -> (&'static str, &str) {
         ("schema", &self.name)
@@ -268,25 +286,40 @@ impl Catalog {
         self.is_superuser(role) || self.reaches(role, other, true)
     }
 
-    /// Follows memberships, which DDL keeps free of cycles.
+    /// Whether `role` is `other` or a member of it. Being a superuser does not count.
     pub(crate) fn reaches(&self, role: Oid, other: Oid, inheriting: bool) -> bool {
-        let mut seen = vec![role];
+        role == other || self.roles_reached(role, inheriting).contains(&other)
+    }
+
+    /// `role` and every role that it is a member of, directly or not. If `inheriting`, only those
+    /// whose privileges it has without `SET ROLE`.
+    fn roles_reached(&self, role: Oid, inheriting: bool) -> Vec<Oid> {
+        let mut reached = vec![role];
         let mut next = 0;
-        while let Some(&oid) = seen.get(next) {
-            if oid == other || other == super::DATABASE_OWNER && oid == self.database().owner {
-                return true;
-            }
+        while let Some(&oid) = reached.get(next) {
             next += 1;
-            let Some(role) = self.role(oid).filter(|role| role.inherit || !inheriting) else {
-                continue;
-            };
-            for membership in &role.member_of {
-                if !seen.contains(&membership.role) {
-                    seen.push(membership.role);
+            let Some(role) = self.role(oid) else { continue };
+            if oid == self.database().owner {
+                reached.push(super::DATABASE_OWNER);
+            }
+            for membership in role.member_of.iter().filter(|_| role.inherit || !inheriting) {
+                if !reached.contains(&membership.role) {
+                    reached.push(membership.role);
                 }
             }
         }
-        false
+        reached
+    }
+
+    /// Whether `role` is a superuser, or can become one by `SET ROLE`.
+    pub(crate) fn leads_to_superuser(&self, role: Oid) -> bool {
+        self.roles_reached(role, false).into_iter().any(|other| self.is_superuser(other))
+    }
+
+    /// Whether `role` was granted `other` with `ADMIN OPTION`, directly or not.
+    pub(crate) fn has_admin_option(&self, role: Oid, other: Oid) -> bool {
+        let holders = self.roles_reached(role, false).into_iter().filter_map(|oid| self.role(oid));
+        holders.flat_map(|holder| &holder.member_of).any(|it| it.role == other && it.admin)
     }
 
     /// All that `role` may do to `object`.
@@ -294,12 +327,14 @@ impl Catalog {
         if self.is_superuser(role) {
             return object.all_privileges();
         }
-        let applies = |grant: &&Grant| grant.grantee == PUBLIC || self.acts_as(role, grant.grantee);
-        object
-            .grants()
-            .iter()
-            .filter(applies)
-            .fold(Privileges::NONE, |all, g| all.with(g.privileges))
+        let inherited = self.roles_reached(role, true);
+        let mut held = Privileges::NONE;
+        for grant in object.grants().iter().chain(object.predefined_grants()) {
+            if grant.grantee == PUBLIC || inherited.contains(&grant.grantee) {
+                held = held.with(grant.privileges);
+            }
+        }
+        held.common(object.all_privileges())
     }
 
     /// Fails with 42501 unless `role` has all of `needed`. Any GRANT or REVOKE makes a new

@@ -1,6 +1,6 @@
 //! Tables, views and sequences: whatever a query can name in `FROM`.
 
-use ledgerline_value::{Result, Type, bail};
+use ledgerline_value::{Result, Type, bail, wire};
 use serde::{Deserialize, Serialize};
 
 use super::encoding::is_default;
@@ -131,12 +131,40 @@ pub enum OnCommit {
 #[serde(deny_unknown_fields)]
 pub struct View {
     /// One SELECT. Its outputs are the relation's columns, by position. It reads with the rights
-    /// of the view's owner.
+    /// of the view's owner, unless [`View::is_security_invoker`].
     pub query: StoredSql,
     /// The query as it was created, from which `query` is derived again when a source changes.
     pub original: String,
     /// What the relation names in `original` meant.
     pub sources: Vec<ViewSource>,
+    /// Each is `name=value`, as `pg_class.reloptions` shows it, and each value is a boolean.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub options: Vec<String>,
+}
+
+impl View {
+    pub const SECURITY_BARRIER: &str = "security_barrier";
+    pub const SECURITY_INVOKER: &str = "security_invoker";
+
+    /// Whether the rows that it leaves out must stay hidden from a query's functions and errors.
+    pub fn is_security_barrier(&self) -> bool {
+        self.is_on(View::SECURITY_BARRIER)
+    }
+
+    /// Whether it reads with the rights of the current role, and not of its owner.
+    pub fn is_security_invoker(&self) -> bool {
+        self.is_on(View::SECURITY_INVOKER)
+    }
+
+    fn is_on(&self, name: &str) -> bool {
+        let mut options = self.options.iter().filter_map(|option| option.split_once('='));
+        options.any(|(known, value)| known == name && View::parse_flag(value) == Some(true))
+    }
+
+    /// Reads an option's value in any of PostgreSQL's spellings of a boolean.
+    pub fn parse_flag(value: &str) -> Option<bool> {
+        wire::parse_text(&ledgerline_value::Context::new(), &Type::Bool, value).ok()?.as_bool()
+    }
 }
 
 /// A relation as a view saw it at creation. The view keeps seeing these names and columns.

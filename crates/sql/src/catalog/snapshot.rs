@@ -10,7 +10,7 @@ use super::amend::Sources;
 use super::store::{Header, Origin};
 use super::{
     Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
-    Role, Schema,
+    Role, Schema, denied,
 };
 
 /// The schemas in which a role's unqualified names are looked up.
@@ -184,7 +184,7 @@ impl Catalog {
             };
             if let Some(schema) = schema
                 && !schemas.contains(&schema.oid)
-                && self.privileges(role, &**schema).contains(Privileges::USAGE)
+                && self.may_use(role, schema, temporary)
             {
                 schemas.push(schema.oid);
             }
@@ -192,13 +192,20 @@ impl Catalog {
         SearchPath { role, schemas, temporary }
     }
 
+    /// A temporary schema's access list is open to all, so that its session can use it under any
+    /// role. Other sessions are kept out here.
+    fn may_use(&self, role: Oid, schema: &Schema, own_temporary: Option<Oid>) -> bool {
+        if self.is_temporary(schema.oid) && own_temporary != Some(schema.oid) {
+            return self.is_superuser(role);
+        }
+        self.privileges(role, schema).contains(Privileges::USAGE)
+    }
+
     /// The schemas in which to look for a name; `qualifier` is empty if the name has none.
     fn candidates(&self, path: &SearchPath, qualifier: &str) -> Result<Vec<&Names>> {
         let schemas = match self.schema_named(qualifier) {
-            Some(schema) => {
-                self.require(path.role, &**schema, Privileges::USAGE)?;
-                vec![schema.oid]
-            }
+            Some(schema) if self.may_use(path.role, schema, path.temporary) => vec![schema.oid],
+            Some(schema) => return Err(denied(&**schema)),
             None if qualifier.is_empty() => path.searched().collect(),
             None if qualifier == "pg_temp" => path.temporary.into_iter().collect(),
             None => Vec::new(),

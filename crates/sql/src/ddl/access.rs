@@ -6,7 +6,7 @@ use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, bail, error, state};
 use pg_query::protobuf::{RoleSpec, RoleSpecType};
 
-use super::syntax::{Name, refuse};
+use super::syntax::{Name, refuse, required};
 use crate::catalog::{
     ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC, Privileges,
     Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
@@ -86,6 +86,12 @@ impl Context {
         Ok(schema.oid)
     }
 
+    /// Fails unless the current role may give a new name to something in `schema`.
+    pub(super) fn require_create_in(&self, schema: Oid) -> Result<()> {
+        let schema = *required(&self.catalog.schema(schema))?;
+        self.catalog.require(self.path.role, &**schema, Privileges::CREATE)
+    }
+
     pub(super) fn find_relation(&self, name: Name) -> Result<Arc<Relation>> {
         if !name.schema.is_empty() {
             self.find_schema(name.schema)?;
@@ -105,21 +111,6 @@ impl Context {
         self.require_owner(relation)?;
         self.refuse_foreign_temporary(relation.schema)?;
         self.lock_object(relation.oid, mode).await
-    }
-
-    /// Runs `work` as a table's owner. Its indexes may call the owner's functions, which must not
-    /// get the rights of a superuser who only came to build one.
-    pub(crate) async fn as_owner<T>(
-        &mut self,
-        owner: Oid,
-        work: impl AsyncFnOnce(&mut Context) -> Result<T>,
-    ) -> Result<T> {
-        let outer = self.session.definer.replace(owner);
-        self.resolve_path();
-        let result = work(self).await;
-        self.session.definer = outer;
-        self.resolve_path();
-        result
     }
 
     pub(super) fn find_role(&self, name: &str) -> Result<Oid> {

@@ -12,7 +12,7 @@ use super::constraint::{self, Contents};
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
-use super::{column, drop, owner, stored, target};
+use super::{column, drop, owner, stored, target, view};
 use crate::Context;
 use crate::catalog::{Oid, Relation, RelationKind};
 
@@ -22,6 +22,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     let mut commands: Vec<&AlterTableCmd> =
         each!(statement.cmds, AlterTableCmd).map(|command| &**command).collect();
     let Item::Relation(oid) = item else {
+        cx.require_owner(&cx.draft(*required(&item.relation())?)?)?;
         // An index always has its table's owner, and dumps of old say so.
         let changes_owner = |c: &&AlterTableCmd| c.subtype() == AlterTableType::AtChangeOwner;
         return refuse(!commands.iter().all(changes_owner), "this form of ALTER INDEX");
@@ -92,6 +93,14 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
     }
     refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
     refuse(table.kind == RelationKind::Composite, "changing the fields of a type")?;
+    if let RelationKind::View(definition) = &mut table.kind {
+        match command.subtype() {
+            AtSetRelOptions => view::set_options(definition, list_of(command))?,
+            AtResetRelOptions => view::reset_options(definition, list_of(command)),
+            _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", table.name),
+        }
+        return cx.save(table).await;
+    }
     if !matches!(command.subtype(), AtSetStatistics | AtSetRelOptions | AtResetRelOptions) {
         plain_table_of(&table)?;
     }

@@ -13,7 +13,7 @@ use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, refuse, required};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
-use crate::bind::spell;
+use crate::bind::{bind_default, spell};
 use crate::catalog::{
     Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql,
 };
@@ -46,30 +46,32 @@ pub(super) async fn add(
     let id = declare_column(cx, table, definition)?;
     let constraints = complete_column(cx, table, id, definition).await?;
     cx.save(table.clone()).await?;
-    match value_for_all_rows(cx, &table.columns[id]).await? {
-        None => rewrite::rewrite(cx, &old, table, None).await?,
-        Some(Value::Null) if table.columns[id].not_null => verify_not_null(cx, table, id).await?,
-        Some(Value::Null) => {}
-        Some(value) => row::encode(table.columns[id].missing.insert(Vec::new()), &value),
-    }
+    fill_new_column(cx, &old, table, id).await?;
     cx.save(table.clone()).await?;
     constraint::add_all(cx, table, constraints, Contents::Unknown).await
 }
 
-/// What a new column holds in the existing rows, unless that may differ from row to row.
-async fn value_for_all_rows(cx: &mut Context, column: &Column) -> Result<Option<Value>> {
-    let Some(default) = &column.default else { return Ok(Some(Value::Null)) };
-    if column.generated {
-        return Ok(None);
+/// Gives the existing rows their values for a new column. The table is rewritten only if those may
+/// differ from row to row.
+async fn fill_new_column(
+    cx: &mut Context,
+    old: &Relation,
+    table: &mut Relation,
+    id: ColumnId,
+) -> Result<()> {
+    if table.columns[id].generated {
+        return rewrite::rewrite(cx, old, table, None).await;
     }
-    let node = parse_expression(&default.sql)?;
-    let scalar = Scalar::compile_for_table(cx, &node, None, "DEFAULT expression")?;
-    match scalar.cast(cx, &column.ty, column.typmod, Coercion::Assignment)? {
-        Some(scalar) if scalar.volatility != Volatility::Volatile => {
-            scalar.eval(cx, &[]).await.map(Some)
-        }
-        _ => Ok(None),
+    let default = Scalar::new(cx, &bind_default(cx, table, id)?, Vec::new());
+    if default.volatility == Volatility::Volatile {
+        return rewrite::rewrite(cx, old, table, Some((id, &default))).await;
     }
+    match default.eval(cx, &[]).await? {
+        Value::Null if table.columns[id].not_null => verify_not_null(cx, table, id).await?,
+        Value::Null => {}
+        value => row::encode(table.columns[id].missing.insert(Vec::new()), &value),
+    }
+    Ok(())
 }
 
 async fn verify_not_null(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {

@@ -8,9 +8,9 @@ use super::access::{refuse_system_relation, table_mut, table_of};
 use super::rewrite::{self, Rule};
 use super::syntax::{Name, refuse, required, strings};
 use super::{index, stored};
+use crate::bind::bind_stored;
 use crate::catalog::{Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation};
-use crate::parse::parse_expression;
-use crate::{Context, validate_foreign_key};
+use crate::{Context, Scalar, validate_foreign_key};
 
 /// Whether a table may have rows that a new constraint must be checked against.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,8 +106,7 @@ async fn add_check(
 }
 
 async fn validate_check(cx: &mut Context, table: &Relation, check: &Check) -> Result<()> {
-    let node = parse_expression(&check.expression.sql)?;
-    let (scalar, _) = stored::condition(cx, &node, table, "check constraint", "CHECK")?;
+    let scalar = Scalar::new(cx, &bind_stored(cx, table, &check.expression)?, Vec::new());
     let violation = error!(
         CHECK_VIOLATION,
         "check constraint \"{}\" of relation \"{}\" is violated by some row",
@@ -131,6 +130,7 @@ async fn add_key(
     if !constraint.indexname.is_empty() {
         return adopt_index(cx, table, constraint, primary).await;
     }
+    cx.require_create_in(table.schema)?;
     let columns = column_ids(table, &constraint.keys, "named in key")?;
     if let Some(at) = (1..columns.len()).find(|at| columns[..*at].contains(&columns[*at])) {
         let kind = if primary { "primary key" } else { "unique" };
@@ -336,7 +336,8 @@ pub(super) async fn validate(cx: &mut Context, relation: &mut Relation, name: &s
     let table = table_mut(relation)?;
     if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
         if !std::mem::replace(&mut check.validated, true) {
-            validate_check(cx, &before, check).await?;
+            // The owner may have written the check, for a more powerful role to validate.
+            cx.as_owner(before.owner, async |cx| validate_check(cx, &before, check).await).await?;
         }
     } else if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
         if !std::mem::replace(&mut key.validated, true) {

@@ -9,7 +9,7 @@ use super::dependency::Item;
 use super::function;
 use super::syntax::{options, refuse, text_option};
 use crate::Context;
-use crate::catalog::{Catalog, Oid, PG_CATALOG};
+use crate::catalog::{Catalog, Oid, PG_CATALOG, Privileges};
 use crate::parse::parse;
 
 pub(crate) struct Extension {
@@ -63,6 +63,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateExtensionStmt) ->
         let exists = error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists");
         return cx.or_skip::<()>(statement.if_not_exists, Err(exists)).map(|_| ());
     }
+    // Both are what PostgreSQL calls trusted extensions, which need no superuser.
+    cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)?;
     let mut schema = String::new();
     for option in options(&statement.options)? {
         let value = text_option(option).unwrap_or_default();

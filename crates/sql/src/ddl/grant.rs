@@ -1,6 +1,6 @@
 //! `GRANT` and `REVOKE` on objects, and `ALTER DEFAULT PRIVILEGES`.
 
-use ledgerline_value::{Result, SqlError, SqlState, bail};
+use ledgerline_value::{Result, SqlError, SqlState, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType};
 
@@ -12,6 +12,7 @@ use crate::Context;
 use crate::catalog::{
     Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind, denied,
 };
+use crate::session::Severity;
 
 /// What a statement does to each access list.
 struct Change {
@@ -65,6 +66,14 @@ pub(super) fn invalid_grant(message: String) -> SqlError {
     SqlError::new(SqlState::parse("0LP01").expect("a well-formed code"), message)
 }
 
+/// The warning for a role that has some privilege on an object, but does not own it.
+fn left_unchanged(name: &str, is_grant: bool) -> SqlError {
+    match is_grant {
+        true => error!(PRIVILEGE_NOT_GRANTED, "no privileges were granted for \"{name}\""),
+        false => error!(PRIVILEGE_NOT_REVOKED, "no privileges could be revoked for \"{name}\""),
+    }
+}
+
 pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()> {
     let change = Change::of(cx, statement)?;
     for mut object in objects(cx, statement)? {
@@ -83,8 +92,7 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()>
             if cx.catalog.privileges(cx.path.role, secured) == Privileges::NONE {
                 return Err(denied(secured));
             }
-            let verb = if change.is_grant { "were granted" } else { "could be revoked" };
-            cx.warn(format!("no privileges {verb} for \"{name}\""));
+            cx.session.notice(Severity::Warning, left_unchanged(name, change.is_grant));
             continue;
         }
         let mut grants = secured.grants();
@@ -103,7 +111,10 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
         let object = |name| object_of(&cx.catalog, target::find(cx, kind, name)?);
         return statement.objects.iter().map(object).collect();
     }
-    let schemas = strings(&statement.objects).into_iter().map(|name| Ok(cx.find_schema(name)?.oid));
+    let schemas = strings(&statement.objects).into_iter().map(|name| {
+        let schema = cx.find_schema(name)?;
+        cx.catalog.require(cx.path.role, &**schema, Privileges::USAGE).map(|()| schema.oid)
+    });
     let schemas = schemas.collect::<Result<Vec<Oid>>>()?;
     let wanted = |object: &&Object| {
         let of_kind = match (object, kind) {
@@ -123,17 +134,23 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
     Ok(cx.catalog.objects().filter(wanted).cloned().collect())
 }
 
-/// Takes these roles off every access list.
+/// Takes these roles off every access list that the current role may change.
 pub(super) async fn revoke_everything(cx: &mut Context, roles: &[Oid]) -> Result<()> {
     let listed = |grant: &Grant| roles.contains(&grant.grantee);
     for object in cx.catalog.clone().objects() {
-        let mut object = object.clone();
-        if object.secured().is_some_and(|object| object.acl().iter().flatten().any(listed))
-            && let Some((_, Some(grants))) = object.owner_and_acl_mut()
-        {
-            grants.retain(|grant| !listed(grant));
-            cx.save(object).await?;
+        let Some(secured) = object.secured() else { continue };
+        if !secured.acl().iter().flatten().any(listed) {
+            continue;
+        } else if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
+            let (_, name) = secured.noun_and_name();
+            cx.session.notice(Severity::Warning, left_unchanged(name, false));
+            continue;
         }
+        let mut object = object.clone();
+        if let Some((_, Some(grants))) = object.owner_and_acl_mut() {
+            grants.retain(|grant| !listed(grant));
+        }
+        cx.save(object).await?;
     }
     let mut database = Database::clone(cx.catalog.database());
     for defaults in &mut database.default_grants {

@@ -90,6 +90,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     cx.claim(&found, mode).await?;
     cx.require_idle(&found, "CREATE INDEX")?;
     table_of(&found)?;
+    cx.require_create_in(found.schema)?;
     let mut table = Relation::clone(&found);
 
     let keys = each!(statement.index_params, IndexElem).map(|element| key(cx, &table, element));

@@ -39,13 +39,10 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
             if locked.replace(relation.oid) == Some(relation.oid) {
                 break;
             }
-            if relation.sequence().is_some() {
+            if !is_lockable(&relation) {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
             }
-            if !cx.catalog.privileges(cx.path.role, &*relation).intersects(sufficient) {
-                return Err(denied(&*relation));
-            }
-            for oid in with_sources(cx, &relation) {
+            for oid in relations_to_lock(cx, &relation, sufficient)? {
                 match cx.txn.lock(LockName::Object(oid.into()), mode, wait).await {
                     Err(Error::LockNotAvailable) => {
                         bail!(
@@ -62,18 +59,34 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
     Ok(())
 }
 
-/// A relation, and all that it reads if it is a view.
-fn with_sources(cx: &Context, relation: &Relation) -> Vec<Oid> {
-    let mut all = vec![relation.oid];
+fn is_lockable(relation: &Relation) -> bool {
+    matches!(target::relation_kind(relation), ObjectType::ObjectTable | ObjectType::ObjectView)
+}
+
+/// A relation, and all that it reads if it is a view. Each is checked for one of the `sufficient`
+/// privileges, and a view's sources are checked for the role whose rights the view reads with.
+fn relations_to_lock(
+    cx: &Context,
+    relation: &Relation,
+    sufficient: Privileges,
+) -> Result<Vec<Oid>> {
+    let mut reached = vec![(relation.oid, cx.path.role)];
     let mut next = 0;
-    while let Some(&oid) = all.get(next) {
+    while let Some(&(oid, role)) = reached.get(next) {
         next += 1;
-        let view = cx.catalog.relation(oid).and_then(|relation| relation.view());
-        for source in view.into_iter().flat_map(|view| &view.sources) {
-            all.extend((!all.contains(&source.relation)).then_some(source.relation));
+        let relation = &***required(&cx.catalog.relation(oid))?;
+        if !cx.catalog.privileges(role, relation).intersects(sufficient) {
+            return Err(denied(relation));
+        }
+        let Some(view) = relation.view() else { continue };
+        let reader = if view.is_security_invoker() { cx.path.role } else { relation.owner };
+        for source in view.sources.iter().filter_map(|it| cx.catalog.relation(it.relation)) {
+            if is_lockable(source) && !reached.contains(&(source.oid, reader)) {
+                reached.push((source.oid, reader));
+            }
         }
     }
-    all
+    Ok(reached.into_iter().map(|(oid, _)| oid).collect())
 }
 
 /// Pages hold no dead rows and the planner keeps no statistics, so only the names are checked.
@@ -81,6 +94,13 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
     cx.refresh_catalog().await?;
     for target in each!(statement.rels, VacuumRelation) {
         let relation = cx.find_relation(Name::of(required(&target.relation)?)?)?;
+        let owns = |object| cx.catalog.acts_as(cx.path.role, object);
+        if !owns(relation.owner) && !owns(cx.catalog.database().owner) {
+            let verb = if statement.is_vacuumcmd { "vacuum" } else { "analyze" };
+            let name = &relation.name;
+            cx.warn(format!("skipping \"{name}\" --- only table or database owner can {verb} it"));
+            continue;
+        }
         for column in strings(&target.va_cols) {
             column_of(&relation, column)?;
         }
@@ -111,6 +131,6 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     cx.require_unused(&old, "REINDEX")?;
     let mut new = old.clone();
     new.table_mut().into_iter().flat_map(|t| &mut t.indexes).for_each(|index| index.valid = true);
-    cx.as_owner(old.owner, async |cx| rewrite::rewrite(cx, &old, &mut new, None).await).await?;
+    rewrite::rewrite(cx, &old, &mut new, None).await?;
     cx.save(new).await
 }

@@ -10,9 +10,11 @@ use super::access::table_mut;
 use super::constraint::is_key;
 use super::syntax::{Name, refuse, required, strings};
 use super::{rewrite, table, view};
+use crate::Context;
+use crate::bind::Binder;
 use crate::catalog::{Materialized, Oid};
 use crate::parse::parse;
-use crate::{Context, compile};
+use crate::statement::compile_bound;
 
 /// Returns the number of rows, if any were asked for.
 pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> Result<Option<u64>> {
@@ -69,7 +71,8 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     if let Some(view) = old.definition().filter(|_| with_data) {
         let query = required(&parse(&view.query.sql)?.pop())?.node.clone();
         let fill = async |cx: &mut Context| {
-            let plan = Arc::new(compile(cx, &query, &[], None)?);
+            let binder = Binder::new(cx, &[], None).for_stored_sql(&view.query.uses);
+            let plan = Arc::new(compile_bound(cx, binder, &query)?);
             let types = plan.columns.iter().flatten().map(|column| &column.ty);
             refuse(
                 !types.eq(new.columns.iter().map(|it| &it.ty)),

@@ -8,6 +8,7 @@ use super::dependency::Item;
 use super::syntax::{each, refuse, required};
 use super::{drop, grant, target};
 use crate::Context;
+use crate::catalog::predefined::is_predefined;
 use crate::catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
@@ -26,12 +27,8 @@ pub(super) async fn change(cx: &mut Context, item: Item, role: Oid) -> Result<()
     if !catalog.is_member_of(cx.path.role, role) {
         bail!(INSUFFICIENT_PRIVILEGE, "must be member of role \"{}\"", catalog.role_name(role));
     }
-    // Otherwise a gift could put an object where its new owner may have none.
-    if let Some(schema) = object.schema().and_then(|schema| catalog.schema(schema))
-        && !catalog.is_superuser(cx.path.role)
-    {
-        catalog.require(role, &**schema, Privileges::CREATE)?;
-    }
+    require_right_to_hold(cx, &object, role)?;
+    require_right_to_create(cx, item)?;
     if let Object::Relation(relation) = &object {
         let owned = relation.sequence().is_some_and(|sequence| sequence.owned_by.is_some());
         refuse(owned, "changing the owner of a sequence that is linked to a table")?;
@@ -40,6 +37,31 @@ pub(super) async fn change(cx: &mut Context, item: Item, role: Oid) -> Result<()
         }
     }
     set_owner(cx, object, role).await
+}
+
+/// Without this check, a gift could put an object in a schema where its new owner may have none.
+fn require_right_to_hold(cx: &Context, object: &Object, new_owner: Oid) -> Result<()> {
+    match object.schema().and_then(|schema| cx.catalog.schema(schema)) {
+        Some(schema) if !cx.catalog.is_superuser(cx.path.role) => {
+            cx.catalog.require(new_owner, &**schema, Privileges::CREATE)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Giving away a schema or the database takes the same right as creating one for its new owner.
+fn require_right_to_create(cx: &Context, item: Item) -> Result<()> {
+    let may_create_database =
+        cx.catalog.role(cx.path.role).is_some_and(|role| role.superuser || role.create_db);
+    match item {
+        Item::Schema(_) => {
+            cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)
+        }
+        Item::Database if !may_create_database => {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change owner of database")
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
@@ -83,12 +105,15 @@ pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
 /// The listed roles, which the current role must be able to act as.
 fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
     let role = |spec| match cx.specified_role(spec)? {
-        BOOTSTRAP_SUPERUSER => bail!(
+        role if !cx.catalog.acts_as(cx.path.role, role) => {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign or drop objects")
+        }
+        role if role == BOOTSTRAP_SUPERUSER || is_predefined(role) => bail!(
             DEPENDENT_OBJECTS_STILL_EXIST,
-            "the first superuser's objects are required by the database system"
+            "the objects of role {} are required by the database system",
+            cx.catalog.role_name(role)
         ),
-        role if cx.catalog.acts_as(cx.path.role, role) => Ok(role),
-        _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign or drop objects"),
+        role => Ok(role),
     };
     each!(list, RoleSpec).map(role).collect()
 }
@@ -104,6 +129,10 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
     }
     for object in owned_by(&cx.catalog, &controlled_roles(cx, &statement.roles)?) {
+        require_right_to_create(cx, item_of(&object))?;
+        if !matches!(object, Object::Relation(_)) {
+            require_right_to_hold(cx, &object, role)?;
+        }
         set_owner(cx, object, role).await?;
     }
     Ok(())

@@ -75,6 +75,9 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
         }
         part => {
             let mut table = cx.draft(*required(&part.relation())?)?;
+            if matches!(kind, ObjectIndex | ObjectTable) {
+                cx.require_create_in(table.schema)?;
+            }
             rename_part(cx, &mut table, part, new)?;
             cx.save(table).await?;
         }

@@ -1,10 +1,11 @@
 //! Passes over all of a table's rows: to check them, or to copy them into new trees.
 
 use ledgerline_engine::TreeId;
-use ledgerline_value::{Result, SqlError, Value};
+use ledgerline_value::{Result, SqlError};
 
 use super::access::{table_mut, table_of};
 use crate::catalog::{ColumnId, Oid, Relation};
+use crate::exec::BATCH_ROWS;
 use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
 
 /// What every row must satisfy.
@@ -69,39 +70,65 @@ pub(super) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
     cx.save(table).await
 }
 
-/// Copies the rows of `old` into new trees, which `new` then names. Columns that `old` lacks take
-/// their defaults, and the `converted` one is computed from the old row. Snapshots from before keep
+/// Copies the rows of `old` into new trees, which `new` then names. Snapshots from before keep
 /// reading the old trees through the old catalog.
+///
+/// The `computed` column, which may be new, gets the value of an expression over the old row. That
+/// expression is the statement's own, so it runs as the current role. The table's indexes, checks
+/// and generated columns run as its owner.
 pub(super) async fn rewrite(
     cx: &mut Context,
     old: &Relation,
     new: &mut Relation,
-    converted: Option<(ColumnId, &Scalar)>,
+    computed: Option<(ColumnId, &Scalar)>,
 ) -> Result<()> {
     table_of(old)?;
     renew_trees(cx, new).await?;
     new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
     table_mut(&mut checked)?.checks.retain(|check| check.validated);
-    let copied = new.live_columns().filter(|(id, c)| *id < old.columns.len() && !c.generated);
+    let copied = new.live_columns().filter(|(_, column)| !column.generated);
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
 
-    let mut writer = TableWriter::for_rewrite(cx, &checked, &copied).await?;
+    let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;
+    let mut writer = cx.as_owner(old.owner, open).await?;
     let mut reader = TableReader::new(cx, old)?;
-    let mut rows = Rows::default();
-    let mut values: Vec<Value> = Vec::new();
-    while reader.next(cx, &mut rows).await? {
-        for row in 0..rows.len() {
-            let row = rows.row_mut(row);
-            if let Some((id, conversion)) = converted {
-                row[id] = conversion.eval(cx, row).await?;
+    let (mut old_rows, mut new_rows) = (Rows::default(), Rows::default());
+    while reader.next(cx, &mut old_rows).await? {
+        for row in 0..old_rows.len() {
+            let row = old_rows.row_mut(row);
+            let mut computed = match computed {
+                Some((id, expression)) => Some((id, expression.eval(cx, row).await?)),
+                None => None,
+            };
+            new_rows.push(copied.iter().map(|id| match &mut computed {
+                Some((column, value)) if column == id => std::mem::take(value),
+                _ => std::mem::take(&mut row[*id]),
+            }));
+            if !new_rows.has_room(BATCH_ROWS) {
+                insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
             }
-            values.clear();
-            values.extend(copied.iter().map(|id| std::mem::take(&mut row[*id])));
-            writer.insert(cx, &values).await?;
         }
         cx.breathe().await?;
     }
+    insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
     writer.finish(cx).await?;
     drop_trees(cx, old).await
+}
+
+/// Takes a whole batch, because changing roles costs more than inserting a row. Leaves it empty.
+async fn insert_as_owner(
+    cx: &mut Context,
+    owner: Oid,
+    writer: &mut TableWriter,
+    rows: &mut Rows,
+) -> Result<()> {
+    cx.as_owner(owner, async |cx| {
+        for row in 0..rows.len() {
+            writer.insert(cx, rows.row(row)).await?;
+        }
+        rows.clear();
+        Ok(())
+    })
+    .await
 }

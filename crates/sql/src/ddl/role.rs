@@ -14,12 +14,13 @@ use super::syntax::{
     text_option,
 };
 use crate::Context;
+use crate::catalog::predefined::is_predefined;
 use crate::catalog::{
     BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Database, Membership, Oid, Role, ScramVerifier,
 };
 
 fn draft(cx: &Context, oid: Oid) -> Result<Role> {
-    refuse_predefined(oid)?;
+    refuse_predefined(cx, oid)?;
     Ok(Role::clone(required(&cx.catalog.role(oid))?))
 }
 
@@ -29,16 +30,17 @@ fn controls(cx: &Context, superuser: bool) -> bool {
     current.is_some_and(|current| current.superuser || current.create_role && !superuser)
 }
 
-fn refuse_predefined(role: Oid) -> Result<()> {
-    if role == DATABASE_OWNER {
-        bail!(RESERVED_NAME, "role name \"pg_database_owner\" is reserved");
+fn refuse_predefined(cx: &Context, role: Oid) -> Result<()> {
+    if is_predefined(role) {
+        bail!(RESERVED_NAME, "role name \"{}\" is reserved", cx.catalog.role_name(role));
     }
     Ok(())
 }
 
+/// A member of a superuser role counts as a superuser, since its password is a way to become one.
 pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
-    refuse_predefined(role)?;
-    if !controls(cx, cx.catalog.is_superuser(role)) {
+    refuse_predefined(cx, role)?;
+    if !controls(cx, cx.catalog.leads_to_superuser(role)) {
         bail!(
             INSUFFICIENT_PRIVILEGE,
             "permission denied to change role \"{}\"",
@@ -71,7 +73,9 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Resu
 pub(super) async fn alter(cx: &mut Context, statement: &AlterRoleStmt) -> Result<()> {
     let oid = cx.specified_role(required(&statement.role)?)?;
     let options = options(&statement.options)?;
-    if oid != cx.path.role || options.iter().any(|option| option.defname != "password") {
+    let sets_own_password =
+        oid == cx.path.role && matches!(options[..], [only] if only.defname == "password");
+    if !sets_own_password {
         require_control(cx, oid)?;
     }
     configure(cx, draft(cx, oid)?, &options, statement.action >= 0).await
@@ -87,12 +91,15 @@ async fn configure(
     let mut lists = Vec::new();
     for option in options {
         match option.defname.as_str() {
+            "superuser" if !may_set_superuser(cx, &role, option) => {
+                bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to create or alter superusers")
+            }
             "superuser" => role.superuser = flag_option(option),
             "inherit" => role.inherit = flag_option(option),
             "createrole" => role.create_role = flag_option(option),
             "createdb" => role.create_db = flag_option(option),
             "canlogin" => role.login = flag_option(option),
-            "password" => role.verifier = verifier(text_option(option))?,
+            "password" => role.verifier = verifier(cx, text_option(option)).await?,
             "isreplication" => refuse(flag_option(option), "REPLICATION")?,
             "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
             "connectionlimit" => refuse(integer_option(option)? != Some(-1), "CONNECTION LIMIT")?,
@@ -102,9 +109,6 @@ async fn configure(
             "addroleto" | "rolemembers" | "adminmembers" => lists.push(option),
             other => return Err(SqlError::unsupported(format_args!("role option {other}"))),
         }
-    }
-    if role.superuser && !cx.catalog.is_superuser(cx.path.role) {
-        bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to create or alter superusers");
     }
     if role.oid == BOOTSTRAP_SUPERUSER && !role.superuser {
         bail!(FEATURE_NOT_SUPPORTED, "the bootstrap user must remain a superuser");
@@ -125,12 +129,35 @@ async fn configure(
     Ok(())
 }
 
-fn verifier(password: Option<String>) -> Result<Option<ScramVerifier>> {
-    let Some(password) = password.filter(|password| !password.is_empty()) else { return Ok(None) };
+/// Other roles may only spell out the default, `NOSUPERUSER`, for a role that they are creating.
+fn may_set_superuser(cx: &Context, role: &Role, option: &DefElem) -> bool {
+    let is_new = cx.catalog.role(role.oid).is_none();
+    cx.catalog.is_superuser(cx.path.role) || is_new && !flag_option(option)
+}
+
+/// What to store for `PASSWORD`, which is given either in clear or as a verifier already.
+async fn verifier(cx: &mut Context, password: Option<String>) -> Result<Option<ScramVerifier>> {
+    /// Testing a verifier takes time in proportion to its iterations, and cannot be cancelled.
+    const MAX_ITERATIONS: u32 = 1_000_000;
+    let Some(password) = password else { return Ok(None) };
     let digest = password.strip_prefix("md5").filter(|digest| digest.len() == 32);
     refuse(digest.is_some_and(|d| d.bytes().all(|b| b.is_ascii_hexdigit())), "an MD5 password")?;
-    let hashed = || ScramVerifier::from_password(&password, rand::random());
-    Ok(Some(ScramVerifier::parse(&password).unwrap_or_else(hashed)))
+    let given = ScramVerifier::parse(&password);
+    let is_costly = given.as_ref().is_some_and(|given| given.iterations > MAX_ITERATIONS);
+    refuse(is_costly, "a password verifier of over a million iterations")?;
+
+    // Clients refuse to send an empty password, so such a role would seem locked and be open.
+    let unless_empty = move || match given {
+        Some(given) => Some(given).filter(|given| !given.is_of("")),
+        None if password.is_empty() => None,
+        None => Some(ScramVerifier::from_password(&password, rand::random())),
+    };
+    let verifier = tokio::task::spawn_blocking(unless_empty).await;
+    let verifier = verifier.map_err(|cause| SqlError::internal(cause.to_string()))?;
+    if verifier.is_none() {
+        cx.tell("empty string is not a valid password, clearing password");
+    }
+    Ok(verifier)
 }
 
 pub(super) async fn alter_settings(cx: &mut Context, statement: &AlterRoleSetStmt) -> Result<()> {
@@ -165,6 +192,13 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<(
         let Some(oid) = cx.or_skip(statement.missing_ok, cx.specified_role(spec))? else {
             continue;
         };
+        if is_predefined(oid) && controls(cx, false) {
+            let name = cx.catalog.role_name(oid);
+            bail!(
+                DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop role {name} because it is required by the database system"
+            );
+        }
         require_control(cx, oid)?;
         if [cx.path.role, cx.session.settings.session_role, cx.session.login_role].contains(&oid) {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
@@ -207,6 +241,9 @@ fn check_unused(cx: &Context, role: Oid) -> Result<()> {
 }
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result<()> {
+    if let Some(grantor) = statement.grantor.as_ref().filter(|_| statement.is_grant) {
+        refuse(cx.specified_role(grantor)? != cx.path.role, "GRANTED BY another role")?;
+    }
     let mut admin = false;
     for option in options(&statement.opt)? {
         refuse(option.defname != "admin", "this option of GRANT")?;
@@ -227,17 +264,12 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantRoleStmt) -> Result
 }
 
 fn require_admin(cx: &Context, role: Oid) -> Result<()> {
-    refuse_predefined(role)?;
+    if role == DATABASE_OWNER {
+        refuse_predefined(cx, role)?;
+    }
     let catalog = &cx.catalog;
-    let superuser = catalog.is_superuser(role);
-    // Membership of a role that is itself a member of a superuser would be a way to become one.
-    let leads_to_superuser =
-        catalog.roles().any(|other| other.superuser && catalog.reaches(role, other.oid, false));
-    let is_admin = catalog.roles().any(|holder| {
-        holder.member_of.iter().any(|membership| membership.role == role && membership.admin)
-            && catalog.reaches(cx.path.role, holder.oid, false)
-    });
-    if controls(cx, leads_to_superuser) || is_admin && !superuser {
+    let is_admin = catalog.has_admin_option(cx.path.role, role) && !catalog.is_superuser(role);
+    if is_admin || controls(cx, catalog.leads_to_superuser(role)) {
         return Ok(());
     }
     bail!(INSUFFICIENT_PRIVILEGE, "must have admin option on role \"{}\"", catalog.role_name(role))
@@ -245,6 +277,7 @@ fn require_admin(cx: &Context, role: Oid) -> Result<()> {
 
 async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Result<()> {
     require_admin(cx, role)?;
+    refuse(is_predefined(member), "making a predefined role a member of another")?;
     let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
     if cx.catalog.reaches(role, member.oid, false) {
         return Err(invalid_grant(format!(

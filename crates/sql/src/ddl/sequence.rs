@@ -243,6 +243,7 @@ async fn bind(
 ) -> Result<()> {
     let chosen = || cx.choose_name(table, &[&table.columns[id].name], "seq");
     let name = name.map_or_else(chosen, str::to_owned);
+    cx.require_create_in(table.schema)?;
     cx.require_free(table.schema, &name)?;
     let sequence = Sequence { owned_by: Some((table.oid, id)), ..sequence };
     let mut relation = new_sequence(cx, table.schema, &name, sequence)?;

@@ -164,12 +164,17 @@ pub(super) fn apply_setting(
     set: &pg_query::protobuf::VariableSetStmt,
 ) -> Result<()> {
     let (mut name, value) = setting(cx, set)?;
+    cx.require_settable(name)?;
     match (settings::table::find(name), &value) {
         (Some(known), Some(value)) => name = known.normalize(value).map(|_| known.name)?,
         (None, Some(_)) if !name.contains('.') => return Err(settings::table::unrecognized(name)),
         _ => {}
     }
-    settings.retain(|(known, _)| !name.is_empty() && !known.eq_ignore_ascii_case(name));
+    // RESET ALL leaves the settings that the current role could not reset one by one.
+    settings.retain(|(known, _)| match name {
+        "" => cx.require_settable(known).is_err(),
+        _ => !known.eq_ignore_ascii_case(name),
+    });
     settings.extend(value.map(|value| (name.to_owned(), value)));
     Ok(())
 }

@@ -60,6 +60,7 @@ impl Context {
                 );
             }
         }
+        self.require_unrestricted("create temporary table")?;
         self.catalog.require(self.path.role, &**self.catalog.database(), Privileges::TEMPORARY)?;
         if let Some(schema) = self.path.temporary {
             return Ok(schema);

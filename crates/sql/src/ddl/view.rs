@@ -4,10 +4,10 @@ use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{SelectStmt, ViewCheckOption, ViewStmt};
+use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
 use super::stored::{self, deparse};
-use super::syntax::{Name, each, refuse, required, strings};
+use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
 use crate::Context;
 use crate::bind::References;
@@ -21,12 +21,12 @@ use crate::statement::compile_view;
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
     let target = required(&statement.view)?;
     refuse(target.relpersistence == "u", "an unlogged view")?;
-    refuse(!statement.options.is_empty(), "a view with options")?;
     refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
     let name = Name::of(target)?;
 
-    let (view, columns) =
+    let (mut view, columns) =
         define(cx, required(&required(&statement.query)?.node)?, &strings(&statement.aliases))?;
+    set_options(&mut view, &statement.options)?;
     let temporary = target.relpersistence == "t" || reads_temporary(&view);
     let schema = cx.relation_schema(name.schema, temporary).await?;
     let kind = RelationKind::View(view);
@@ -37,6 +37,29 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
             let view = new_relation(cx, schema, name.name, columns, kind)?;
             cx.save(view).await
         }
+    }
+}
+
+/// `WITH (…)`, or `ALTER VIEW … SET (…)`.
+pub(super) fn set_options(view: &mut View, list: &[Node]) -> Result<()> {
+    reset_options(view, list);
+    for option in options(list)? {
+        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        refuse(name == "check_option", "WITH CHECK OPTION")?;
+        let is_known = [View::SECURITY_BARRIER, View::SECURITY_INVOKER].contains(&name.as_str());
+        if !is_known || !option.defnamespace.is_empty() {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        } else if View::parse_flag(&value).is_none() {
+            bail!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {value}");
+        }
+        view.options.push(format!("{name}={value}"));
+    }
+    Ok(())
+}
+
+pub(super) fn reset_options(view: &mut View, list: &[Node]) {
+    for option in each!(list, DefElem) {
+        view.options.retain(|known| known.split('=').next() != Some(&option.defname));
     }
 }
 
@@ -63,7 +86,7 @@ pub(super) fn define(
     let sql = stored::fix_literals(sql, &plan.literals)?;
     let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
-    Ok((View { original: query.sql.clone(), query, sources }, columns))
+    Ok((View { original: query.sql.clone(), query, sources, options: Vec::new() }, columns))
 }
 
 fn modifies_data(select: &SelectStmt) -> bool {

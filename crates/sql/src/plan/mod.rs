@@ -9,6 +9,7 @@
 
 mod access;
 mod alternatives;
+mod barrier;
 mod effects;
 mod explain;
 mod group;
@@ -284,6 +285,10 @@ impl<'c> Planner<'c> {
             Logical::Limit { input, count, offset, ties } => {
                 let above = need.hold_back(|_| false);
                 (self.plan_limit(input, [count, offset], ties, need.columns)?, above)
+            }
+            Logical::Barrier { input } => {
+                let above = need.hold_back(barrier::is_leakproof);
+                (self.plan(input, need)?, above)
             }
             Logical::Append { branches, columns } => {
                 let above = need.hold_back(|_| true);

@@ -199,6 +199,7 @@ fn compile_sql(
     returning: Returning,
 ) -> Result<Program> {
     namespace.conflict = Conflict::UseColumn;
+    namespace.bound_uses = function.bound.as_ref().map(|body| body.uses.clone());
     let statements = parse(&function.body)?;
     let count = statements.len();
     if count == 0 && returning != Returning::Nothing {

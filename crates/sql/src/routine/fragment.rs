@@ -9,8 +9,11 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
+use crate::bind::Binder;
+use crate::catalog::Oid;
 use crate::parse::{Mode, parse_with};
 use crate::session::Scope;
+use crate::statement::compile_bound;
 use crate::{Context, Plan, Scalar, Variables, compile};
 
 /// Bounds the compilations kept for a fragment whose records keep changing shape.
@@ -39,6 +42,8 @@ pub enum Conflict {
 /// Every variable of a routine, and the names under which each place in it sees them.
 #[derive(Default)]
 pub struct Namespace {
+    /// What an unquoted body named when it was created. Other bodies look names up as they run.
+    pub bound_uses: Option<Vec<Oid>>,
     pub variables: Vec<Variable>,
     /// How many of them can be written as `$n`.
     pub parameters: usize,
@@ -198,15 +203,22 @@ impl Fragment {
 
     fn compile(&self, cx: &Context, view: &View) -> Result<Form> {
         let params = view.parameter_types();
+        let binder = || match &view.names.bound_uses {
+            Some(uses) => Binder::new(cx, &params, Some(view)).for_stored_sql(uses),
+            None => Binder::new(cx, &params, Some(view)),
+        };
         if self.is_expression
             && let Some(node) = lone_expression(&self.node)
-            && let Some(scalar) = Scalar::compile(cx, node, &params, Some(view))?
+            && let Some(scalar) = Scalar::compile_with(cx, binder(), node)?
         {
             return Ok(Form::Scalar(scalar));
         }
         Ok(match &*self.node {
             NodeEnum::CallStmt(call) => {
                 Form::Call(ProcedureCall::compile(cx, call, &params, Some(view))?)
+            }
+            node if view.names.bound_uses.is_some() => {
+                Form::Plan(Arc::new(compile_bound(cx, binder(), node)?))
             }
             node if Plan::accepts(node) => {
                 Form::Plan(Arc::new(compile(cx, node, &params, Some(view))?))

@@ -173,36 +173,28 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
             return Ok(Value::Null);
         }
         let plain = !function.security_definer && function.settings.is_empty();
-        let outer = (!plain).then(|| (cx.session.definer, cx.session.settings.mark()));
+        let settings = (!plain).then(|| cx.session.settings.mark());
+        let outer = function.security_definer.then(|| cx.set_definer(Some(function.owner)));
         let result = async {
-            if !plain {
-                Box::pin(enter(cx, function)).await?;
+            for (name, value) in &function.settings {
+                Box::pin(cx.set_setting(name, Some(value), true)).await?;
             }
             let routine = Routine::cached(cx, function, table)?;
             run(cx, &routine, args, set, may_commit && plain).await
         };
         let result = result.await;
-        if let Some((definer, mark)) = outer {
-            cx.session.definer = definer;
+        // The role goes back first, so that no failure below can leave the caller with the owner's.
+        if let Some(outer) = outer {
+            cx.set_definer(outer);
+        }
+        if let Some(mark) = settings {
             let names = function.settings.iter().map(|(name, _)| name.as_str());
-            cx.session.settings.restore(&mark, names)?;
+            let restored = cx.session.settings.restore(&mark, names);
             cx.apply_settings();
-            cx.resolve_path();
+            restored?;
         }
         result
     })
-}
-
-/// Takes on the function's owner and settings.
-async fn enter(cx: &mut Context, function: &Function) -> Result<()> {
-    if function.security_definer {
-        cx.session.definer = Some(function.owner);
-        cx.resolve_path();
-    }
-    for (name, value) in &function.settings {
-        cx.set_setting(name, Some(value), true).await?;
-    }
-    Ok(())
 }
 
 async fn run(

@@ -6,6 +6,7 @@ use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail, error, state};
 
 use super::{Interrupt, Severity};
+use crate::catalog::predefined::SIGNAL_BACKEND;
 use crate::system::{Function, builtins};
 use crate::{Context, EngineResult};
 
@@ -88,7 +89,8 @@ fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
     };
     let (own, theirs) = (cx.session.role(), backend.activity.lock().role);
     let outranks = cx.catalog.is_superuser(theirs) && !cx.catalog.is_superuser(own);
-    if outranks || !cx.catalog.acts_as(own, theirs) {
+    let may_signal = cx.catalog.acts_as(own, theirs) || cx.catalog.acts_as(own, SIGNAL_BACKEND);
+    if outranks || !may_signal {
         bail!(
             INSUFFICIENT_PRIVILEGE,
             "must be a member of the role whose session is being stopped"

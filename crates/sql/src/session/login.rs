@@ -55,6 +55,11 @@ impl Session {
         database: &str,
         settings: &[(String, String)],
     ) -> Result<()> {
+        // A client can take its time over the exchange, and the role may be locked meanwhile.
+        let proven = self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone());
+        if self.verifier(user).await? != proven {
+            bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
+        }
         let (catalog, cx) = (self.cx.catalog.clone(), &mut self.cx);
         let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
             bail!(
@@ -73,7 +78,7 @@ impl Session {
         cx.session.backend.activity.lock().role = role.oid;
         cx.session.settings.set_roles(role.oid, None, false)?;
         for (name, value) in catalog.database().settings.iter().chain(&role.settings) {
-            if let Err(error) = cx.set_setting(name, Some(value), false).await {
+            if let Err(error) = cx.assign_setting(name, Some(value), false).await {
                 cx.session.notice(Severity::Warning, error);
             }
         }

@@ -6,6 +6,7 @@ mod backend;
 mod cursor;
 mod functions;
 mod generations;
+mod identity;
 mod login;
 mod notice;
 mod output;

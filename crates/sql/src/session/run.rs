@@ -273,7 +273,8 @@ impl Session {
                 let session = &mut self.cx.session;
                 session.backend.client.unlock_all_for_session();
                 session.settings.reset_all()?;
-                session.settings.set_roles(session.login_role, None, false)?;
+                let role = session.settings.role_at_login();
+                session.settings.set_roles(session.login_role, role, false)?;
                 self.cx.apply_settings();
                 self.cx.exec.drawn = Default::default();
                 "DISCARD ALL"

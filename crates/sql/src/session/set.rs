@@ -72,8 +72,28 @@ impl Context {
         }
     }
 
+    /// Fails if only a superuser may change this setting, and the current role is not one.
+    pub(crate) fn require_settable(&self, name: &str) -> Result<()> {
+        let is_guarded = table::FOR_SUPERUSERS.iter().any(|it| it.eq_ignore_ascii_case(name));
+        if is_guarded && !self.catalog.is_superuser(self.session.role()) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+        }
+        Ok(())
+    }
+
     /// `None` resets it.
     pub(crate) async fn set_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+    ) -> Result<()> {
+        self.require_settable(name)?;
+        self.assign_setting(name, value, local).await
+    }
+
+    /// The same for a value that passed [`Context::require_settable`] when it was stored.
+    pub(super) async fn assign_setting(
         &mut self,
         name: &str,
         value: Option<&str>,
@@ -139,12 +159,12 @@ impl Context {
             self.session.settings.note_plain_set(name)?;
         }
         let (login, session) = (self.session.login_role, self.session.settings.session_role);
-        let Some(wanted) = value.filter(|&value| name != "role" || value != "none") else {
-            return self.session.settings.set_roles(
-                if name == "role" { session } else { login },
-                None,
-                local,
-            );
+        let settings = &mut self.session.settings;
+        let wanted = match (name, value) {
+            ("role", None) => return settings.set_role(settings.role_at_login(), local),
+            ("role", Some("none")) => return settings.set_role(None, local),
+            (_, None) => return settings.set_roles(login, settings.role_at_login(), local),
+            (_, Some(wanted)) => wanted,
         };
         self.glance_at_catalog().await?;
         let Some(role) = self.catalog.role_named(wanted).map(|role| role.oid) else {
@@ -152,7 +172,7 @@ impl Context {
         };
         match name {
             "role" if self.catalog.is_member_of(session, role) => {
-                self.session.settings.set_roles(session, Some(role), local)
+                self.session.settings.set_role(Some(role), local)
             }
             "role" => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\""),
             _ if role == login || self.catalog.is_superuser(login) => {

@@ -28,8 +28,11 @@ pub struct State {
     pub modes: Modes,
     /// The role that gave its password.
     pub login_role: Oid,
-    /// The owner of the `SECURITY DEFINER` function that is running, if one is.
-    pub definer: Option<Oid>,
+    /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
+    /// Change it only by [`Context::set_definer`].
+    pub(super) definer: Option<Oid>,
+    /// Set inside [`Context::as_owner`], however many functions deep.
+    pub(super) restricted: bool,
     /// Between `BEGIN` and its end, or in a query string of several statements.
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
@@ -83,6 +86,7 @@ impl State {
             login_role: settings.session_role,
             settings,
             definer: None,
+            restricted: false,
             in_block: false,
             notices: Vec::new(),
             notice_bytes: 0,

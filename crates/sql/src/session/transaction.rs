@@ -275,6 +275,7 @@ impl Session {
 
     /// After an error. Locks are freed now and not at `ROLLBACK`, or a deadlock would go on.
     pub(super) fn undo_innermost(&mut self) {
+        self.cx.reset_identity();
         match self.savepoints.last() {
             Some(innermost) => {
                 self.cx.session.portals.close_since(innermost.portals);

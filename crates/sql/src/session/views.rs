@@ -7,6 +7,7 @@ use super::Backend;
 use super::settings::table::{self, DEFINITIONS, Definition, Kind};
 use crate::Context;
 use crate::catalog::DATABASE;
+use crate::catalog::predefined::READ_ALL_STATS;
 use crate::system::{SystemRelation, row};
 
 pub(crate) fn relations() -> Vec<SystemRelation> {
@@ -100,7 +101,8 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
         activity.state,
         activity.query.as_deref().unwrap_or_default(),
     ];
-    if !cx.catalog.acts_as(cx.session.role(), user.oid) {
+    let viewer = cx.session.role();
+    if !cx.catalog.acts_as(viewer, user.oid) && !cx.catalog.acts_as(viewer, READ_ALL_STATS) {
         private = vec![Value::Null; private.len() - 1];
         private.push(Value::text("<insufficient privilege>"));
     }
@@ -142,7 +144,11 @@ fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
         let amount = unit.and(table::milliseconds(text).or(table::kilobytes(text)));
         amount.map_or_else(|| text.to_owned(), |amount| amount.to_string())
     };
-    let context = if matches!(definition.kind, Kind::Fixed) { "internal" } else { "user" };
+    let context = match definition.kind {
+        Kind::Fixed => "internal",
+        _ if table::FOR_SUPERUSERS.contains(&definition.name) => "superuser",
+        _ => "user",
+    };
     let source = if shown == definition.default { "default" } else { "session" };
     row![definition.name, bare(&shown), unit, context, vartype, source, bare(definition.default)]
 }

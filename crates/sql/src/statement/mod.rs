@@ -81,6 +81,8 @@ pub struct Plan {
     /// Whether a function or a trigger, and so DDL, may run while it does.
     runs_routines: bool,
     needs_snapshot: bool,
+    /// See [`Found::reads_views`].
+    reads_views: bool,
     /// See [`Found::failure`].
     failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
@@ -142,6 +144,11 @@ pub fn compile(
         NodeEnum::ExplainStmt(statement) => explain::compile(cx, binder, statement),
         node => Ok(compile_with(cx, binder, node)?.0),
     }
+}
+
+/// For a materialized view's query or an unquoted function body: see [`Binder::for_stored_sql`].
+pub(crate) fn compile_bound(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<Plan> {
+    Ok(compile_with(cx, binder, node)?.0)
 }
 
 /// Binds literals as further parameters. Also gives [`Found::hoisted`] and [`Found::index_constants`].
@@ -246,6 +253,7 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
+        reads_views: found.reads_views,
         failure: found.failure.take(),
         modifies: found.modifies,
         recipes: foresight::recipes(&writes, &body),

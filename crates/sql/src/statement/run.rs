@@ -100,6 +100,9 @@ impl Plan {
                 );
             }
         }
+        if self.reads_views && cx.session.settings.restricts_views {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "access to non-system views is restricted");
+        }
         for &(oid, mode) in &self.locks {
             cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
         }

@@ -113,6 +113,7 @@ fn classes(cx: &Context) -> Vec<Row> {
         let (table, kind) = (relation.table(), relkind(relation));
         let persistence = if cx.catalog.is_temporary(relation.schema) { "t" } else { "p" };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
+        let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
         rows.push(row![
             relation.oid,
             &*relation.name,
@@ -131,7 +132,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             relation.require_populated().is_ok(),
             if table.is_some() { "d" } else { "n" },
             acl(&cx.catalog, &**relation),
-            list(table.into_iter().flat_map(|table| table.options.iter().map(String::as_str))),
+            list(options.into_iter().flatten().map(String::as_str)),
         ]);
         rows.extend(relation.indexes().map(|index| {
             let (oid, columns) = (index.oid, (index.keys.len() + index.include.len()) as i64);

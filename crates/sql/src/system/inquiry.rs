@@ -10,7 +10,8 @@ use super::classes::PG_CLASS;
 use super::function::{oid, text};
 use super::objects::comments;
 use super::{Function, builtins, routines};
-use crate::catalog::{Oid, PG_CATALOG, Relation, schema_and_name, sequence};
+use crate::catalog::predefined::READ_ALL_STATS;
+use crate::catalog::{Oid, PG_CATALOG, Privileges, Relation, schema_and_name, sequence};
 use crate::{Context, EngineResult};
 
 /// PostgreSQL's number for UTF8, the only encoding.
@@ -119,6 +120,9 @@ fn sizes() -> Vec<Function> {
         Volatile "pg_total_relation_size" [(RegClass)] -> Int8 =
             size(cx, oid(&args[0]), true, true).await?;
         Volatile "pg_database_size" [(Name) (Oid)] -> Int8 = {
+            if !cx.catalog.acts_as(cx.path.role, READ_ALL_STATS) {
+                cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CONNECT)?;
+            }
             let tables = cx.catalog.user_relations();
             let all = tables.flat_map(|table| trees(table, true, true)).collect();
             bytes(cx, all).await?

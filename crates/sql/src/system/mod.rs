@@ -30,8 +30,8 @@ pub(crate) use self::relation::{SystemRelation, row};
 pub(crate) use self::types::{support_function_name, support_function_oid};
 use crate::Context;
 use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_OWNER, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG,
-    PUBLIC, Privileges, Relation, Role, Schema,
+    BOOTSTRAP_SUPERUSER, Catalog, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG, PUBLIC, Privileges,
+    Relation, Schema, predefined,
 };
 
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
@@ -77,7 +77,9 @@ static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
         let schema = Schema { oid, name: name.into(), owner, acl: acl.clone(), comment: None };
         catalog.insert(schema.into());
     }
-    catalog.insert(Role::new(DATABASE_OWNER, "pg_database_owner").into());
+    for role in predefined::roles() {
+        catalog.insert(role.into());
+    }
     RELATIONS.values().for_each(|relation| catalog.insert(relation.describe().into()));
     catalog
 });

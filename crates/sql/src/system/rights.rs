@@ -1,9 +1,12 @@
 //! Access lists as `aclitem`s, and the `has_…_privilege` functions.
 
+use std::ops::Range;
+
 use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
 
 use super::function::{oid, text};
 use super::inquiry::class_oid;
+use super::relation::attnum;
 use super::{Function, builtins};
 use crate::Context;
 use crate::catalog::{Catalog, DATABASE, Grant, ObjectClass, Oid, PUBLIC, Privileges, Secured};
@@ -34,8 +37,12 @@ pub(super) fn functions() -> Vec<Function> {
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
         ] -> Bool = holds(cx, args, database_oid)?;
-        Stable "has_column_privilege" [(Text, Text, Text) (Oid, Text, Text) (Oid, Int2, Text)] -> Bool =
-            holds(cx, &[args[0].clone(), args[2].clone()], class_oid)?;
+        Stable "has_column_privilege" [
+            (Name, Text, Text, Text) (Name, Text, Int2, Text) (Name, Oid, Text, Text)
+            (Name, Oid, Int2, Text) (Oid, Text, Text, Text) (Oid, Text, Int2, Text)
+            (Oid, Oid, Text, Text) (Oid, Oid, Int2, Text)
+            (Text, Text, Text) (Text, Int2, Text) (Oid, Text, Text) (Oid, Int2, Text)
+        ] -> Bool = holds_on_column(cx, args)?;
         Stable "pg_has_role" [
             (Name, Name, Text) (Name, Oid, Text) (Oid, Name, Text) (Oid, Oid, Text)
             (Name, Text) (Oid, Text)
@@ -142,12 +149,46 @@ fn holds(
     Ok(Some(any))
 }
 
+/// There are no grants on columns, so the answer is the table's. It is null for a column that was
+/// dropped, or for a number that no column has.
+fn holds_on_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
+    /// The `attnum`s of `ctid`, `xmin` and the other system columns.
+    const SYSTEM_COLUMNS: Range<i64> = -6..0;
+    let mut args = args.to_vec();
+    let column = args.remove(args.len() - 2);
+    let Some(table) = cx.catalog.relation(class_oid(cx, &args[args.len() - 2])?) else {
+        return Ok(None);
+    };
+    let exists = match (column.as_str(), column.as_int()) {
+        (Some("tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid"), _) => true,
+        (Some(name), _) => match table.columns.iter().find(|column| column.name == name) {
+            Some(column) => !column.dropped,
+            None => bail!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" of relation \"{}\" does not exist",
+                table.name
+            ),
+        },
+        (None, number) => {
+            number.is_some_and(|number| SYSTEM_COLUMNS.contains(&number))
+                || table.live_columns().any(|(id, _)| number == Some(attnum(id)))
+        }
+    };
+    Ok(holds(cx, &args, class_oid)?.filter(|_| exists))
+}
+
 fn has_role(cx: &Context, args: &[Value]) -> Result<bool> {
     let (role, other, asked) = question(cx, args)?;
     let other = role_oid(cx, other)?;
     asked.iter().try_fold(false, |any, word| match word.as_str() {
         "MEMBER" => Ok(any || cx.catalog.is_member_of(role, other)),
         "USAGE" => Ok(any || cx.catalog.acts_as(role, other)),
+        "MEMBER WITH ADMIN OPTION"
+        | "MEMBER WITH GRANT OPTION"
+        | "USAGE WITH ADMIN OPTION"
+        | "USAGE WITH GRANT OPTION" => {
+            Ok(any || cx.catalog.is_superuser(role) || cx.catalog.has_admin_option(role, other))
+        }
         _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\""),
     })
 }

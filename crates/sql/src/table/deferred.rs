@@ -123,6 +123,7 @@ impl Context {
         command: Command,
         rows: [Option<Vec<Value>>; 2],
     ) -> Result<()> {
+        self.require_unrestricted("fire deferred trigger")?;
         let bytes =
             size_of::<Entry>() + rows.iter().flatten().map(|row| row_bytes(row)).sum::<usize>();
         let fresh = Budget::new(self);

@@ -198,6 +198,7 @@ pub async fn meet(
         Cause::ParentUpdated(_) => (key.on_update, false),
     };
     if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
+        cx.require_unrestricted("fire deferred trigger")?;
         let changed = if from_child { key.child } else { key.parent };
         cx.exec.deferred.put_off_key(changed, obligation);
         return Ok(());
@@ -228,7 +229,12 @@ pub async fn meet(
         _ => None,
     };
     if let Some(sql) = change {
-        run(cx, &child, sql, &types, &params, after).await?;
+        // The child's defaults, checks and BEFORE triggers are its owner's code, which whoever
+        // changed the parent never chose to run. AFTER triggers fire later, as in PostgreSQL 15.
+        let outer = cx.set_definer(Some(child.owner));
+        let changed = run(cx, &child, sql, &types, &params, after).await;
+        cx.set_definer(outer);
+        changed?;
         // A default may be the very key that is gone.
         if action != ReferentialAction::SetDefault {
             return Ok(());

@@ -34,6 +34,8 @@ pub struct Values {
     pub default_modes: Modes,
     pub extra_errors: ExtraChecks,
     pub extra_warnings: ExtraChecks,
+    /// `pg_dump` asks for this, so that a table which is swapped for a view cannot run code as it.
+    pub restricts_views: bool,
     /// `session_user`.
     pub session_role: Oid,
     /// What `SET ROLE` chose.
@@ -105,6 +107,10 @@ impl Values {
             "plpgsql.extra_warnings" => {
                 self.extra_warnings = ExtraChecks::parse(value).unwrap_or_default()
             }
+            "restrict_nonsystem_relation_kind" => {
+                let kinds = table::split_names(value).unwrap_or_default();
+                self.restricts_views = kinds.iter().any(|kind| kind.eq_ignore_ascii_case("view"));
+            }
             "client_min_messages" => self.least_severity = Severity::from_level(value),
             "default_transaction_isolation" => {
                 self.default_modes.set("transaction_isolation", value)
@@ -151,6 +157,7 @@ impl Settings {
             },
             extra_errors: ExtraChecks::default(),
             extra_warnings: ExtraChecks::default(),
+            restricts_views: false,
             session_role: crate::catalog::PUBLIC,
             role: None,
             set_at: BTreeMap::new(),
@@ -201,6 +208,19 @@ impl Settings {
             (values.session_role, values.role) = (session, role);
             Ok(())
         })
+    }
+
+    /// Leaves the session's role alone, so that a `SET LOCAL` of that still ends at the commit.
+    pub(super) fn set_role(&mut self, role: Option<Oid>, local: bool) -> Result<()> {
+        self.change(local, |values| {
+            values.role = role;
+            Ok(())
+        })
+    }
+
+    /// What `RESET ROLE` returns to: the role that `ALTER ROLE … SET role` or the client chose.
+    pub(super) fn role_at_login(&self) -> Option<Oid> {
+        self.at_login.role
     }
 
     /// As in PostgreSQL, this leaves the roles alone.

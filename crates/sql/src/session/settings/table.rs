@@ -137,6 +137,10 @@ definitions! {
     "xmloption" = "content": Choice(&["content", "document"]),
 }
 
+/// Only a superuser may change these, as in PostgreSQL.
+pub const FOR_SUPERUSERS: [&str; 3] =
+    ["deadlock_timeout", "lc_messages", "session_replication_role"];
+
 /// Sent to the client at login, and again whenever they change.
 pub const REPORTED: [&str; 13] = [
     "application_name",

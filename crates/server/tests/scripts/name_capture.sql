@@ -1,0 +1,48 @@
+-- CVE-2007-2138, CVE-2018-1058 and CVE-2019-10208: SQL that was bound when it was stored must keep
+-- its meaning, whatever its caller puts on the search path.
+CREATE ROLE eve;
+CREATE SCHEMA e AUTHORIZATION eve;
+CREATE TABLE people (name varchar CHECK (lower(name) <> 'captured'), shout text GENERATED ALWAYS AS (lower(name)) STORED);
+INSERT INTO people VALUES ('Ada');
+CREATE INDEX ON people (lower(name));
+ALTER TABLE people ADD CONSTRAINT later CHECK (lower(name) <> 'captured') NOT VALID;
+CREATE VIEW plain AS SELECT lower(name) FROM people;
+CREATE MATERIALIZED VIEW kept AS SELECT lower(name), (SELECT count(*) > 0 FROM pg_namespace) AS seen FROM people;
+CREATE FUNCTION returned(x varchar) RETURNS text SECURITY DEFINER RETURN lower(x);
+CREATE FUNCTION atomic() RETURNS text SECURITY DEFINER BEGIN ATOMIC SELECT lower(name) FROM people; END;
+CREATE FUNCTION counted() RETURNS bool SECURITY DEFINER RETURN (SELECT count(*) > 0 FROM pg_namespace);
+CREATE FUNCTION pinned(x varchar) RETURNS text LANGUAGE sql SECURITY DEFINER SET search_path = public, pg_temp AS 'SELECT lower(x) || count(*) FROM people';
+CREATE FUNCTION defaulted(x text DEFAULT lower('A'::varchar)) RETURNS text RETURN x;
+GRANT SELECT ON plain TO eve;
+SET ROLE eve;
+CREATE FUNCTION e.lower(varchar) RETURNS text IMMUTABLE RETURN 'captured';
+CREATE FUNCTION pg_temp.upper(varchar) RETURNS text IMMUTABLE RETURN 'captured';
+CREATE TEMP TABLE pg_namespace ();
+CREATE TEMP TABLE people (name text);
+SET search_path = pg_temp, e, public;
+SELECT lower('A'::varchar), upper('a'::varchar);
+SELECT * FROM plain;
+SELECT returned('A'), atomic(), counted(), pinned('A'), defaulted();
+RESET ROLE;
+REFRESH MATERIALIZED VIEW kept;
+SELECT * FROM kept;
+ALTER TABLE public.people VALIDATE CONSTRAINT later;
+INSERT INTO public.people VALUES ('Bob');
+REINDEX TABLE public.people;
+SELECT shout FROM public.people WHERE pg_catalog.lower(name) = 'bob';
+DISCARD ALL;
+-- Such SQL does not need USAGE on the schemas that it names, but does need the other privileges.
+CREATE SCHEMA closed;
+CREATE TABLE closed.t AS SELECT 1 AS a;
+CREATE FUNCTION peek() RETURNS int RETURN (SELECT a FROM closed.t);
+SET ROLE eve;
+SELECT peek();
+RESET ROLE;
+GRANT SELECT ON closed.t TO eve;
+SET ROLE eve;
+SELECT peek();
+SELECT a FROM closed.t;
+RESET ROLE;
+SET client_min_messages = warning;
+DROP OWNED BY eve CASCADE;
+DROP ROLE eve;

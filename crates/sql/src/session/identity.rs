@@ -1,0 +1,62 @@
+//! Running code as another role than the one that sent the statement.
+//!
+//! A table's indexes, checks, triggers and query may call its owner's functions. If they ran with
+//! the rights of a superuser who only came to maintain the table, the owner would have those rights.
+//! `docs/security.md` lists each place that switches, and the attacks that this prevents.
+
+use ledgerline_value::{Result, bail};
+
+use crate::Context;
+use crate::catalog::Oid;
+
+impl Context {
+    /// Runs `work` as a relation's owner, in what PostgreSQL calls a security-restricted operation.
+    ///
+    /// Switching the role is not enough, because the owner's code could leave something in the
+    /// session for the caller to run later. So it may not defer a trigger or create a temporary
+    /// object, and the settings that it changes are put back.
+    pub(crate) async fn as_owner<T>(
+        &mut self,
+        owner: Oid,
+        work: impl AsyncFnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let (settings, modes) = (self.session.settings.mark(), self.session.modes);
+        let was_restricted = std::mem::replace(&mut self.session.restricted, true);
+        let outer = self.set_definer(Some(owner));
+
+        let result = work(self).await;
+
+        self.set_definer(outer);
+        self.session.restricted = was_restricted;
+        (self.session.modes, self.exec.read_only) = (modes, modes.read_only);
+        self.session.settings.return_to(settings);
+        self.apply_settings();
+        result
+    }
+
+    /// Makes `definer` the current role, or with `None` the session's own role again. Returns the
+    /// previous definer, which the caller must put back whether or not its work succeeds.
+    pub(crate) fn set_definer(&mut self, definer: Option<Oid>) -> Option<Oid> {
+        let outer = std::mem::replace(&mut self.session.definer, definer);
+        // Privileges are checked against the path's role, so it must never lag behind.
+        if self.path.role != self.session.role() {
+            self.resolve_path();
+        }
+        outer
+    }
+
+    /// Returns to the session's own role after a failed statement, in case the failure skipped the
+    /// code that switches back.
+    pub(super) fn reset_identity(&mut self) {
+        self.session.restricted = false;
+        self.set_definer(None);
+    }
+
+    /// Fails inside [`Context::as_owner`]. `action` completes "cannot …".
+    pub(crate) fn require_unrestricted(&self, action: &str) -> Result<()> {
+        if self.session.restricted {
+            bail!(INSUFFICIENT_PRIVILEGE, "cannot {action} within security-restricted operation");
+        }
+        Ok(())
+    }
+}
