@@ -38,6 +38,10 @@ with w as (update t set a = 1 where id = 1 returning id) update t set c = 1 wher
 select fired();
 with v as (update t set a = 1 where id = 1), w as (update t set b = 1 where id = 2) select;
 select fired();
+with v as (update t set a = 1 where id = 1 returning id), w as (update t set b = 1 where id > (select id from v) returning id) select * from w;
+select fired();
+with v as (update t set a = 1 where id = 1 returning id), w as (update t set b = 1 where id = 2 returning id) select * from w union all select * from v;
+select fired();
 create trigger before_parent before update of parent on t execute function note();
 create trigger after_parent after update of parent on t execute function note();
 update t set id = 3, a = 2 where id = 1;

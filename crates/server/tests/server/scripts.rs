@@ -35,5 +35,6 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(transactions settings cursors copy plpgsql routines triggers plans corners effects select_lists arbiters trigger_columns routine_results);
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
+scripts!(transactions settings cursors copy plpgsql routines triggers plans corners);
+scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);

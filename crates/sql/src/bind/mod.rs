@@ -95,8 +95,6 @@ pub struct Found {
     pub references: Option<Box<References>>,
     /// Only for SQL that will be stored.
     pub literals: Option<Vec<LocalLiteral>>,
-    /// The ids of the CTEs that are read.
-    pub mentioned: Vec<usize>,
     /// The writes in `WITH`, in order, each with its CTE's id.
     pub writes: Vec<(usize, Write)>,
     /// How the statement is named when a read-only transaction refuses it.

@@ -257,7 +257,6 @@ impl Binder<'_> {
             Meaning::Query(cte) => {
                 // Running it in place in a subquery could run it many times.
                 cte.mentions.fetch_add(1 + here.subqueries, Ordering::Relaxed);
-                self.found.mentioned.push(cte.id);
                 Logical::Cte { cte, columns }
             }
             Meaning::Later => bail!(FEATURE_NOT_SUPPORTED, "{MUTUAL}"),

@@ -1,25 +1,31 @@
-//! `WITH` queries that are not inlined.
+//! `WITH` queries that are not inlined, and writes in `WITH`.
 //!
-//! Such a query runs once, and only as far as its readers have asked. The reader that is furthest on
-//! pulls the query and keeps the rows in a spool, where the others find them.
+//! Each runs once, and only as far as its readers have asked. The reader that is furthest on pulls its
+//! operators and keeps the rows in a spool, where the others find them.
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::lock::Mutex;
-use ledgerline_value::{Result, Value};
+use ledgerline_value::{Result, SqlError, Value};
 
 use super::spool::{Position, Spool};
-use super::stored::StoredRows;
-use super::{Operator, Run, RunState, Source};
+use super::write_parts::WriteRows;
+use super::{BATCH_ROWS, Operator, Run, RunState, Source};
 use crate::Rows;
 use crate::expr::{ColId, identical};
-use crate::plan::StoredQuery;
+use crate::plan::{StoredQuery, WritePlan};
+
+enum Body {
+    /// One that has a [`StoredQuery::node`].
+    Query(Arc<StoredQuery>),
+    Write(Arc<WritePlan>),
+}
 
 self_cell::self_cell!(
-    /// A query's plan, and the operators that borrow from it.
+    /// A plan, and the operators that borrow from it.
     struct Operators {
-        owner: Arc<StoredQuery>,
+        owner: Body,
         #[not_covariant]
         dependent: Source,
     }
@@ -27,79 +33,121 @@ self_cell::self_cell!(
 
 /// One run of a query, which lasts as long as the outer values that it reads stay the same.
 pub(super) struct Started {
-    query: Arc<StoredQuery>,
-    params: Vec<Value>,
-    /// The lock is never contended: readers take turns in one task, and a query cannot read itself.
-    progress: Arc<Mutex<Progress>>,
+    id: usize,
+    /// The outer columns that it reads, with their values for this run.
+    params: Vec<(ColId, Value)>,
+    progress: SharedProgress,
 }
 
+/// The lock is never contended: readers take turns in one task, and a query cannot read itself.
+type SharedProgress = Arc<Mutex<Progress>>;
+
 struct Progress {
-    /// `None` once the query has given its last row.
+    /// `None` once they have given their last row.
     operators: Option<Operators>,
     rows: Spool,
+}
+
+impl Progress {
+    /// Replaces `out` with rows that no reader has seen; false at the end.
+    async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
+        let Some(operators) = &mut self.operators else { return Ok(false) };
+        let pull = operators.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {
+            Box::pin(source.pull(run, out, want))
+        });
+        if !pull.await? {
+            self.operators = None;
+        }
+        for row in out.iter() {
+            self.rows.push(row)?;
+        }
+        Ok(!out.is_empty())
+    }
 }
 
 impl RunState {
     /// Call when a new outer row gives this column its value. The queries that read it then run
     /// again, even if the value is the same, because they may be volatile.
     pub(super) fn restart_ctes_over(&mut self, column: ColId) {
-        self.ctes.retain(|started| !started.query.params.contains(&column));
+        self.ctes.retain(|started| started.params.iter().all(|(id, _)| *id != column));
     }
 }
 
 impl Run<'_> {
-    /// The run of `query` for the current outer values, which is started if no reader has yet.
-    fn progress_of(&mut self, query: &Arc<StoredQuery>) -> Arc<Mutex<Progress>> {
-        let params: Vec<_> = query.params.iter().map(|id| self.state.outer[id.0].clone()).collect();
-        let ctes = &mut self.state.ctes;
-        if let Some(at) = ctes.iter().position(|started| started.query.id == query.id) {
-            if ctes[at].params.iter().zip(&params).all(|(a, b)| identical(a, b)) {
-                return ctes[at].progress.clone();
-            }
-            ctes.swap_remove(at);
+    /// Makes all the writes in a statement's `WITH` ready to be read. None runs yet.
+    pub fn open_writes(&mut self, writes: &[(usize, Arc<WritePlan>)]) {
+        for (id, write) in writes {
+            self.start_cte(*id, Vec::new(), Body::Write(write.clone()));
         }
-        let operators = Operators::new(query.clone(), |query| {
-            Source::open(query.node.as_ref().expect("a write is read from its stored rows"))
+    }
+
+    /// Runs a write in `WITH` to its end, however many of its rows were read.
+    pub async fn finish_write(&mut self, id: usize) -> Result<()> {
+        let progress = self.started_cte(id).ok_or_else(not_opened)?.progress.clone();
+        let (mut progress, mut unread) = (progress.lock().await, Rows::default());
+        while progress.pull(self, &mut unread, BATCH_ROWS).await? {}
+        Ok(())
+    }
+
+    fn started_cte(&self, id: usize) -> Option<&Started> {
+        self.state.ctes.iter().find(|started| started.id == id)
+    }
+
+    /// The run of `query` for the current outer values, which is started if no reader has yet.
+    fn progress_of(&mut self, query: &Arc<StoredQuery>) -> Result<SharedProgress> {
+        let outer = &self.state.outer;
+        let is_current = |(id, value): &(ColId, Value)| identical(&outer[id.0], value);
+        match self.started_cte(query.id) {
+            Some(started) if started.params.iter().all(is_current) => Ok(started.progress.clone()),
+            _ if query.node.is_none() => Err(not_opened()),
+            _ => {
+                let params = query.params.iter().map(|&id| (id, outer[id.0].clone())).collect();
+                Ok(self.start_cte(query.id, params, Body::Query(query.clone())))
+            }
+        }
+    }
+
+    fn start_cte(&mut self, id: usize, params: Vec<(ColId, Value)>, body: Body) -> SharedProgress {
+        let operators = Operators::new(body, |body| match body {
+            Body::Query(query) => Source::open(query.node.as_ref().expect("it is not a write")),
+            Body::Write(write) => Source::of(WriteRows::new(write)),
         });
         let progress = Progress { operators: Some(operators), rows: Spool::new(self.cx) };
         let progress = Arc::new(Mutex::new(progress));
-        ctes.push(Started { query: query.clone(), params, progress: progress.clone() });
+        self.state.ctes.retain(|earlier| earlier.id != id);
+        self.state.ctes.push(Started { id, params, progress: progress.clone() });
         progress
     }
 }
 
-pub(super) fn open(query: &Arc<StoredQuery>) -> Source<'_> {
-    match query.node {
-        Some(_) => Source::of(CteRows { query, progress: None, position: Position::default() }),
-        None => Source::of(StoredRows::new(query.id)),
-    }
+fn not_opened() -> SqlError {
+    SqlError::internal("a write in WITH was read before it was opened")
 }
 
-struct CteRows<'p> {
+/// One mention of a query in `WITH`.
+pub(super) struct CteRows<'p> {
     query: &'p Arc<StoredQuery>,
     /// `None` until the first row is asked for.
-    progress: Option<Arc<Mutex<Progress>>>,
+    progress: Option<SharedProgress>,
     position: Position,
+}
+
+impl<'p> CteRows<'p> {
+    pub fn new(query: &'p Arc<StoredQuery>) -> Self {
+        CteRows { query, progress: None, position: Position::default() }
+    }
 }
 
 impl Operator for CteRows<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        let progress = self.progress.get_or_insert_with(|| run.progress_of(self.query));
-        let Progress { operators, rows } = &mut *progress.lock().await;
-        rows.read_so_far(&mut self.position, out, want)?;
-        if out.is_empty()
-            && let Some(running) = operators
-        {
-            let pull = running.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {
-                Box::pin(source.pull(run, out, want))
-            });
-            if !pull.await? {
-                *operators = None;
-            }
-            for row in out.iter() {
-                rows.push(row)?;
-            }
-            self.position = rows.end();
+        let progress = match &self.progress {
+            Some(progress) => progress,
+            None => self.progress.insert(run.progress_of(self.query)?),
+        };
+        let mut progress = progress.lock().await;
+        progress.rows.read_so_far(&mut self.position, out, want)?;
+        if out.is_empty() && progress.pull(run, out, want).await? {
+            self.position = progress.rows.end();
         }
         run.cx.spend(out.len()).await
     }

@@ -26,14 +26,15 @@ mod lock;
 mod memory;
 mod merge;
 mod pipe;
+mod recursive;
 mod scan;
 mod sort;
 mod sorter;
 mod spill;
 mod spool;
-mod stored;
 mod window;
 mod write;
+mod write_parts;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -50,6 +51,7 @@ pub use spool::{Spool, SpoolReader};
 pub use write::Scratch;
 
 use crate::plan::{Node, Op};
+use crate::table::AfterQueue;
 use crate::{Context, Rows};
 
 /// Enough to spread the cost of a call thin, and few enough to stay in the processor's cache.
@@ -76,9 +78,11 @@ pub struct RunState {
     outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
-    /// By the id of the recursion or the write that made them.
+    /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
+    /// The queue that all of a statement's writes share, while it is run in parts.
+    pub after: Option<Box<AfterQueue>>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
     /// Counts it in [`crate::context::ExecState::open_statements`].
@@ -158,8 +162,8 @@ impl<'p> Source<'p> {
             Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
-            Op::Cte(query) => cte::open(query),
-            Op::WorkTable(id) => Source::of(stored::StoredRows::new(*id)),
+            Op::Cte(query) => Source::of(cte::CteRows::new(query)),
+            Op::WorkTable(id) => Source::of(recursive::WorkTableRows::new(*id)),
             Op::Filter(input, condition) => {
                 Source::of(pipe::Filter(Source::open(input), condition))
             }
@@ -178,7 +182,7 @@ impl<'p> Source<'p> {
             Op::Merge { branches, keys } => Source::of(sort::Merging::new(branches, keys)),
             Op::Append(branches) => Source::of(pipe::Append::new(branches)),
             Op::Recursive { id, first, repeated, distinct } => {
-                Source::of(stored::Recursive::new(*id, first, repeated, *distinct))
+                Source::of(recursive::Recursive::new(*id, first, repeated, *distinct))
             }
             Op::Lock { input, targets, recheck } => {
                 Source::of(lock::Locking::new(input, targets, recheck.as_ref()))

@@ -12,10 +12,10 @@ use ledgerline_value::{Result, Value, error};
 use rustc_hash::FxHashSet;
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
-use crate::catalog::ReferentialAction;
+use crate::catalog::{ColumnId, ReferentialAction};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
-use crate::plan::{Change, Found, Insert, KeyRange, Node, Victims, WriteAction, WritePlan};
+use crate::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
 use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger};
 use crate::{EngineResult, Rows, engine_error};
 
@@ -66,6 +66,8 @@ pub(super) struct Writer<'a> {
     pub scratch: &'a mut Scratch,
     returned: Option<&'a mut Spool>,
     count: u64,
+    /// Whether it stops after its first row, for another [`Writer`] to go on.
+    pauses: bool,
 }
 
 impl WritePlan {
@@ -80,11 +82,22 @@ impl WritePlan {
         if self.has_statement_triggers() {
             Box::pin(self.begin(run, &mut scratch.writing.after)).await?;
         }
-        scratch.new.resize_with(self.target.layout.width, Value::default);
-        let mut writer = Writer { plan: self, scratch, returned, count: 0 };
+        self.write_rows(run, scratch, returned).await
+    }
+
+    #[inline]
+    pub(super) async fn write_rows(
+        &self,
+        run: &mut Run<'_>,
+        scratch: &mut Scratch,
+        returned: Option<&mut Spool>,
+    ) -> Result<u64> {
+        let mut writer = Writer::new(self, scratch, returned);
         match &self.action {
             WriteAction::Insert(insert) => match &insert.source {
-                Some(source) => Box::pin(writer.insert_all(run, insert, source)).await?,
+                Some(source) => {
+                    Box::pin(writer.insert_all(run, insert, &mut Reader::open(source))).await?
+                }
                 None => {
                     for row in &insert.rows {
                         writer.insert(run, insert, row, &[]).await?;
@@ -94,7 +107,10 @@ impl WritePlan {
             },
             WriteAction::Change(change) => match &change.victims {
                 Victims::One(key) => writer.change_one(run, change, key).await?,
-                Victims::Found(found) => Box::pin(writer.change_all(run, change, found)).await?,
+                Victims::Found(Found { source, tested }) => {
+                    let source = &mut Reader::open(source);
+                    Box::pin(writer.change_all(run, change, tested, source)).await?
+                }
             },
             WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
         }
@@ -116,31 +132,15 @@ impl WritePlan {
         .await
     }
 
-    /// Writes the rows as one part of a statement, which must then drain `after`.
-    pub async fn run_as_part(
-        &self,
-        run: &mut Run<'_>,
-        after: &mut AfterQueue,
-        returned: Option<&mut Spool>,
-    ) -> Result<u64> {
-        let mut scratch = Scratch::take();
-        std::mem::swap(after, &mut scratch.writing.after);
-        let count = self.run(run, &mut scratch, returned).await?;
-        std::mem::swap(after, &mut scratch.writing.after);
-        scratch.put_back();
-        self.end(run, after).await?;
-        Ok(count)
-    }
-
     /// Fires the `BEFORE` statement triggers, unless the statement already has.
-    pub async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+    pub(super) async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
         for target in [&self.target].into_iter().chain(self.other_targets()) {
             target.begin(run, after).await?;
         }
         Ok(())
     }
 
-    async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
+    pub(super) async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
         for target in self.other_targets().iter().rev().chain([&self.target]) {
             target.end(run, after).await?;
         }
@@ -157,22 +157,48 @@ impl WritePlan {
         })
     }
 
+    /// Whether another write of the statement has changed the row. It may have run just now, for a
+    /// subquery in this one's condition or assignments. The first write to a row is the one that counts.
+    #[inline]
+    fn was_overtaken(&self, run: &Run<'_>, key: &[u8]) -> bool {
+        self.meets_own_writes
+            && !self.calls_out
+            && run.cx.txn.wrote_since(run.snapshot(), self.target.layout.tree, key)
+    }
+
     fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
     }
 }
 
-impl Writer<'_> {
-    async fn insert_all(
+impl<'a> Writer<'a> {
+    #[inline]
+    pub(super) fn new(
+        plan: &'a WritePlan,
+        scratch: &'a mut Scratch,
+        returned: Option<&'a mut Spool>,
+    ) -> Self {
+        scratch.new.resize_with(plan.target.layout.width, Value::default);
+        Writer { plan, scratch, returned, count: 0, pauses: false }
+    }
+
+    pub(super) fn pausing(self) -> Self {
+        Writer { pauses: true, ..self }
+    }
+
+    pub(super) fn is_paused(&self) -> bool {
+        self.pauses && self.count > 0
+    }
+
+    pub(super) async fn insert_all(
         &mut self,
         run: &mut Run<'_>,
         insert: &Insert,
-        source: &Node,
+        source: &mut Reader<'_>,
     ) -> Result<()> {
-        let mut source = Reader::open(source);
         let may_spill = insert.is_plain_load && run.cx.exec.open_statements() == 1;
-        while source.has_row(run, BATCH_ROWS).await? {
+        while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
             self.insert(run, insert, &insert.rows[0], source.row()).await?;
             source.advance();
             if may_spill {
@@ -183,7 +209,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    async fn insert(
+    pub(super) async fn insert(
         &mut self,
         run: &mut Run<'_>,
         insert: &Insert,
@@ -259,7 +285,7 @@ impl Writer<'_> {
     }
 
     /// By its primary key. With no other condition, the lock itself is the only read.
-    async fn change_one(
+    pub(super) async fn change_one(
         &mut self,
         run: &mut Run<'_>,
         change: &Change,
@@ -301,16 +327,17 @@ impl Writer<'_> {
         self.change(run, change).await
     }
 
-    async fn change_all(
+    pub(super) async fn change_all(
         &mut self,
         run: &mut Run<'_>,
         change: &Change,
-        Found { source, tested }: &Found,
+        tested: &[ColumnId],
+        source: &mut Reader<'_>,
     ) -> Result<()> {
         let target = &self.plan.target;
-        let (layout, mut source) = (&target.layout, Reader::open(source));
+        let layout = &target.layout;
         let mut found = FxHashSet::default();
-        while source.has_row(run, BATCH_ROWS).await? {
+        while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
             source.advance();
             run.cx.breathe().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
@@ -348,6 +375,9 @@ impl Writer<'_> {
 
     pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
         let Scratch { writing, old, .. } = self.scratch;
+        if self.plan.was_overtaken(run, &writing.key) {
+            return Ok(());
+        }
         if target.delete(run, writing, &old[..target.layout.width]).await? {
             self.wrote(run, false).await?;
         }
@@ -365,7 +395,9 @@ impl Writer<'_> {
         for (id, expr) in assignments {
             new[*id] = eval!(run, expr, old)?;
         }
-        if !target.prepare(run, Some(&old[..width]), new).await? {
+        if self.plan.was_overtaken(run, &writing.key)
+            || !target.prepare(run, Some(&old[..width]), new).await?
+        {
             return Ok(());
         }
         if self.plan.meets_own_writes {
@@ -382,6 +414,9 @@ impl Writer<'_> {
     #[inline]
     pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
+        if let Some(shared) = &mut run.state.after {
+            shared.take_steps(&mut self.scratch.writing.after);
+        }
         if let Some(exprs) = &self.plan.returning {
             let Scratch { old, new, rows, .. } = self.scratch;
             rows.clear();

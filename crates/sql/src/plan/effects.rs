@@ -1,9 +1,9 @@
 //! Which operators could be caught running ahead of their consumer.
 //!
-//! Reading a snapshot early changes nothing, so most operators work a batch at a time. Locking a row
-//! or calling a function is different: the lock stays, the sequence has moved, and the function has
-//! seen the tables before the consumer wrote to them. Such operators, and all those above them, give
-//! one row at a time, as all of PostgreSQL's do.
+//! Reading a snapshot early changes nothing, so most operators work a batch at a time. Locking a row,
+//! writing one or calling a function is different: the lock stays, the sequence has moved, and the
+//! function has seen the tables before the consumer wrote to them. Such operators, and all those above
+//! them, give one row at a time, as all of PostgreSQL's do.
 
 use ledgerline_value::Volatility;
 
@@ -25,6 +25,7 @@ impl Node {
     fn has_own_effects(&self) -> bool {
         match &self.op {
             Op::Lock { .. } => true,
+            Op::Cte(query) => query.node.is_none(),
             Op::Values(rows) => rows.iter().flatten().any(has_effects),
             Op::Filter(_, condition) => has_effects(condition),
             Op::Project(_, exprs) => exprs.iter().any(has_effects),
@@ -33,7 +34,6 @@ impl Node {
             // These evaluate nothing that waits, or do so once, before their first row.
             Op::Scan(_)
             | Op::System(_)
-            | Op::Cte(_)
             | Op::WorkTable(_)
             | Op::Aggregate(_)
             | Op::Window(_)

@@ -3,6 +3,8 @@
 //! The engine looks for several such keys at once, which overlaps their waits for memory and for
 //! storage. A wrong guess costs time and nothing else.
 
+use std::sync::Arc;
+
 use ledgerline_engine::{Foresight, TreeId};
 use ledgerline_value::Value;
 use ledgerline_value::key::{self, Order};
@@ -98,7 +100,7 @@ fn is_foreseeable(expr: &Expr) -> bool {
     cheap && !expr.waits && expr.args.iter().all(is_foreseeable)
 }
 
-pub(super) fn recipes(writes: &[(usize, WritePlan)], body: &Body) -> Vec<Recipe> {
+pub(super) fn recipes(writes: &[(usize, Arc<WritePlan>)], body: &Body) -> Vec<Recipe> {
     let mut recipes = Vec::new();
     writes.iter().for_each(|(_, write)| of_write(write, &mut recipes));
     match body {

@@ -4,6 +4,8 @@ mod explain;
 mod foresight;
 mod run;
 
+use std::sync::Arc;
+
 pub(crate) use foresight::Expectations;
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, Value};
@@ -87,10 +89,8 @@ pub struct Plan {
     failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
     modifies: Option<&'static str>,
-    /// The writes in `WITH`, each with its CTE's id, in the order in which they run.
-    writes: Vec<(usize, WritePlan)>,
-    /// How many of them run before the body.
-    early_writes: usize,
+    /// The writes in `WITH`, each with its CTE's id, and each after those that it reads.
+    writes: Vec<(usize, Arc<WritePlan>)>,
     body: Body,
     recipes: Vec<foresight::Recipe>,
     explain: Option<explain::Request>,
@@ -219,13 +219,8 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
     };
     let mut writes = Vec::new();
     for (id, write) in side_writes {
-        writes.push((id, plan_write(&mut planner, write)?));
+        writes.push((id, Arc::new(plan_write(&mut planner, write)?)));
     }
-    // As in PostgreSQL, those that nothing reads are left to the end, and run last first.
-    let (mut writes, unread): (Vec<_>, Vec<_>) =
-        writes.into_iter().partition(|(id, _)| found.mentioned.contains(id));
-    let early_writes = writes.len();
-    writes.extend(unread.into_iter().rev());
     let (command, body) = match bound {
         Bound::Query(query) => {
             (Command::Select, Body::Query(Box::new(planner.plan_branch(&query)?)))
@@ -238,7 +233,7 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
         Body::Write(write) => Some(&**write),
         Body::Query(_) => None,
     };
-    let mut all_writes = writes.iter().map(|(_, write)| write).chain(main_write);
+    let mut all_writes = writes.iter().map(|(_, write)| &**write).chain(main_write);
     let runs_routines = routines || all_writes.any(WritePlan::may_fire_triggers);
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
@@ -258,7 +253,6 @@ fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result
         modifies: found.modifies,
         recipes: foresight::recipes(&writes, &body),
         writes,
-        early_writes,
         body,
         explain: None,
     };

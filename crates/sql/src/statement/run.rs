@@ -166,20 +166,12 @@ impl Plan {
         after: &mut AfterQueue,
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
-        let (early, late) = self.writes.split_at(self.early_writes);
-        // In PostgreSQL the main statement begins first, and starts the writes that it reads.
-        if let (Body::Write(write), [_, ..]) = (&self.body, early) {
-            write.begin(run, after).await?;
-        }
-        for (id, write) in early {
-            let mut returned = Spool::new(run.cx);
-            write.run_as_part(run, after, Some(&mut returned)).await?;
-            run.state.store(*id, returned.finish()?);
-        }
+        run.state.after = Some(Box::new(std::mem::take(after)));
+        run.open_writes(&self.writes);
         let (mut count, mut main) = (0, None);
         match &self.body {
             Body::Write(write) => {
-                count = write.run_as_part(run, after, result).await?;
+                count = write.run_as_part(run, result).await?;
                 main = Some(&**write);
             }
             Body::Query(node) => {
@@ -193,11 +185,12 @@ impl Plan {
                 }
             }
         }
-        for (_, write) in late {
-            let mut unread = Spool::new(run.cx);
-            write.run_as_part(run, after, Some(&mut unread)).await?;
+        // As in PostgreSQL the last is finished first, so it can still read the earlier ones.
+        for (id, _) in self.writes.iter().rev() {
+            run.finish_write(*id).await?;
         }
-        for write in self.writes.iter().map(|(_, write)| write).chain(main) {
+        *after = *run.state.after.take().unwrap_or_default();
+        for write in self.writes.iter().map(|(_, write)| &**write).chain(main) {
             run.cx.catalog.confirm_in_place(&write.target.relation)?;
         }
         Ok(count)

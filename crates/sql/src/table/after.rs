@@ -78,6 +78,11 @@ impl AfterQueue {
         }
     }
 
+    /// Moves the steps of some rows that were just written to the end of this queue.
+    pub fn take_steps(&mut self, rows: &mut AfterQueue) {
+        self.steps.append(&mut rows.steps);
+    }
+
     /// Whether `BEFORE` statement triggers are yet to fire for this kind of write.
     pub(super) fn begin_writes(&mut self, table: Oid, event: Command) -> bool {
         !std::mem::replace(&mut self.writes(table, event).has_begun, true)

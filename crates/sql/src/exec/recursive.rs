@@ -1,5 +1,4 @@
-//! Rows that are stored whole to be read again: the rounds of a recursion, and what a write in `WITH`
-//! returned.
+//! Recursive queries. The rows of each round are stored, and are the next round's work table.
 
 use std::sync::Arc;
 
@@ -13,7 +12,7 @@ use crate::plan::Node;
 use crate::rows::row_bytes;
 
 impl RunState {
-    pub fn store(&mut self, id: usize, rows: Arc<Spool>) {
+    fn store(&mut self, id: usize, rows: Arc<Spool>) {
         self.stored.retain(|(other, _)| *other != id);
         self.stored.push((id, rows));
     }
@@ -21,23 +20,23 @@ impl RunState {
     fn stored(&self, id: usize) -> Result<Arc<Spool>> {
         match self.stored.iter().find(|(other, _)| *other == id) {
             Some((_, rows)) => Ok(rows.clone()),
-            None => Err(SqlError::internal("a WITH query was read before it was run")),
+            None => Err(SqlError::internal("a work table was read before its first round")),
         }
     }
 }
 
-pub(super) struct StoredRows {
+pub(super) struct WorkTableRows {
     id: usize,
     reader: Option<SpoolReader>,
 }
 
-impl StoredRows {
+impl WorkTableRows {
     pub fn new(id: usize) -> Self {
-        StoredRows { id, reader: None }
+        WorkTableRows { id, reader: None }
     }
 }
 
-impl Operator for StoredRows {
+impl Operator for WorkTableRows {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         let reader = match &mut self.reader {
             Some(reader) => reader,
