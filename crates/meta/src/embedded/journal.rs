@@ -1,8 +1,13 @@
-//! The store's one file: a frame with every key, then a frame for each group of writes.
+//! The store's one file: two length slots, a frame with every key, then a frame for each group of
+//! writes.
 //!
 //! A frame's header says how much of the file had been synced when it was written. So a bad frame
 //! is a torn tail, and is dropped, unless a later frame says that it was once safe: then it is
 //! damage, and the store refuses to start rather than hand out an epoch twice.
+//!
+//! A file that was cut short has no later frame to say so. Hence the slots at its front, which are
+//! overwritten in turn with the synced length, and synced before a write is acknowledged. A crash can
+//! tear one of them, but not both.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -16,6 +21,9 @@ const NAME: &str = "metadata";
 const DRAFT_NAME: &str = "metadata.new";
 /// Payload length, payload checksum, synced length, and a checksum of those and of the offset.
 const HEADER_BYTES: usize = 20;
+/// Each length slot has a sector to itself, so that tearing it harms nothing else.
+const SLOT_OFFSETS: [usize; 2] = [0, 4096];
+const FIRST_FRAME: usize = 8192;
 /// The file is rewritten once it has grown by this, plus its size after the last rewrite.
 const GROWTH_BYTES: u64 = 4 << 20;
 
@@ -24,6 +32,8 @@ pub struct Journal {
     end: u64,
     synced: u64,
     rewrite_at: u64,
+    /// The slot to overwrite next. The other one has been synced.
+    next_slot: usize,
 }
 
 struct Frame<'a> {
@@ -47,7 +57,9 @@ impl Journal {
     /// Replaces the file, atomically, by one that holds just `entries`.
     pub async fn create(disk: &dyn Disk, entries: &[Entry]) -> io::Result<Self> {
         let file = disk.create(DRAFT_NAME).await?;
-        let mut journal = Self { file, end: 0, synced: 0, rewrite_at: 0 };
+        let mut journal =
+            Self { file, end: FIRST_FRAME as u64, synced: 0, rewrite_at: 0, next_slot: 0 };
+        journal.file.write_at(0, &[0; FIRST_FRAME]).await?;
         journal.append(entries).await?;
         journal.rewrite_at = 2 * journal.end + GROWTH_BYTES;
         disk.rename(DRAFT_NAME, NAME).await?;
@@ -60,12 +72,21 @@ impl Journal {
         self.write_frame(entries).await?;
         self.file.sync().await?;
         self.synced = self.end;
-        // This empty frame vouches for the last one, which otherwise could pass for torn.
-        self.write_frame(&[]).await
+        self.write_length().await?;
+        // This empty frame vouches for the last one too, in case the slot is damaged later.
+        self.write_frame(&[]).await?;
+        self.file.sync().await
     }
 
     pub fn is_overgrown(&self) -> bool {
         self.end > self.rewrite_at
+    }
+
+    async fn write_length(&mut self) -> io::Result<()> {
+        let (offset, length) = (SLOT_OFFSETS[self.next_slot] as u64, self.synced.to_le_bytes());
+        self.next_slot = 1 - self.next_slot;
+        let slot = [&length[..], &header_checksum(&length, offset).to_le_bytes()].concat();
+        self.file.write_at(offset, &slot).await
     }
 
     async fn write_frame(&mut self, entries: &[Entry]) -> io::Result<()> {
@@ -87,8 +108,15 @@ fn header_checksum(fields: &[u8], offset: u64) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c(&offset.to_le_bytes()), fields)
 }
 
+fn length_at(file: &[u8], offset: usize) -> Option<u64> {
+    let (length, rest) = file.get(offset..)?.split_first_chunk()?;
+    let is_sound =
+        u32::from_le_bytes(*rest.first_chunk()?) == header_checksum(length, offset as u64);
+    is_sound.then(|| u64::from_le_bytes(*length))
+}
+
 fn frame_at(file: &[u8], offset: usize) -> Option<Frame<'_>> {
-    let (header, rest) = file[offset..].split_first_chunk::<HEADER_BYTES>()?;
+    let (header, rest) = file.get(offset..)?.split_first_chunk::<HEADER_BYTES>()?;
     let (fields, checksum) = header.split_last_chunk()?;
     if u32::from_le_bytes(*checksum) != header_checksum(fields, offset as u64) {
         return None;
@@ -101,15 +129,23 @@ fn frame_at(file: &[u8], offset: usize) -> Option<Frame<'_>> {
 }
 
 fn parse(file: &[u8]) -> io::Result<Vec<Entry>> {
-    let (mut entries, mut offset) = (Vec::new(), 0);
+    // A file from before there were slots begins with a frame. It gains them when it is rewritten.
+    let (first_frame, synced) = match frame_at(file, 0) {
+        Some(_) => (0, Some(0)),
+        None => (FIRST_FRAME, SLOT_OFFSETS.iter().filter_map(|&slot| length_at(file, slot)).max()),
+    };
+    let (mut entries, mut offset) = (Vec::new(), first_frame);
     while let Some(frame) = frame_at(file, offset) {
         entries
             .extend(codec::decode_metadata::<Vec<Entry>>(frame.payload).map_err(io::Error::other)?);
         offset += HEADER_BYTES + frame.payload.len();
     }
     let mut later_frames = (offset..file.len()).filter_map(|start| frame_at(file, start));
-    if offset == 0 || later_frames.any(|frame| frame.synced > offset as u64) {
-        let complaint = format!("the file `{NAME}` is damaged at byte {offset}");
+    if offset == first_frame
+        || synced.is_none_or(|synced| synced > offset as u64)
+        || later_frames.any(|frame| frame.synced > offset as u64)
+    {
+        let complaint = format!("the file `{NAME}` is damaged or cut short at byte {offset}");
         return Err(io::Error::new(ErrorKind::InvalidData, complaint));
     }
     Ok(entries)

@@ -153,3 +153,27 @@ fn a_flipped_bit_stops_the_store_rather_than_losing_a_write() {
         }
     }
 }
+
+#[test]
+fn a_file_that_was_cut_short_stops_the_store_rather_than_losing_a_write() {
+    let mut refusals = 0;
+    for missing in (1..400).chain([4000, 8000, u64::MAX]) {
+        let (sim, server, client) = served(1);
+        let mut last = None;
+        for epoch in ["1", "2", "3", "4"] {
+            last = Some(sim.run(put(&client, "epoch", last, epoch)));
+        }
+        let disk = server.start().disk();
+        sim.run(async {
+            let whole = server.drive().image().read("metadata").unwrap().to_vec();
+            let kept = &whole[..(whole.len() as u64).saturating_sub(missing) as usize];
+            disk.create("metadata").await.unwrap().write_at(0, kept).await.unwrap();
+        });
+        start(&server);
+        match sim.run(client.get("epoch")) {
+            Ok(stored) => assert_eq!(stored.map(|it| it.version), last, "{missing} bytes missing"),
+            Err(_) => refusals += u32::from(server.halted().unwrap().contains("cut short")),
+        }
+    }
+    assert!(refusals > 300);
+}
