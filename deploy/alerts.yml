@@ -2,6 +2,17 @@
 groups:
   - name: ledgerline
     rules:
+      - alert: CommitsLost
+        # The writer repeats the storage nodes' reports, so that stopping them does not clear it.
+        expr: max(ledgerline_storage_quarantined or ledgerline_loss_reports) > 0
+        labels: { severity: page }
+        annotations: { summary: "Acknowledged commits were lost: a storage node holds some that the volume does not" }
+
+      - alert: OldMetadata
+        expr: max(ledgerline_old_metadata) == 1
+        labels: { severity: page }
+        annotations: { summary: "The metadata store is an old copy, so there can be no failover or repair" }
+
       - alert: CommitsStalled
         expr: ledgerline_blocked_groups > 0 and ledgerline_recovering == 0
         for: 10s

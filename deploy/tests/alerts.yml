@@ -87,3 +87,23 @@ tests:
     promql_expr_test:
       - { <<: *firing, exp_samples: [] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
+
+  - name: lost commits are reported by the node that holds them, and by the writer once that is stopped
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_storage_quarantined{instance="b1"}', values: "1x3 stale" }
+      - { series: 'ledgerline_loss_reports{instance="db-1"}', values: "0x3 1x2 0x3" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="CommitsLost"}', value: 1 }] }
+      - { <<: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="CommitsLost"}', value: 1 }] }
+      - { <<: *firing, eval_time: 8m, exp_samples: [] }
+
+  - name: an old copy of the metadata is reported while commits still go on
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_old_metadata{instance="db-1"}', values: "1x3" }
+      - { series: 'ledgerline_old_metadata{instance="db-2"}', values: "0x3" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="OldMetadata"}', value: 1 }] }

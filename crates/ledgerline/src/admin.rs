@@ -94,6 +94,14 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     Ok(())
 }
 
+pub async fn acknowledge_loss(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    for name in names {
+        let lost = admin::acknowledge_loss(&*observer.meta, name).await?;
+        println!("{name} will start afresh, though {lost}");
+    }
+    Ok(())
+}
+
 pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
     let status = observer.observe(false).await;
     let node = status.node(name)?;

@@ -122,6 +122,14 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Accept that the commits which these storage nodes report are lost. The nodes then delete
+    /// them, so copy their data folders first
+    AcknowledgeLoss {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Read a storage node's data folder, without a node and without changing it
     Inspect {
         folder: PathBuf,
@@ -230,6 +238,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Remove { name, cluster } => admin::remove(&observe(cluster)?, &name).await,
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster)?, &names).await,
+        Command::AcknowledgeLoss { names, cluster } => {
+            admin::acknowledge_loss(&observe(cluster)?, &names).await
+        }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
         Command::RebuildMetadata { sources, cluster } => {
             offline::rebuild_metadata(&observe(cluster)?, sources).await

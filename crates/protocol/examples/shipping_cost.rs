@@ -67,6 +67,8 @@ impl Writer {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            lost_commits: None,
+            old_metadata: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");

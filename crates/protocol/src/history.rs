@@ -48,8 +48,12 @@ impl History {
     }
 
     pub fn is_annulled(&self, lsn: Lsn) -> bool {
+        self.annulled_by(lsn).is_some()
+    }
+
+    pub fn annulled_by(&self, lsn: Lsn) -> Option<Cut> {
         let successor = self.0.partition_point(|cut| cut.epoch <= lsn.epoch());
-        self.0.get(successor).is_some_and(|cut| lsn > cut.at)
+        self.0.get(successor).copied().filter(|cut| lsn > cut.at)
     }
 
     pub fn push(&mut self, cut: Cut) {

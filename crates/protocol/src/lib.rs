@@ -22,6 +22,7 @@ pub mod rebuild;
 pub mod recovery;
 pub mod relay;
 pub mod repair;
+pub mod rollback;
 pub mod roster;
 pub mod shipping;
 pub mod status;

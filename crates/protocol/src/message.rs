@@ -10,6 +10,7 @@ use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoding, Message};
+use crate::rollback::Revision;
 use crate::{Geometry, History, NodeId, SegmentId, View};
 
 /// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
@@ -109,6 +110,9 @@ pub enum Answer {
     Hearing {
         id: u64,
         silent_for: Duration,
+        /// Keeps the asker from claiming an epoch on an old copy of the metadata (R13).
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        seen: Revision,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.

@@ -10,6 +10,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
+use crate::rollback::{LostCommits, OldMetadata};
 use crate::{History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
@@ -80,6 +81,18 @@ pub struct Registration {
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
     pub vouched_boot: Option<u64>,
+    /// Kept across starts, whatever the disk, until it is acknowledged (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub lost_commits: Option<LostCommits>,
+    /// Why the node last refused to start. Cleared when it does start.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub old_metadata: Option<OldMetadata>,
+}
+
+impl Registration {
+    pub fn unacknowledged_loss(&self) -> Option<LostCommits> {
+        self.lost_commits.filter(|lost| !lost.acknowledged)
+    }
 }
 
 /// Where a name's boots start counting if it has no registration. A name that was removed may come

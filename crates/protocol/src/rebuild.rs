@@ -96,6 +96,8 @@ pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            lost_commits: None,
+            old_metadata: None,
         };
         placement::enrol(&mut layout, name, &registration);
         if registrations.insert(name.clone(), registration).is_some() {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::Segment;
 use crate::message::Health;
+use crate::rollback::OldMetadata;
 use crate::{Layout, NodeId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ pub struct NodeStatus {
     pub fleet: Option<FleetStatus>,
     /// On a replica that would take over if it could.
     pub blockage: Option<Blockage>,
+    /// While this is set, the node neither writes to the metadata store nor claims an epoch (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub old_metadata: Option<OldMetadata>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

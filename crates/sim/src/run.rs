@@ -115,6 +115,8 @@ async fn phases(chaos: &Chaos) {
         world.demand_six_copies().await;
     }
     world.demand_all_data().await;
+    let findings = world.counter("old_metadata_findings");
+    ensure!(findings == 0, NoFalseAlarm, "database nodes took the metadata for an old copy");
 }
 
 /// How the nodes that are not healed at first stay away.

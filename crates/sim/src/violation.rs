@@ -34,6 +34,8 @@ pub enum Check {
     Monotonic,
     /// Each isolation level keeps out the anomalies that it should.
     Isolation,
+    /// R13: no node reports lost commits or old metadata unless a script has brought that about.
+    NoFalseAlarm,
     /// Once enough is healed, commits and reads go on.
     Progress,
     /// Once all is healed, every group has six good copies.

@@ -10,18 +10,19 @@ use ledgerline_protocol::NodeId;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
+use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use tokio::sync::oneshot;
 
 use crate::background::{flush, merge, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
-use crate::node::Node;
+use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::store::{Known, Store, WRITE_RETRY};
-use crate::{Config, read, second_opinion};
+use crate::{Config, metrics, quarantine, read, second_opinion};
 
 const METADATA_RETRY: Duration = Duration::from_millis(100);
 
@@ -32,16 +33,21 @@ pub enum StartError {
     OtherNode { name: String, zone: String },
     #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
     OtherCluster,
-    #[error(
-        "the metadata store is at {what} {stored}, but this node has seen {seen}: it is an old copy"
-    )]
-    OldMetadata { what: &'static str, stored: u64, seen: u64 },
+    #[error("{0}; see OldMetadata in the runbook")]
+    OldMetadata(OldMetadata),
     #[error(transparent)]
     Metadata(#[from] meta::Error),
     #[error("cannot read the data folder")]
     Folder(#[from] LoadError),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
+}
+
+enum Verdict {
+    Sound(Box<Loaded>),
+    /// With the reason.
+    Condemned(String),
+    Contradicted(LostCommits),
 }
 
 struct Process {
@@ -52,7 +58,7 @@ struct Process {
 }
 
 /// Starts a node, which then runs for the life of the process. Resolves once it listens, however
-/// long the metadata store takes to answer.
+/// long the metadata store takes to answer, or an operator to end a quarantine.
 pub async fn start(
     host: Host,
     disk: Arc<dyn Disk>,
@@ -71,6 +77,7 @@ pub async fn start(
 
 impl Process {
     async fn run(self, ready: oneshot::Sender<Result<(), StartError>>) {
+        metrics::quarantined(&self.host.metrics).set(0);
         let door =
             Arc::new(Door::new(Relay::new(self.host.clone(), self.config.advertise.clone())));
         let first = self.boot(None).await.and_then(|booted| {
@@ -86,10 +93,10 @@ impl Process {
         ready.send(Ok(())).ok();
         loop {
             spawn_tasks(&store);
-            node.run().await;
+            let ending = node.run().await;
             door.lead_to(None);
             store.stop();
-            (store, node) = match self.boot(Some(store.identity.id)).await {
+            (store, node) = match self.boot(Some((store.identity.id, ending))).await {
                 Ok(booted) => booted,
                 Err(error) => return self.host.runtime.halt(&error.to_string()),
             };
@@ -97,8 +104,8 @@ impl Process {
         }
     }
 
-    /// `accused` is a disk that the epoch's holder has condemned.
-    async fn boot(&self, accused: Option<NodeId>) -> Result<(Arc<Store>, Node), StartError> {
+    /// `last` is the disk of this process's last boot, and how that ended.
+    async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<(Arc<Store>, Node), StartError> {
         let Self { host, disk, config, .. } = self;
         let identity = self.identity().await?;
         let cluster = self.cluster(identity.as_ref()).await?;
@@ -109,20 +116,33 @@ impl Process {
         let volume = volume.map(|it| it.value);
 
         let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
+        let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
+        let known_loss = match last {
+            Some((_, Ending::Contradicted(lost))) => Some(lost),
+            _ => registered.as_ref().and_then(|it| it.lost_commits),
+        };
         let mut condemned = None;
         let mut sound = None;
         if let Some(identity) = identity {
             let id = identity.id;
             let judged = if accused == Some(id) {
-                Err("the writer remembers more of it than it has".to_owned())
+                Verdict::Condemned("the writer remembers more of it than it has".to_owned())
             } else if was_condemned(id) {
-                Err("it was condemned before".to_owned())
+                Verdict::Condemned("it was condemned before".to_owned())
+            } else if let Some(lost) = known_loss.filter(|lost| lost.disk == id) {
+                Verdict::Contradicted(lost)
             } else {
-                self.examine(&identity, volume.as_ref()).await?
+                self.examine(&key, &identity, volume.as_ref()).await?
             };
             match judged {
-                Ok(loaded) => sound = Some((identity, loaded)),
-                Err(reason) => condemned = Some((id, reason)),
+                Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
+                Verdict::Condemned(reason) => condemned = Some((id, reason)),
+                Verdict::Contradicted(lost) => {
+                    let unregistered = self.first_registration(id, volume.as_ref());
+                    quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
+                    let reason = "an operator has accepted the loss of commits that it held";
+                    condemned = Some((id, reason.to_owned()));
+                }
             }
         } else if let Some(id) = registered.as_ref().map(|it| it.id) {
             let names = disk.list().await.map_err(LoadError::Io)?;
@@ -193,35 +213,53 @@ impl Process {
         }
     }
 
-    /// The disk's contents, or the reason to condemn it.
+    /// Holds the disk against the metadata. `key` is that of the node's registration.
     async fn examine(
         &self,
+        key: &str,
         identity: &Identity,
         volume: Option<&VolumeState>,
-    ) -> Result<Result<Loaded, String>, StartError> {
+    ) -> Result<Verdict, StartError> {
         let history = volume.map(|it| it.history.clone()).unwrap_or_default();
         let loaded = match load(&*self.disk, identity, &history).await {
-            Ok(loaded) => loaded,
-            Err(LoadError::Damaged(reason)) => return Ok(Err(reason)),
+            Ok(loaded) => Box::new(loaded),
+            Err(LoadError::Damaged(reason)) => return Ok(Verdict::Condemned(reason)),
             Err(error) => return Err(error.into()),
         };
-        let Some(volume) = volume else { return Ok(Ok(loaded)) };
-        for (what, stored, seen) in [
-            ("epoch", volume.epoch.0.into(), loaded.orders.epoch.0.into()),
-            ("layout", volume.layout.version, loaded.orders.layout_version()),
-        ] {
-            if stored < seen {
-                return Err(StartError::OldMetadata { what, stored, seen });
-            }
+        let Some(volume) = volume else { return Ok(Verdict::Sound(loaded)) };
+        if let Some(lost) = loaded.lost_commits {
+            return Ok(Verdict::Contradicted(lost));
+        }
+        if let Some(old) = OldMetadata::find(loaded.orders.revision(), volume) {
+            // `status` reads this, and could not otherwise tell why the node is down.
+            let note = |entry: Option<_>| Some(Registration { old_metadata: Some(old), ..entry? });
+            self.ask(|| meta::update(&*self.meta, key, note)).await?;
+            return Err(StartError::OldMetadata(old));
         }
         let position = loaded.replayed.ring.position();
         Ok(match volume.marks.get(&identity.id) {
-            Some(mark) if position < mark.position => Err(format!(
+            Some(mark) if position < mark.position => Verdict::Condemned(format!(
                 "its journal ends at frame {position}, and it has acknowledged frame {}",
                 mark.position
             )),
-            _ => Ok(loaded),
+            _ => Verdict::Sound(loaded),
         })
+    }
+
+    /// For a name that the metadata store does not know, before its first boot.
+    fn first_registration(&self, id: NodeId, volume: Option<&VolumeState>) -> Registration {
+        Registration {
+            id,
+            zone: self.config.zone.clone(),
+            address: self.config.advertise.clone(),
+            http_address: self.config.http_address.clone(),
+            boot: volume.map_or(0, |it| boots_before(&it.layout)),
+            condemned: Vec::new(),
+            draining: false,
+            vouched_boot: None,
+            lost_commits: None,
+            old_metadata: None,
+        }
     }
 
     /// Returns the number of this boot.
@@ -231,20 +269,15 @@ impl Process {
         id: NodeId,
         volume: Option<&VolumeState>,
     ) -> Result<u64, StartError> {
-        let config = &self.config;
-        let unknown = || (volume.map_or(0, |it| boots_before(&it.layout)), Vec::new(), false);
         let next = |old: Option<Registration>| {
-            let (boot, condemned, draining) =
-                old.map_or_else(unknown, |old| (old.boot, old.condemned, old.draining));
+            let first = self.first_registration(id, volume);
+            let old = old.unwrap_or_else(|| first.clone());
             Some(Registration {
-                id,
-                zone: config.zone.clone(),
-                address: config.advertise.clone(),
-                http_address: config.http_address.clone(),
-                boot: boot + 1,
-                condemned,
-                draining,
-                vouched_boot: None,
+                boot: old.boot + 1,
+                lost_commits: old.unacknowledged_loss(),
+                condemned: old.condemned,
+                draining: old.draining,
+                ..first
             })
         };
         let written = self.ask(|| meta::update(&*self.meta, key, next)).await?;
@@ -287,8 +320,17 @@ impl Process {
         loaded: Loaded,
         boot: u64,
     ) -> Result<(Arc<Store>, Node), LoadError> {
-        let Loaded { orders, orders_files, manifest, replayed, segments, headers, durable, floor } =
-            loaded;
+        let Loaded {
+            orders,
+            orders_files,
+            manifest,
+            replayed,
+            segments,
+            headers,
+            durable,
+            floor,
+            ..
+        } = loaded;
         let history = Arc::new(orders.history.clone());
         let known = Known { epoch: orders.epoch, history, durable, floor };
         let (host, disk, limits) =

@@ -19,6 +19,7 @@ mod metrics;
 mod node;
 mod orders;
 mod peer;
+mod quarantine;
 mod queue;
 mod read;
 mod relay;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_host::Disk;
 use ledgerline_log::{BatchHeader, Lsn, Malformed};
+use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::{History, SegmentId};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +28,8 @@ pub struct Loaded {
     pub headers: BTreeMap<Lsn, BatchHeader>,
     pub durable: Lsn,
     pub floor: Lsn,
+    /// If set, the given history contradicts the disk, and the rest must not be served from.
+    pub lost_commits: Option<LostCommits>,
 }
 
 /// Slices that the longer of `history` and the disk's own annuls are left out.
@@ -37,7 +40,8 @@ pub async fn load(
 ) -> Result<Loaded, LoadError> {
     let (orders_files, mut orders) = OrdersFiles::open(disk, identity).await?;
     let manifest: Manifest = read_small(disk, &identity.manifest_file()).await?;
-    if history.cuts().len() > orders.history.cuts().len() {
+    let own_history = orders.history.clone();
+    if history.cuts().starts_with(own_history.cuts()) {
         orders.history = history.clone();
     }
 
@@ -74,11 +78,23 @@ pub async fn load(
     if stamp.orders > orders.generation || stamp.manifest > manifest.generation {
         return Err(LoadError::Damaged("the journal is newer than the files beside it".into()));
     }
-    let durable = manifest.durable.max(stamp.durable).max(orders.history.last_cut());
+    let told = manifest.durable.max(stamp.durable).max(own_history.last_cut());
+    let lost_commits = LostCommits::find(identity.id, told, &own_history, history);
+    let durable = told.max(orders.history.last_cut());
     let floor = manifest.floor.max(stamp.floor);
     headers.retain(|&lsn, _| lsn > durable);
     segments.iter().for_each(|segment| segment.set_complete(segment.end()));
-    Ok(Loaded { orders, orders_files, manifest, replayed, segments, headers, durable, floor })
+    Ok(Loaded {
+        orders,
+        orders_files,
+        manifest,
+        replayed,
+        segments,
+        headers,
+        durable,
+        floor,
+        lost_commits,
+    })
 }
 
 fn relink(segment: &Segment, slice: &Linked<'_>) -> Result<(), Malformed> {

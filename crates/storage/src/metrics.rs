@@ -67,3 +67,8 @@ impl Metrics {
         }
     }
 }
+
+/// Apart from [`Metrics`], because a node in quarantine has no store.
+pub fn quarantined(all: &ledgerline_host::Metrics) -> Gauge {
+    all.gauge("storage_quarantined", "1 while the disk holds commits that the volume has lost")
+}

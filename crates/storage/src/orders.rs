@@ -14,6 +14,7 @@ use ledgerline_host::{Disk, File, Host};
 use ledgerline_log::Epoch;
 use ledgerline_protocol::History;
 use ledgerline_protocol::message::Assign;
+use ledgerline_protocol::rollback::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Identity, LoadError, read_sealed, seal, synced};
@@ -33,6 +34,10 @@ pub struct Orders {
 impl Orders {
     pub fn layout_version(&self) -> u64 {
         self.assignment.as_ref().map_or(0, |assign| assign.id.layout_version)
+    }
+
+    pub fn revision(&self) -> Revision {
+        Revision::new(self.epoch, &self.history, self.layout_version())
     }
 }
 

@@ -6,6 +6,7 @@ use ledgerline_protocol::metadata::{
 };
 pub use ledgerline_protocol::rebuild::Witness;
 use ledgerline_protocol::rebuild::{self, Rebuilt};
+use ledgerline_protocol::rollback::LostCommits;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -15,6 +16,10 @@ pub enum Error {
     NoSuchNode(String),
     #[error("{0} still holds segments; drain it first")]
     StillSeated(String),
+    #[error("{0} reports lost commits; see `ledgerline status`, and acknowledge that first")]
+    UnacknowledgedLoss(String),
+    #[error("{0} reports no lost commits")]
+    NoLoss(String),
     #[error("the metadata cannot be rebuilt safely")]
     Unsafe(#[from] rebuild::Unsafe),
     #[error("the metadata store already holds a volume")]
@@ -36,6 +41,19 @@ pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
     amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
 }
 
+/// Ends the node's alarm over lost commits (R13). It then deletes them, and is rebuilt from its peers.
+pub async fn acknowledge_loss(store: &dyn Store, name: &str) -> Result<LostCommits, Error> {
+    let mut reported = None;
+    amend(store, name, |entry| {
+        if let Some(lost) = &mut entry.lost_commits {
+            lost.acknowledged = true;
+        }
+        reported = entry.lost_commits;
+    })
+    .await?;
+    reported.ok_or_else(|| Error::NoLoss(name.to_owned()))
+}
+
 /// How many segments, voting or being built, the recorded layout has on the node.
 pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> {
     let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(0) };
@@ -48,6 +66,9 @@ pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> 
 pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
     let key = format!("{STORAGE_PREFIX}{name}");
     while let Some(entry) = meta::read::<Registration>(store, &key).await? {
+        if entry.value.unacknowledged_loss().is_some() {
+            return Err(Error::UnacknowledgedLoss(name.to_owned()));
+        }
         if segments_on(store, name).await? > 0 {
             return Err(Error::StillSeated(name.to_owned()));
         }
@@ -84,7 +105,7 @@ pub async fn rebuild_metadata(
 async fn amend(
     store: &dyn Store,
     name: &str,
-    change: impl Fn(&mut Registration),
+    mut change: impl FnMut(&mut Registration),
 ) -> Result<(), Error> {
     let amended =
         meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |entry: Option<Registration>| {

@@ -7,6 +7,7 @@ use ledgerline_meta::{self as meta, Put, Store, Version};
 use ledgerline_protocol::metadata::{
     Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
+use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{Geometry, History, Layout, placement};
 
 use crate::node::Node;
@@ -46,10 +47,14 @@ pub fn readdress(layout: &mut Layout, registrations: &Registrations) -> bool {
 /// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
 /// has done so first. After an error the claim may yet land; it is then an epoch whose holder is
 /// absent, like any other.
+///
+/// `seen` is what storage nodes have said that they know. If the store holds less it is an old copy,
+/// and claims on it would only count its epoch up until it passed for a current one (R13).
 pub async fn claim(
     node: &Node,
     suspected: Option<Epoch>,
     handed_over: bool,
+    seen: Revision,
 ) -> Result<Option<Claim>, meta::Error> {
     let store = &*node.meta;
     let holder = Claimant {
@@ -60,6 +65,10 @@ pub async fn claim(
     let registrations = read_registrations(store).await?;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
+        if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
+            node.set_old_metadata(Some(old));
+            return Ok(None);
+        }
         let expected = current.as_ref().map(|current| current.version);
         let state = match current {
             Some(ours) if ours.value.holder == holder => {

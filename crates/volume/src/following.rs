@@ -11,6 +11,7 @@ use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
+use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{NodeId, codec};
 use tokio::sync::mpsc;
 
@@ -42,6 +43,7 @@ enum Input {
         node: NodeId,
         asked: Instant,
         silent_for: Duration,
+        seen: Revision,
     },
     Claimed(Option<Box<Claim>>),
 }
@@ -64,6 +66,8 @@ struct Follower<'a> {
     /// One look at the metadata store, or one claim, runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
+    /// The most that any storage node has said that it knows of the metadata.
+    seen_by_fleet: Revision,
     uneasy_since: Option<Instant>,
     next_look: Instant,
     next_complaint: Instant,
@@ -80,6 +84,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         inputs,
         looking_since: None,
         claiming: false,
+        seen_by_fleet: Revision::default(),
         uneasy_since: None,
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
@@ -117,7 +122,7 @@ impl Follower<'_> {
                     leader.suspicion.handle_store_trouble(now);
                 }
                 match outcome {
-                    Ok(Some(state)) => self.handle_state(now, *state),
+                    Ok(Some(state)) => self.handle_state(now, *state).await,
                     Ok(None) if self.node.reader.map().is_none() => {
                         let nodes = self.node.config.creation.storage_nodes;
                         self.complain(now, &format!("waiting for {nodes} storage nodes in three zones, to make the volume"));
@@ -129,7 +134,8 @@ impl Follower<'_> {
                     }
                 }
             }
-            Input::Hearing { epoch, node, asked, silent_for } => {
+            Input::Hearing { epoch, node, asked, silent_for, seen } => {
+                self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
                     self.consider_claim(now);
@@ -166,7 +172,7 @@ impl Follower<'_> {
                 suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
             }
             Notice::Skip(_) | Notice::Fresh { .. } => {}
-            Notice::Map(map) => self.node.reader.set_map(*map),
+            Notice::Map(map) => self.adopt_map(*map).await,
             Notice::TakeOver { epoch } => self.claim(Some(epoch), true),
             Notice::Recovering => suspicion.into_iter().for_each(|it| it.handle_alive(now, false)),
             Notice::NotHolder => {
@@ -177,9 +183,28 @@ impl Follower<'_> {
         self.replica.refresh();
     }
 
-    fn handle_state(&mut self, now: Instant, state: VolumeState) {
+    /// A replica is given only durable batches, so a history that annuls one has lost commits. The
+    /// cache and the sessions have seen those, and the process ends to be rid of them (R13).
+    async fn adopt_map(&mut self, map: Map) {
+        if let Some(applied) = self.replica.freshness.applied()
+            && let Some(cut) = map.history.annulled_by(applied)
+        {
+            self.node.host.runtime.halt(&format!(
+                "ACKNOWLEDGED COMMITS WERE LOST: this replica has applied {applied}, but epoch {} \
+                 went on from {}; see CommitsLost in the runbook",
+                cut.epoch.0, cut.at
+            ));
+            std::future::pending::<()>().await;
+        }
+        self.node.reader.set_map(map);
+    }
+
+    async fn handle_state(&mut self, now: Instant, state: VolumeState) {
+        if let Some(old) = self.old_metadata() {
+            self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
+        }
         let VolumeState { epoch, holder, history, layout, .. } = state;
-        self.node.reader.set_map(Map { epoch, history, layout });
+        self.adopt_map(Map { epoch, history, layout }).await;
         if self.leader.as_ref().is_some_and(|leader| leader.epoch >= epoch) {
             return;
         }
@@ -235,7 +260,8 @@ impl Follower<'_> {
 
     /// While the writer is in doubt: look for a newer one, and ask the fleet about this one.
     fn watch(&mut self, now: Instant) {
-        let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now));
+        let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now))
+            || self.old_metadata().is_some();
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
         if let Some(since) =
             self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
@@ -255,10 +281,16 @@ impl Follower<'_> {
             }
             self.node.host.spawn(async move {
                 let collect = async {
-                    while let Some((node, Answer::Hearing { silent_for, .. })) =
+                    while let Some((node, Answer::Hearing { silent_for, seen, .. })) =
                         question.answers.recv().await
                     {
-                        let _ = inputs.send(Input::Hearing { epoch, node, asked: now, silent_for });
+                        let _ = inputs.send(Input::Hearing {
+                            epoch,
+                            node,
+                            asked: now,
+                            silent_for,
+                            seen,
+                        });
                     }
                 };
                 node.host.timeout(INQUIRY_TIMEOUT, collect).await;
@@ -304,14 +336,18 @@ impl Follower<'_> {
         }
     }
 
+    fn old_metadata(&self) -> Option<OldMetadata> {
+        self.node.bulletin.lock().status.old_metadata
+    }
+
     fn claim(&mut self, suspected: Option<Epoch>, handed_over: bool) {
-        if std::mem::replace(&mut self.claiming, true) {
+        if self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
             return;
         }
         *self.node.desk.lock() = Desk::Claiming;
-        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
         self.node.host.spawn(async move {
-            let claim = claim::claim(&node, suspected, handed_over).await;
+            let claim = claim::claim(&node, suspected, handed_over, seen).await;
             let _ = inputs.send(Input::Claimed(claim.ok().flatten().map(Box::new)));
         });
     }

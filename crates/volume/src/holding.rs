@@ -20,6 +20,7 @@ use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
 use ledgerline_protocol::message::Reply;
+use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::Role;
 use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
@@ -129,6 +130,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     let inbox = move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame)));
 
     tracing::info!("{} claimed epoch {}", config.name, epoch.0);
+    node.bulletin.lock().recorded = Revision::of(&state);
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
     let mut holding = Holding {
@@ -236,9 +238,11 @@ impl Holding<'_> {
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
                 self.holder.handle_recorded(now);
+                self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
             Input::Registrations(registrations) => {
                 self.unconfirmed_for = Duration::ZERO;
+                self.report_losses(&registrations);
                 self.holder.handle_registrations(registrations);
             }
             Input::EpochLost => return Flow::Break("another node claimed the next"),
@@ -421,6 +425,19 @@ impl Holding<'_> {
         let status = &mut self.node.bulletin.lock().status;
         status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };
         (status.epoch, status.fleet, status.replicas) = (epoch, Some(fleet), replicas);
+    }
+
+    /// Keeps the alarm up even if the nodes that raised it have been stopped.
+    fn report_losses(&self, registrations: &Registrations) {
+        let losses: Vec<_> = (registrations.iter())
+            .filter_map(|(name, entry)| Some((name, entry.unacknowledged_loss()?)))
+            .collect();
+        if losses.len() as i64 > self.gauges.loss_reports.get() {
+            for (name, lost) in &losses {
+                tracing::error!("ACKNOWLEDGED COMMITS WERE LOST, says {name}: {lost}");
+            }
+        }
+        self.gauges.loss_reports.set(losses.len() as i64);
     }
 
     fn step_down(self) {

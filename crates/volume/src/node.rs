@@ -9,6 +9,7 @@ use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -23,6 +24,7 @@ use crate::{Config, HandOverError};
 pub const META_RETRY: Duration = Duration::from_millis(100);
 /// A replica that is further behind refuses reads (P4).
 const STALE_AFTER: Duration = Duration::from_secs(1);
+const OLD_METADATA_HELP: &str = "Times that the metadata store was found to be an old copy";
 
 /// Who answers when a replica probes this node.
 #[derive(Clone, Default)]
@@ -40,6 +42,8 @@ pub struct Bulletin {
     pub fresh_as_of: Option<Instant>,
     pub lease_end: Instant,
     pub cut_off: bool,
+    /// Of the last state that this node recorded as a holder.
+    pub recorded: Revision,
 }
 
 pub struct Node {
@@ -101,6 +105,17 @@ impl Node {
         let key = format!("{DATABASE_PREFIX}{name}");
         while ledgerline_meta::update(&*self.meta, &key, |_| Some(entry.clone())).await.is_err() {
             self.host.sleep(META_RETRY).await;
+        }
+    }
+
+    /// Notes whether the metadata store is an old copy, and logs each time that it becomes one.
+    pub fn set_old_metadata(&self, old: Option<OldMetadata>) {
+        let before = std::mem::replace(&mut self.bulletin.lock().status.old_metadata, old);
+        if let (None, Some(old)) = (before, old) {
+            self.host.metrics.counter("old_metadata_findings", OLD_METADATA_HELP).inc();
+            tracing::error!(
+                "{old}. There can be no failover or repair; see OldMetadata in the runbook"
+            );
         }
     }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_log::Epoch;
-use ledgerline_meta::{self as meta, Put, Version};
+use ledgerline_meta::{self as meta, Put, Version, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
+use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
 use crate::claim::read_registrations;
@@ -25,14 +26,17 @@ pub async fn record(
     next: Box<VolumeState>,
 ) {
     let outcome = loop {
-        if let Ok(Put::Written(version)) =
-            meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await
+        // An old copy counts its versions again, so `expected` may come to name another value.
+        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
+        if !is_old_copy
+            && let Ok(Put::Written(version)) =
+                meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await
         {
             break Input::Recorded(version);
         }
-        match meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await {
-            Ok(Some(stored)) if stored.value == *next => break Input::Recorded(stored.version),
-            Ok(Some(stored)) if stored.version != expected => break Input::EpochLost,
+        match read_current(&node).await {
+            Some(stored) if stored.value == *next => break Input::Recorded(stored.version),
+            Some(stored) if stored.version != expected => break Input::EpochLost,
             _ if inputs.is_closed() => return,
             _ => node.host.sleep(META_RETRY).await,
         }
@@ -44,12 +48,22 @@ pub async fn record(
 pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
     while !inputs.is_closed() {
         node.host.sleep(WATCH_EVERY).await;
-        if let Ok(Some(stored)) = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await
-            && stored.value.epoch > epoch
-        {
+        if read_current(&node).await.is_some_and(|stored| stored.value.epoch > epoch) {
             let _ = inputs.send(Input::EpochLost).await;
-        } else if let Ok(registrations) = read_registrations(&*node.meta).await {
+        } else if node.bulletin.lock().status.old_metadata.is_none()
+            && let Ok(registrations) = read_registrations(&*node.meta).await
+        {
             let _ = inputs.send(Input::Registrations(registrations)).await;
         }
     }
+}
+
+/// `None` if the store does not answer, or is an old copy of itself. Either way there can be no
+/// successor, and commits go on (R13).
+async fn read_current(node: &Node) -> Option<Versioned<VolumeState>> {
+    let recorded = node.bulletin.lock().recorded;
+    let stored = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await.ok()??;
+    let old = OldMetadata::find(recorded, &stored.value);
+    node.set_old_metadata(old);
+    old.is_none().then_some(stored)
 }

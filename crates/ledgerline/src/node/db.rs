@@ -155,6 +155,9 @@ impl Db {
         gauge("recovering", "1 while this node is taking the volume over", |db| {
             (db.volume.status().role == Role::Recovering).into()
         });
+        gauge("old_metadata", "1 while the metadata store is known to be an old copy", |db| {
+            db.volume.status().old_metadata.is_some().into()
+        });
         gauge("lag_seconds", "How stale reads here may be", |db| {
             db.engine.lag().map_or(f64::INFINITY, |lag| lag.as_secs_f64())
         });

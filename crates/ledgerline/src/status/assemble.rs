@@ -67,7 +67,11 @@ pub(super) fn status(
         Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),
         None => databases.iter().find_map(|db| db.volume.blockage.as_ref()),
     };
-    status.problems = diagnose::problems(&status, blockage, records.as_ref());
+    let registrations = records.iter().flat_map(|records| records.storage.values());
+    let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
+        .chain(registrations.map(|entry| entry.old_metadata))
+        .find_map(|old| old);
+    status.problems = diagnose::problems(&status, blockage, old_metadata, records.as_ref());
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::layout::{COPIES, WRITE_QUORUM};
+use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_volume::status::Blockage;
 
 use super::observer::Records;
@@ -15,6 +16,7 @@ const NAMED_NODES: usize = 5;
 pub(super) fn problems(
     status: &Status,
     blockage: Option<&Blockage>,
+    old_metadata: Option<OldMetadata>,
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
     if let Err(error) = records
@@ -23,7 +25,19 @@ pub(super) fn problems(
         let remedy = "If the cluster is running, check this machine's network and its secrets.";
         return vec![problem(format!("No node answers. {}", sentence(error)), remedy)];
     }
-    let mut problems = Vec::new();
+    let registrations = records.iter().flat_map(|records| &records.storage);
+    let losses: BTreeMap<_, _> = registrations
+        .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
+        .collect();
+    let mut problems = Vec::from_iter(lost_commits(&losses));
+    if let Some(old) = old_metadata {
+        // Nothing will mend itself, so the usual explanations and their remedies would mislead.
+        let remedy = "There can be no failover, repair or node start until an operator puts the \
+                      current metadata back or uses `ledgerline rebuild-metadata`. See \
+                      OldMetadata in the runbook.";
+        problems.push(problem(sentence(&old.to_string()), remedy));
+        return problems;
+    }
     if !status.writable {
         problems.push(why_unwritable(status, blockage, records.ok()));
     }
@@ -37,7 +51,9 @@ pub(super) fn problems(
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
-    for node in status.nodes.iter().filter(|node| node.role != NodeRole::Meta) {
+    let is_unexplained =
+        |node: &&NodeView| node.role != NodeRole::Meta && !losses.contains_key(&*node.name);
+    for node in status.nodes.iter().filter(is_unexplained) {
         // Without a writer every replica is stale, which is no news.
         let is_news = |trouble: &Trouble| status.writable || *trouble < Trouble::Stale;
         if let Some(trouble) = node.trouble.filter(is_news) {
@@ -58,6 +74,18 @@ fn problem(what: impl Into<String>, remedy: impl Into<String>) -> Problem {
 fn sentence(text: &str) -> String {
     let mut letters = text.chars();
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
+}
+
+fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
+    let worst = losses.values().max_by_key(|lost| lost.durable)?;
+    let names = Vec::from_iter(losses.keys().copied()).join(" ");
+    Some(problem(
+        format!("ACKNOWLEDGED COMMITS WERE LOST: {worst}."),
+        format!(
+            "The nodes that report it keep their disks as they are, and serve nothing. Follow \
+             CommitsLost in the runbook, which ends with `ledgerline acknowledge-loss {names}`."
+        ),
+    ))
 }
 
 fn why_unwritable(

@@ -15,6 +15,7 @@ mod main_job;
 mod operations;
 mod repair;
 mod replicas;
+mod rollback;
 mod schema_changes;
 mod tools;
 mod verify;

@@ -35,6 +35,8 @@ fn registrations(nodes: u64) -> BTreeMap<String, Registration> {
         condemned: Vec::new(),
         draining: false,
         vouched_boot: None,
+        lost_commits: None,
+        old_metadata: None,
     };
     (0..nodes).map(|node| (format!("store-{node}"), registration(node))).collect()
 }

@@ -176,6 +176,7 @@ impl Chaos {
                 if let Some(reason) = node.halted().filter(|_| !self.is_kept_down(&node)) {
                     // No fault gets a wrong page past the checksums.
                     ensure!(!reason.starts_with("cannot apply"), PageBytes, "{node:?}: {reason}");
+                    ensure!(!reason.contains("WERE LOST"), NoFalseAlarm, "{node:?}: {reason}");
                     self.world.events.count("a node halted itself");
                     self.world.events.show(Level::INFO, format_args!("{node:?} halted: {reason}"));
                     self.world.boot(&node);

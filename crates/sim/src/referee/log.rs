@@ -161,6 +161,13 @@ impl LogModel {
         }
     }
 
+    /// Goes on as if no batch after `kept` had ever been durable.
+    pub(super) fn unsettle_after(&mut self, kept: Lsn) {
+        (self.settled, self.slices, self.pages) = Default::default();
+        self.acknowledged.retain(|&(_, lsn)| lsn <= kept);
+        self.settle(kept);
+    }
+
     pub(super) fn cut_of(&self, epoch: Epoch) -> Option<Lsn> {
         self.history.cuts().iter().find(|cut| cut.epoch == epoch).map(|cut| cut.at)
     }

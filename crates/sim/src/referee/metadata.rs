@@ -46,7 +46,7 @@ impl WatchedStore {
         let mut referee = self.world.referee();
         if let Some(name) = key.strip_prefix(STORAGE_PREFIX) {
             let entry: Registration = codec::decode_metadata(value).expect("the product wrote it");
-            referee.handle_registration(name, entry.id);
+            referee.handle_registration(name, &entry);
         } else if key == VOLUME_KEY {
             let next: VolumeState = codec::decode_metadata(value).expect("the product wrote it");
             let moment = match referee.recorded() {

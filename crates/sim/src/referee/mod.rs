@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Version;
-use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::{Layout, NodeId};
 use ledgerline_simhost::{MachineId, Process};
 
@@ -26,6 +26,10 @@ pub struct Referee {
     pub copies: Copies,
     /// Machines on which bits have been flipped, so that their disks may lack what they once synced.
     pub damaged: BTreeSet<MachineId>,
+    /// A script has put back an old copy of the metadata, so nodes may raise the alarm.
+    pub metadata_is_old: bool,
+    /// It has put back old disks too, and commits were lost.
+    commits_are_lost: bool,
     recorded: Option<(Version, Arc<VolumeState>)>,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
@@ -56,13 +60,28 @@ impl Referee {
     /// For a metadata store that has been wiped, and so counts its versions from the start.
     pub fn forget_metadata(&mut self) {
         (self.recorded, self.proposed) = (None, Vec::new());
+        self.metadata_is_old = true;
+    }
+
+    /// For old copies of the metadata and of enough disks that the next cut will be `kept`.
+    pub fn lose_commits_after(&mut self, kept: Lsn) {
+        self.forget_metadata();
+        self.log.unsettle_after(kept);
+        self.commits_are_lost = true;
     }
 
     pub fn disks_of(&self, name: &str) -> &[NodeId] {
         self.disks.get(name).map_or(&[], Vec::as_slice)
     }
 
-    fn handle_registration(&mut self, name: &str, disk: NodeId) {
+    fn handle_registration(&mut self, name: &str, entry: &Registration) {
+        if let Some(lost) = entry.lost_commits {
+            ensure!(self.commits_are_lost, NoFalseAlarm, "{name} says that {lost}");
+        }
+        if let Some(old) = entry.old_metadata {
+            ensure!(self.metadata_is_old, NoFalseAlarm, "{name} says that {old}");
+        }
+        let disk = entry.id;
         let disks = self.disks.entry(name.to_owned()).or_default();
         disks.retain(|&known| known != disk);
         disks.push(disk);

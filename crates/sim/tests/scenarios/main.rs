@@ -11,6 +11,7 @@ mod feed;
 mod membership;
 mod planted;
 mod recovery;
+mod rollback;
 mod seeds;
 mod stage;
 mod storms;

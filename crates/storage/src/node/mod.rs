@@ -20,6 +20,7 @@ use ledgerline_host::{Instant, Link};
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
+use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
 
 use crate::door;
@@ -33,6 +34,18 @@ const FRAMES_PER_JOURNAL: u64 = 32;
 /// A disk that was slow when last used is timed with an empty frame this often. Otherwise a node
 /// that is idle, or has been drained, would be taken for slow for ever.
 const RETIME_EVERY: Duration = Duration::from_millis(500);
+/// A durable point is journaled with the next slices, or after this long without any. It is what
+/// shows, after a restart, that a later cut lost the last commits (R13).
+const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
+
+/// Why a boot is over.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// The epoch's holder remembers more of the disk than it has (R9).
+    Condemned,
+    /// The volume has gone on without some of the disk's durable log (R13).
+    Contradicted(LostCommits),
+}
 
 pub enum Event {
     Request(Link, Request),
@@ -53,7 +66,7 @@ pub struct Node {
     orders_files: OrdersFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
     admitted: bool,
-    condemned: bool,
+    ending: Option<Ending>,
     intake: Intake,
     holes: Holes,
     holder: OwedToHolder,
@@ -64,6 +77,8 @@ pub struct Node {
     flush_asked: bool,
     fsync: Duration,
     last_save: Instant,
+    /// The durable point in the last frame, or at boot.
+    stamped_durable: Lsn,
 }
 
 /// A new epoch starts afresh.
@@ -95,7 +110,7 @@ impl Node {
             orders,
             orders_files,
             admitted: false,
-            condemned: false,
+            ending: None,
             intake: Intake::new(store.clone(), journal, headers),
             holes: Holes::new(store.clone(), door::peer_inbox(&store)),
             holder: OwedToHolder::default(),
@@ -104,26 +119,27 @@ impl Node {
             flush_asked: false,
             fsync: Duration::ZERO,
             last_save: store.host.now(),
+            stamped_durable: store.known().durable,
             store,
         }
     }
 
-    /// Returns when the holder condemns this boot.
-    pub async fn run(mut self) {
+    pub async fn run(mut self) -> Ending {
         let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
-        while !self.condemned {
+        loop {
             let mut next = self.wait().await;
             self.intake.measure_room();
             while let Some(event) = next {
                 self.handle(event).await;
+                if let Some(ending) = self.ending {
+                    return ending;
+                }
                 let full = self.intake.journal.frame.len() >= frame_bytes;
-                next = if full || self.condemned { None } else { self.store.events.try_pop() };
+                next = if full { None } else { self.store.events.try_pop() };
             }
-            if !self.condemned {
-                self.fill_holes();
-                self.save().await;
-                self.answer_holder();
-            }
+            self.fill_holes();
+            self.save().await;
+            self.answer_holder();
         }
     }
 
@@ -161,12 +177,16 @@ impl Node {
         let started = store.host.now();
         let idle = started.since(self.last_save) > RETIME_EVERY;
         self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
+        self.intake.unsaved |= self.admitted
+            && started.since(self.last_save) > STAMP_DURABLE_AFTER
+            && store.known().durable > self.stamped_durable
+            && self.intake.measure_room() > 0;
         if self.intake.unsaved {
             let Known { durable, floor, .. } = store.known();
             let (orders, manifest) = (self.orders.generation, store.manifest_generation());
             match self.intake.save(Stamp { durable, floor, orders, manifest }).await {
                 Ok(()) => {
-                    self.last_save = store.host.now();
+                    (self.last_save, self.stamped_durable) = (store.host.now(), durable);
                     let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
                     let memory = if idle { 1 } else { 7 };

@@ -9,9 +9,10 @@ use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
 use ledgerline_protocol::History;
 use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
+use ledgerline_protocol::rollback::LostCommits;
 
 use super::intake::Taken;
-use super::{Node, OwedToHolder};
+use super::{Ending, Node, OwedToHolder};
 
 use crate::journal::Linked;
 use crate::orders::Orders;
@@ -32,6 +33,12 @@ impl Node {
             Ask::Learn(history) => Some(history),
             _ => None,
         };
+        // Only the holder is believed if its history forks from ours: a peer may be the one astray.
+        let from_holder =
+            matches!(body, Ask::Fence(_) | Ask::Assign(_)) && view.epoch >= self.orders.epoch;
+        if history.is_some_and(|history| from_holder && self.is_contradicted_by(history)) {
+            return;
+        }
         if !self.learn(view.epoch, history).await {
             return;
         }
@@ -56,12 +63,15 @@ impl Node {
             Ask::Fence(fence) => self.holder.fence = Some((link, fence.attempt)),
             Ask::Assign(assign) => self.assign(assign).await,
             Ask::CatchUp(catch_up) => self.catch_up(catch_up),
-            Ask::Condemn { boot } => self.condemned = boot == self.boot.number,
+            Ask::Condemn { boot } => {
+                self.ending = (boot == self.boot.number).then_some(Ending::Condemned);
+            }
             Ask::ReadPage(page) => read::enqueue(&self.store, Query::Page(link, page)),
             Ask::ListChanges(list) => read::enqueue(&self.store, Query::Changes(link, list)),
             Ask::Inquire { id } => {
                 let silent_for = self.store.host.now().since(self.heard);
-                self.store.reply(&link, Answer::Hearing { id, silent_for });
+                let seen = self.orders.revision();
+                self.store.reply(&link, Answer::Hearing { id, silent_for, seen });
             }
             Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
@@ -82,12 +92,23 @@ impl Node {
         outdated
     }
 
+    /// Ends this boot if the volume's history leaves out some of what we know to be durable (R13).
+    fn is_contradicted_by(&mut self, history: &History) -> bool {
+        let (disk, durable) = (self.store.identity.id, self.store.known().durable);
+        let lost = LostCommits::find(disk, durable, &self.orders.history, history);
+        self.ending = lost.map(Ending::Contradicted).or(self.ending);
+        lost.is_some()
+    }
+
     /// Stores a newer epoch and a longer history, and only then acts on them. False if the disk
-    /// refused, in which case the message that brought them must be dropped.
+    /// refused or contradicts them, in which case the message that brought them must be dropped.
     pub(super) async fn learn(&mut self, epoch: Epoch, history: Option<&History>) -> bool {
         let ours = self.orders.history.cuts();
         let longer =
             history.filter(|it| it.cuts().len() > ours.len() && it.cuts().starts_with(ours));
+        if longer.is_some_and(|history| self.is_contradicted_by(history)) {
+            return false;
+        }
         let epoch =
             longer.and_then(|it| it.cuts().last()).map_or(epoch, |cut| cut.epoch.max(epoch));
         let rises = epoch > self.orders.epoch;
@@ -131,7 +152,10 @@ impl Node {
     /// The teller's history must be no longer than ours, or an annulled slice could pass for durable.
     pub(super) fn raise_durable(&self, durable: Lsn, floor: Lsn) -> Lsn {
         let mut known = self.store.known.lock();
-        known.durable = known.durable.max(durable);
+        // A peer that has yet to learn of a cut which lost commits still calls them durable.
+        if !known.history.is_annulled(durable) {
+            known.durable = known.durable.max(durable);
+        }
         known.floor = known.floor.max(floor.min(known.durable));
         known.durable
     }

@@ -18,6 +18,7 @@ pub struct Gauges {
     newcomers: Gauge,
     blocked_groups: Gauge,
     replica_lag: Gauge,
+    pub loss_reports: Gauge,
 }
 
 impl Gauges {
@@ -46,6 +47,10 @@ impl Gauges {
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
             replica_lag: metrics
                 .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
+            loss_reports: metrics.gauge(
+                "loss_reports",
+                "Storage nodes' reports of lost commits, until acknowledged",
+            ),
         }
     }
 
@@ -72,7 +77,13 @@ impl Gauges {
     }
 
     pub fn clear(&self) {
-        let own = [&self.epoch, &self.newcomers, &self.blocked_groups, &self.replica_lag];
+        let own = [
+            &self.epoch,
+            &self.newcomers,
+            &self.blocked_groups,
+            &self.replica_lag,
+            &self.loss_reports,
+        ];
         for gauge in own.into_iter().chain(&self.groups_by_copies) {
             gauge.set(0);
         }

@@ -1,0 +1,128 @@
+//! Noticing that the metadata store, perhaps with some disks, has been put back to an old copy (R13).
+//!
+//! Both signs rest on something that never happens otherwise, so neither can be a false alarm: the
+//! store never goes backwards, and a cut is never below a durable point.
+
+use std::fmt;
+
+use ledgerline_log::{Epoch, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::history::Cut;
+use crate::metadata::VolumeState;
+use crate::{History, NodeId};
+
+/// How far the metadata had come at some time. Nodes hear only of what has been recorded, so no part
+/// of what a node has seen is above what a later read of the store returns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revision {
+    pub epoch: Epoch,
+    pub cuts: u32,
+    pub layout_version: u64,
+}
+
+/// The store holds less than it once did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OldMetadata {
+    pub stored: Revision,
+    pub seen: Revision,
+}
+
+/// A disk holds a durable log that the volume has gone on without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LostCommits {
+    pub disk: NodeId,
+    /// The highest durable point that the disk was told. Later batches may have been durable too.
+    pub durable: Lsn,
+    /// Where the volume parted from the disk's log.
+    pub cut: Cut,
+    /// An operator knows, and lets the disk go.
+    pub acknowledged: bool,
+}
+
+impl Revision {
+    pub fn new(epoch: Epoch, history: &History, layout_version: u64) -> Self {
+        Self { epoch, cuts: history.cuts().len() as u32, layout_version }
+    }
+
+    pub fn of(state: &VolumeState) -> Self {
+        Self::new(state.epoch, &state.history, state.layout.version)
+    }
+
+    /// The higher of each part.
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            epoch: self.epoch.max(other.epoch),
+            cuts: self.cuts.max(other.cuts),
+            layout_version: self.layout_version.max(other.layout_version),
+        }
+    }
+}
+
+impl OldMetadata {
+    /// `seen` must have been known before the read of `stored` began.
+    pub fn find(seen: Revision, stored: &VolumeState) -> Option<Self> {
+        let stored = Revision::of(stored);
+        (stored.join(seen) != stored).then_some(Self { stored, seen })
+    }
+}
+
+impl LostCommits {
+    /// Holds a disk's own history, and the durable point that it was told under that history,
+    /// against the volume's history.
+    pub fn find(disk: NodeId, durable: Lsn, own: &History, volume: &History) -> Option<Self> {
+        let fork = own.cuts().iter().zip(volume.cuts()).find(|(own, theirs)| own != theirs);
+        let cut = fork.map(|(_, theirs)| *theirs).or(volume.annulled_by(durable))?;
+        Some(Self { disk, durable, cut, acknowledged: false })
+    }
+}
+
+impl fmt::Display for Revision {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "epoch {}, cut {}, layout {}", self.epoch.0, self.cuts, self.layout_version)
+    }
+}
+
+impl fmt::Display for OldMetadata {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { stored, seen } = self;
+        write!(f, "the metadata store is an old copy: it is at {stored}, but once reached {seen}")
+    }
+}
+
+impl fmt::Display for LostCommits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (durable, Cut { epoch, at }) = (self.durable, self.cut);
+        write!(f, "the log was durable up to {durable}, but epoch {} went on from {at}", epoch.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn history(cuts: &[(u32, &str)]) -> History {
+        let mut history = History::default();
+        for (epoch, at) in cuts {
+            history.push(Cut { epoch: Epoch(*epoch), at: at.parse().unwrap() });
+        }
+        history
+    }
+
+    #[test]
+    fn commits_are_lost_if_a_cut_is_below_a_durable_point_or_the_histories_fork() {
+        let lost_at = |durable: &str, own: &History, volume: &History| {
+            let lost = LostCommits::find(NodeId(1), durable.parse().unwrap(), own, volume);
+            lost.map(|lost| lost.cut.at.to_string())
+        };
+        let (first, second) = (history(&[(1, "0/0")]), history(&[(1, "0/0"), (2, "1/7")]));
+        assert_eq!(lost_at("1/7", &first, &second), None);
+        assert_eq!(lost_at("1/8", &first, &second).as_deref(), Some("1/7"));
+        assert_eq!(lost_at("2/5", &second, &first), None);
+        let forked = history(&[(1, "0/0"), (2, "1/9")]);
+        assert_eq!(lost_at("2/5", &forked, &second).as_deref(), Some("1/7"));
+    }
+}

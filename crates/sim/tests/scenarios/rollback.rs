@@ -1,0 +1,158 @@
+//! Old copies of the metadata, alone and together with old disks (R13).
+
+use ledgerline_log::Lsn;
+use ledgerline_meta as meta;
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_volume::admin;
+
+use crate::stage::{SECOND, Stage, play, six_nodes};
+
+async fn registration(stage: &Stage, node: &Node) -> Registration {
+    let key = format!("{STORAGE_PREFIX}{}", node.name());
+    meta::read(&*stage.bystander, &key).await.unwrap().unwrap().value
+}
+
+async fn loss_reported_by(stage: &Stage, node: &Node) -> Option<LostCommits> {
+    registration(stage, node).await.unacknowledged_loss()
+}
+
+async fn stored_volume(stage: &Stage) -> VolumeState {
+    meta::read(&*stage.bystander, VOLUME_KEY).await.unwrap().unwrap().value
+}
+
+/// Zone c misses some commits, and zone b, with `bystanders`, is cut off. Then the metadata and zone
+/// a go back to before those commits, and the volume opens. Gives the cut, and the last lost batch.
+async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let restored = stage.nodes("meta a1 a2");
+    let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
+    stage.power_off(&stage.storage_in(2));
+    stage.commit_many(batches - 1).await;
+    let last = stage.commit().await;
+    stage.wait(SECOND).await;
+
+    let away = [&stage.storage_in(1), bystanders].concat();
+    stage.set_partition(&away, true);
+    let others: Vec<_> = stage.all().into_iter().filter(|node| !away.contains(node)).collect();
+    stage.power_off(&others);
+    restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().lose_commits_after(kept);
+    stage.restart(&others);
+    stage.commit().await;
+    assert_eq!(stage.last_cut(), kept);
+    (kept, last)
+}
+
+#[test]
+fn a_returning_zone_that_holds_lost_commits_keeps_them_and_says_so_until_it_is_acknowledged() {
+    // One batch is still in the journal, with no later one to say that it was durable. Many have
+    // been flushed to layers.
+    for (batches, restarts) in [(1, true), (1, false), (300, true), (300, false)] {
+        play(six_nodes, async |stage| {
+            let (kept, last) = lose_commits(stage, batches, &[]).await;
+            let witnesses = stage.storage_in(1);
+            let disks: Vec<_> = witnesses.iter().map(|node| stage.disk_of(node)).collect();
+            if restarts {
+                stage.power_off(&witnesses);
+                stage.restart(&witnesses);
+            }
+            stage.set_partition(&witnesses, false);
+
+            // The report outlasts a restart of the witnesses, and a failover.
+            for _ in 0..2 {
+                stage.longest_commit(3 * SECOND).await;
+                for node in &witnesses {
+                    let lost = loss_reported_by(stage, node).await.expect("a report");
+                    assert_eq!((lost.cut.at, lost.durable), (kept, last));
+                }
+                stage.restart(&[&witnesses[..], &[stage.writer().unwrap()]].concat());
+            }
+            for node in stage.nodes("a1 a2 c1 c2") {
+                assert_eq!(loss_reported_by(stage, &node).await, None);
+            }
+            for node in &witnesses {
+                let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();
+                assert!(disk.segments.iter().all(|segment| segment.complete == last));
+                stage.boot(node);
+            }
+
+            for node in &witnesses {
+                admin::acknowledge_loss(&*stage.bystander, node.name()).await.unwrap();
+            }
+            stage.heal_and_audit().await;
+            for (node, disk) in witnesses.iter().zip(disks) {
+                assert_ne!(stage.disk_of(node), disk);
+                assert_eq!(registration(stage, node).await.lost_commits, None);
+            }
+        });
+    }
+}
+
+#[test]
+fn emptying_the_disk_that_reported_a_loss_does_not_end_the_alarm() {
+    play(six_nodes, async |stage| {
+        lose_commits(stage, 1, &[]).await;
+        let witnesses = stage.storage_in(1);
+        stage.set_partition(&witnesses, false);
+        stage.longest_commit(3 * SECOND).await;
+        stage.wipe(&witnesses);
+        stage.heal_and_audit().await;
+        assert!(loss_reported_by(stage, &witnesses[0]).await.is_some());
+        admin::acknowledge_loss(&*stage.bystander, witnesses[0].name()).await.unwrap();
+        assert_eq!(loss_reported_by(stage, &witnesses[0]).await, None);
+    });
+}
+
+#[test]
+fn a_replica_that_has_shown_lost_commits_stops_rather_than_mix_them_with_later_ones() {
+    play(six_nodes, async |stage| {
+        let replica = stage.replicas().remove(0);
+        lose_commits(stage, 5, std::slice::from_ref(&replica)).await;
+        stage.set_partition(std::slice::from_ref(&replica), false);
+        stage.until("the replica stops", || replica.halted().is_some()).await;
+        assert!(replica.halted().unwrap().contains("COMMITS WERE LOST"));
+    });
+}
+
+#[test]
+fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
+    play(six_nodes, async |stage| {
+        let meta = stage.named("meta");
+        let (old_image, old_state) = (meta.drive().image(), stored_volume(stage).await);
+        for _ in 0..2 {
+            stage.restart(&[stage.writer().unwrap()]);
+            stage.commit().await;
+        }
+        stage.wait(2 * SECOND).await;
+        meta.power_off();
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.boot(&meta);
+
+        let knows = |node: &Node| node.status().is_some_and(|it| it.old_metadata.is_some());
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        stage.longest_commit(5 * SECOND).await;
+        assert!(knows(&writer) && stage.epoch() == epoch);
+
+        let acknowledged = stage.commit().await;
+        stage.restart(&[writer]);
+        stage.wait(20 * SECOND).await;
+        assert!(stage.of_kind(Kind::Database).iter().all(knows));
+        assert_eq!(stored_volume(stage).await.epoch, old_state.epoch);
+
+        let storage = stage.named("a1");
+        stage.boot(&storage);
+        stage.until("the storage node refuses to start", || storage.halted().is_some()).await;
+        assert!(registration(stage, &storage).await.old_metadata.is_some());
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+        assert!(!stage.of_kind(Kind::Database).iter().any(knows));
+    });
+}
