@@ -17,6 +17,8 @@ use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 pub(super) const SWEEP_BUCKETS: usize = u64::BITS as usize;
 /// Sweeps that are tried for each page of room that is wanted.
 const SWEEPS_PER_PAGE: usize = 16;
+/// One call for room turns the clock at most this often. Later calls do what it leaves undone.
+const MAX_PASSES_FOR_ROOM: usize = 16;
 /// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
 /// if it takes less. About what a read from storage costs, in packings and unpackings.
 const STORAGE_PASSES: usize = 48;
@@ -92,7 +94,9 @@ impl Cache {
         let bound = self.capacity - self.capacity / READERS_SHARE;
         // Twice as much, so that any excess shrinks.
         let mut wanted = 2 * pages * PAGE_SIZE;
-        for _ in 0..pages * SWEEPS_PER_PAGE {
+        // Pages that are pinned or not yet durable stay however often the hand comes round.
+        let most_sweeps = MAX_PASSES_FOR_ROOM * self.buckets / SWEEP_BUCKETS;
+        for _ in 0..(pages * SWEEPS_PER_PAGE).min(most_sweeps) {
             if wanted == 0 || self.cached_bytes() <= bound {
                 return;
             }

@@ -57,7 +57,7 @@ impl Cache {
     }
 
     #[inline]
-    fn add_record(
+    pub(super) fn add_record(
         &self,
         Entry { id, state }: &mut Entry,
         (lsn, change): (Lsn, &[u8]),

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_log::{Lsn, Page, PageId, ReadPoint};
+use ledgerline_log::{Page, PageId, ReadPoint};
 use tokio::sync::oneshot;
 
+use super::in_flight::LateRecord;
 use super::{Cache, Entry, Frame, State};
 use crate::{Error, Result, wait_until};
 
@@ -19,11 +20,12 @@ const WARMING_EVERY: Duration = Duration::from_millis(10);
 /// Stands in for a page that is on its way.
 ///
 /// It is in place before the read point is chosen, and a replica moves that point before it applies
-/// a batch. So each batch is either in the page that arrives, or in `missed`.
+/// a batch. So each batch is in the page that arrives, or in `missed`, or on the writer among the
+/// records that were in flight when the point was chosen.
 pub(super) struct Load {
     /// Tells this load from a later one, should this one be called off.
     identity: Arc<()>,
-    pub missed: Vec<(Lsn, Vec<u8>)>,
+    pub missed: Vec<LateRecord>,
     /// Dropped once there is something new to look at.
     waiters: Vec<oneshot::Sender<Error>>,
     pinned: u32,
@@ -112,24 +114,31 @@ impl Cache {
         // In a task of its own, so that a reader that gives up does not strand the others.
         let cache = self.clone();
         self.host.spawn(async move {
-            let point = cache.durable.lock().clone();
+            let (point, in_flight) = cache.miss_source.lock().plan_read(id);
             if cache.is_closed() {
                 return;
             }
             let page = cache.fetch(id, point).await;
             cache.make_room(1);
-            cache.finish_load(id, &identity, page);
+            cache.finish_load(id, &identity, page, &in_flight);
         });
     }
 
-    fn finish_load(&self, id: PageId, identity: &Arc<()>, page: Result<Page>) {
+    fn finish_load(
+        &self,
+        id: PageId,
+        identity: &Arc<()>,
+        page: Result<Page>,
+        in_flight: &[LateRecord],
+    ) {
         let mut bucket = self.bucket(id).write();
         let ours = |entry: &Entry| matches!(&entry.state, State::Loading(load) if Arc::ptr_eq(&load.identity, identity));
         let Some(index) = bucket.iter().position(ours) else { return };
         let State::Loading(load) = bucket.swap_remove(index).state else { return };
         let frame = page.and_then(|page| {
             let mut frame = Frame::new(page, load.pinned);
-            for (lsn, change) in &load.missed {
+            // A record that is in both lists is applied once, as the page then has its LSN.
+            for (lsn, change) in in_flight.iter().chain(&load.missed) {
                 self.apply_to(&mut frame, (*lsn, self.undo.take_turn()), change)?;
             }
             Ok(frame)

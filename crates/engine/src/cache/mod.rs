@@ -7,6 +7,7 @@ mod behind;
 mod chunks;
 mod evict;
 mod follow;
+mod in_flight;
 mod load;
 mod packed;
 mod undo;
@@ -19,6 +20,7 @@ pub(crate) use base::{Ahead, Base};
 use behind::Behind;
 use chunks::Chunks;
 use evict::SWEEP_BUCKETS;
+use in_flight::MissSource;
 use ledgerline_host::{Host, Instant};
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
@@ -113,11 +115,10 @@ pub(crate) struct Cache {
     chunks: Chunks,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
     closed: AtomicBool,
-    /// Where misses are read. No uncached page has changed since.
-    durable: Padded<Mutex<ReadPoint>>,
-    /// Follows `durable`, never leads it.
+    miss_source: Padded<Mutex<MissSource>>,
+    /// Follows the durable point in `miss_source`, and never leads it.
     durable_lsn: AtomicU64,
-    /// Notified when `durable` or `closed` changes.
+    /// Notified when the durable point or `closed` changes.
     progress: Notify,
     /// Odd while the applier is at work.
     round: AtomicU32,
@@ -163,7 +164,7 @@ impl Cache {
             chunks: Chunks::new(capacity),
             closed: AtomicBool::new(false),
             durable_lsn: AtomicU64::new(durable.lsn().0),
-            durable: Padded(Mutex::new(durable)),
+            miss_source: Padded(Mutex::new(MissSource::new(durable))),
             progress: Notify::new(),
             round: AtomicU32::new(0),
             tally: Padded::default(),
@@ -179,6 +180,11 @@ impl Cache {
         frames.load(Relaxed) * PAGE_SIZE + waiting_bytes.load(Relaxed) + self.chunks.bytes()
     }
 
+    /// How many whole pages there is room for.
+    pub fn capacity_in_pages(&self) -> usize {
+        self.capacity / PAGE_SIZE
+    }
+
     pub fn durable(&self) -> Lsn {
         Lsn(self.durable_lsn.load(Acquire))
     }
@@ -186,7 +192,7 @@ impl Cache {
     /// On a replica this comes before the batch is applied: see [`Load`].
     pub fn set_durable(&self, point: ReadPoint) {
         let lsn = point.lsn();
-        let _old = std::mem::replace(&mut *self.durable.lock(), point);
+        let _old = self.miss_source.lock().advance(point);
         self.durable_lsn.store(lsn.0, Release);
         self.progress.notify_waiters();
     }
@@ -293,16 +299,20 @@ impl Cache {
             let applied = self.apply_to(frame, (lsn, turn), record.change);
             frame.release();
             drop(bucket);
-            // It was planned from this page, which must then contradict itself.
             if let Err(error) = applied {
-                let reason = format!("cannot apply commits to page {}: {error}", record.page.0);
-                self.host.runtime.halt(&reason);
+                self.halt_on_misfit(record.page, error);
             }
             return;
         }
         assert!(starts_afresh(record.change), "a page was evicted while pinned");
         self.remove(&mut bucket, record.page);
         self.add_afresh(&mut bucket, lsn, record).expect("a new page's cells fit");
+    }
+
+    /// The writer planned the record for this very page, so one of the two is damaged.
+    #[cold]
+    fn halt_on_misfit(&self, page: PageId, error: Malformed) {
+        self.host.runtime.halt(&format!("cannot apply commits to page {}: {error}", page.0));
     }
 
     fn add_afresh(
@@ -330,7 +340,7 @@ impl Cache {
         }
         self.chunks.clear();
         // Idle clients may keep this cache alive, and must not hold storage's floor down.
-        *self.durable.lock() = ReadPoint(Arc::default());
+        *self.miss_source.lock() = MissSource::new(ReadPoint(Arc::default()));
         self.progress.notify_waiters();
     }
 

@@ -2,7 +2,7 @@
 //! their records, ships them, applies them, and publishes the new pages.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -11,12 +11,12 @@ use ledgerline_log::{Lsn, ReadPoint, Record};
 use smallvec::SmallVec;
 use tokio::sync::Mutex;
 
-use super::lane::{Helper, Plan, Round};
+use super::lane::{Helper, Planned, Round};
 use super::progress::Shipped;
 use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, Space};
+use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, Plan, Records, Space, Watch};
 use crate::{Error, Result, TreeId};
 
 /// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
@@ -56,6 +56,8 @@ pub(super) struct Applier {
     /// Applied chunks with their sizes, oldest first.
     history: VecDeque<(Arc<Chunk>, usize)>,
     history_bytes: usize,
+    /// One for each transaction that is staging leaves.
+    watches: Vec<Weak<Watch>>,
 }
 
 impl Applier {
@@ -76,6 +78,7 @@ impl Applier {
             rows_by_tree: Vec::new(),
             history: VecDeque::new(),
             history_bytes: 0,
+            watches: Vec::new(),
         }
     }
 
@@ -126,6 +129,7 @@ impl Applier {
         let (last_commit, weight) = (closed.last_commit, closed.weight);
         self.ship(&plans, |lsn| Shipped { lsn, last_commit, weight }).await?;
         self.cache.turn_round();
+        self.note_changes(&plans);
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
@@ -134,7 +138,7 @@ impl Applier {
     }
 
     /// The plans of the helpers that took part, and then the applier's own.
-    async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Plan>>> {
+    async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Planned>>> {
         let (mut chores, mut own) = (Plan::default(), Writes::default());
         for task in std::mem::take(&mut closed.pending.tasks) {
             self.plan_task(task, &mut chores, &mut own).await?;
@@ -152,19 +156,37 @@ impl Applier {
             self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
         let own = round.plan(0).await?;
         let mut plans = futures::future::try_join_all(helping).await?;
-        self.space.lock().await.finish(&mut chores.changes).await?;
+        plans.push(Arc::new(own));
+
+        let mut space = self.space.lock().await;
+        // The lanes have freed the pages of whichever staged leaves they discarded.
+        for staged in closed.chunks.iter().filter_map(|chunk| chunk.staged()) {
+            space.claim(&staged.pages).await?;
+        }
+        space.finish(&mut chores.changes).await?;
         // A commit that changes nothing here may change much after a failover. Only a batch that
         // follows it can show that there has been none (P3).
-        if plans.iter().map(|plan| &**plan).chain([&own, &chores]).all(|it| it.changes.bytes() == 0)
-        {
+        let is_idle = |plan: &Plan| plan.records_of_old_pages().next().is_none();
+        if is_idle(&chores) && plans.iter().all(|planned| is_idle(&planned.plan)) {
             chores.changes.disown(EMPTY_STAMP);
         }
-        plans.extend([own, chores].map(Arc::new));
+        plans.push(Arc::new(Planned { plan: chores, rows_by_tree: Vec::new() }));
         self.rows_by_tree = plans.iter().flat_map(|plan| &plan.rows_by_tree).copied().collect();
         Ok(plans)
     }
 
-    async fn plan_task(&self, task: Task, plan: &mut Plan, own: &mut Writes) -> Result<()> {
+    /// Tells the transactions that are staging leaves which pages the last batch changed.
+    fn note_changes(&mut self, plans: &[Arc<Planned>]) {
+        self.watches.retain(|watch| {
+            let Some(watch) = watch.upgrade() else { return false };
+            for record in plans.iter().flat_map(|planned| planned.plan.records()) {
+                watch.note(record.page, self.point.lsn());
+            }
+            true
+        });
+    }
+
+    async fn plan_task(&mut self, task: Task, plan: &mut Plan, own: &mut Writes) -> Result<()> {
         let mut space = self.space.lock().await;
         match task {
             Task::CreateTree(slot) => {
@@ -178,11 +200,14 @@ impl Applier {
                 extents.into_iter().for_each(|extent| space.free(extent));
             }
             Task::Prebuild { leaves, pages } => {
+                // A load fills free room in the cache, and pushes no other client's pages out.
+                let records =
+                    if self.cache.has_room() { &mut plan.fresh } else { &mut plan.unheld };
                 for leaf in leaves.iter() {
-                    let page = space.reserve(&pages).await?;
-                    plan.fresh.change(page, |change| change.0.extend_from_slice(leaf.change));
+                    records.push(space.reserve(&pages).await?, leaf.change);
                 }
             }
+            Task::Watch(watch) => self.watches.push(watch),
         }
         Ok(())
     }
@@ -206,28 +231,37 @@ impl Applier {
     }
 
     /// Logs the plans and applies them.
-    async fn ship(&mut self, plans: &[Arc<Plan>], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
-        let preluded = plans.iter().map(|plan| plan.fresh.bytes()).sum::<usize>() > PRELUDE_BYTES;
-        let mut records = Vec::new();
-        for plan in plans {
-            match preluded {
-                true => self.ship_preludes(plan).await?,
-                false => records.extend(plan.fresh.iter()),
+    async fn ship(
+        &mut self,
+        plans: &[Arc<Planned>],
+        shipped: impl Fn(Lsn) -> Shipped,
+    ) -> Result<()> {
+        let all = || plans.iter().map(|planned| &planned.plan);
+        let preluded = all().map(|plan| plan.fresh.bytes()).sum::<usize>() > PRELUDE_BYTES;
+        let (mut records, mut stamps) = (Vec::new(), Records::default());
+        for plan in all() {
+            if preluded {
+                self.ship_preludes(plan).await?;
+                plan.fresh.iter().for_each(|record| stamps.stamp(record.page));
+            } else {
+                records.extend(plan.fresh.iter());
             }
-            records.extend(plan.changes.iter());
+            records.extend(plan.records_of_old_pages());
         }
         let lsn = self.next_lsn;
         self.writer.progress.ship(shipped(lsn));
         if preluded {
-            self.append(&records);
-            self.cache.apply(lsn, &records);
+            let stamps: Vec<_> = stamps.iter().collect();
+            self.append(&[&stamps[..], &records].concat());
+            self.cache.apply_unheld(lsn, &stamps);
+            all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
         let (helped, own) = plans.split_at(plans.len() - 2);
         let helping = self.helpers.iter().zip(helped).map(|(it, plan)| it.apply(plan.clone(), lsn));
         let helping: Vec<_> = helping.collect();
         self.append(&records);
-        own.iter().for_each(|plan| plan.apply(&self.cache, lsn));
+        own.iter().for_each(|planned| planned.plan.apply(&self.cache, lsn));
         futures::future::try_join_all(helping).await.map(|_| ())
     }
 

@@ -2,22 +2,27 @@
 //! large round several lanes work side by side.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::page::compare_keys;
-use ledgerline_log::{Lsn, Record, prefetch};
+use ledgerline_log::port::MAX_BATCH_BYTES;
+use ledgerline_log::{Lsn, PageId, prefetch};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 use super::writes::Write;
-use super::{Chunk, Commit, Writes};
+use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
-use crate::tree::{Anchored, AsRow, Merger, Records, Row, Space};
+use crate::tree::{Anchored, AsRow, Candidate, Merger, Plan, Row, Space, Staged, Work};
 use crate::{Error, Result, TreeId};
 
 /// How many commits early their memory is asked for.
 const LOOK_AHEAD: usize = 3;
+/// Bounds what the staged leaves of a round's commits add to its batch. One commit's always fit.
+const MAX_STAGED_BYTES: usize = MAX_BATCH_BYTES / 3;
 
 pub(super) struct Round {
     pub cache: Arc<Cache>,
@@ -29,88 +34,132 @@ pub(super) struct Round {
     pub lanes: SmallVec<[(TreeId, usize); 8]>,
 }
 
-#[derive(Default)]
-pub(super) struct Plan {
-    /// For pages that nothing refers to until `changes` are applied.
-    pub fresh: Records,
-    pub changes: Records,
+/// What one lane made of a round.
+pub(super) struct Planned {
+    pub plan: Plan,
     pub rows_by_tree: Vec<(TreeId, usize)>,
 }
 
-impl Plan {
-    /// New pages come first, so that a reader that is led to one finds it.
-    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.fresh.iter().chain(self.changes.iter())
-    }
+/// What was prepared ahead and has turned out to be of no use.
+#[derive(Default)]
+struct Spoiled<'a> {
+    grafts: Vec<Anchored<'a>>,
+    /// Staged leaves that another row of the round goes to.
+    leaves: FxHashSet<PageId>,
+    /// Trees with staged leaves that have been freed.
+    trees: FxHashSet<TreeId>,
+}
 
-    pub fn apply(&self, cache: &Cache, lsn: Lsn) {
-        cache.apply(lsn, &self.records().collect::<Vec<_>>());
+impl Spoiled<'_> {
+    fn len(&self) -> usize {
+        self.grafts.len() + self.leaves.len() + self.trees.len()
     }
 }
 
 impl Round {
-    pub async fn plan(&self, lane: usize) -> Result<Plan> {
+    pub async fn plan(&self, lane: usize) -> Result<Planned> {
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
         let merger = Merger::new(&self.cache, &self.space);
-        let mut spoiled = Vec::new();
+        let mut spoiled = Spoiled::default();
+        // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
-            let (rows, mut grafts, large_values) = self.gather(lane, &commits, &spoiled);
+            let mut work = self.gather(lane, &commits, &spoiled);
             let known = spoiled.len();
-            for &anchored in &grafts {
-                if !ends_are_adjacent(&rows, anchored) || !merger.is_gap(anchored).await? {
-                    spoiled.push(anchored);
+            for &anchored in &work.grafts {
+                if !ends_are_adjacent(&work.rows, anchored) || !merger.is_gap(anchored).await? {
+                    tracing::debug!("a key came between the ends of a graft");
+                    spoiled.grafts.push(anchored);
                 }
             }
+            if !work.staged.is_empty() {
+                Box::pin(spoil_shared_leaves(&merger, &work, &mut spoiled)).await?;
+            }
             if spoiled.len() > known {
-                tracing::debug!("a key came between the ends of a graft");
                 continue;
             }
-            grafts.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
-            let (fresh, changes) = merger.merge(&rows, grafts, large_values).await?;
-            let trees = rows.chunk_by(|a, b| a.tree() == b.tree());
+            work.grafts.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
+            let trees = work.rows.chunk_by(|a, b| a.tree() == b.tree());
             let rows_by_tree = trees.map(|rows| (rows[0].tree(), rows.len())).collect();
-            return Ok(Plan { fresh, changes, rows_by_tree });
+            return Ok(Planned { plan: merger.merge(work).await?, rows_by_tree });
         }
     }
 
-    /// The lane's final rows in order, its grafts, and whether any value may be external.
+    fn lane_of(&self, tree: TreeId) -> usize {
+        self.lanes.iter().find(|busy| busy.0 == tree).map_or(0, |busy| busy.1)
+    }
+
+    /// Sorts what a large commit has prepared for this lane into `work`. Returns the ranges of its
+    /// sorted rows that are thereby dealt with, in order.
+    fn take_prepared<'a>(
+        &self,
+        lane: usize,
+        (writes, large): (&'a Writes, &'a Large),
+        (spoiled, fits_batch): (&Spoiled<'a>, bool),
+        work: &mut Work<'a, Sortable<'a>>,
+    ) -> Vec<Range<usize>> {
+        let write = |at: usize| &writes.all()[large.sorted[at] as usize];
+        let mut taken = Vec::new();
+        for graft in &large.grafts {
+            let ends = [write(graft.rows.start - 1), write(graft.rows.end)];
+            let tree = ends[0].tree;
+            let is_spoiled = spoiled.grafts.iter().any(|it| std::ptr::eq(it.graft, graft));
+            if self.lane_of(tree) == lane && !is_spoiled {
+                taken.push(graft.rows.clone());
+                work.grafts.push(Anchored { graft, tree, ends: ends.map(|end| writes.key(end)) });
+            }
+        }
+        let Some(staged) = &large.staged else { return taken };
+        for leaf in staged.leaves.iter().filter(|leaf| self.lane_of(leaf.tree) == lane) {
+            let candidate = Candidate { staged, leaf, key: writes.key(write(leaf.rows.start)) };
+            let is_spoiled =
+                spoiled.leaves.contains(&leaf.id) || spoiled.trees.contains(&leaf.tree);
+            if fits_batch && !is_spoiled && staged.is_unchanged(leaf) {
+                taken.push(leaf.rows.clone());
+                work.staged.push(candidate);
+            } else {
+                work.discarded.push(candidate);
+            }
+        }
+        taken.sort_by_key(|rows| rows.start);
+        taken
+    }
+
+    /// The lane's share of the round.
     fn gather<'a>(
         &'a self,
         lane: usize,
         commits: &[&'a Commit],
-        spoiled: &[Anchored<'a>],
-    ) -> (Vec<Sortable<'a>>, Vec<Anchored<'a>>, bool) {
-        let lane_of = |tree| self.lanes.iter().find(|busy| busy.0 == tree).map_or(0, |busy| busy.1);
-        let (mut rows, mut grafts) = (Vec::with_capacity(commits.len() * 8), Vec::new());
+        spoiled: &Spoiled<'a>,
+    ) -> Work<'a, Sortable<'a>> {
+        let (rows, grafts, staged, discarded, large_values) = Default::default();
+        let mut work = Work { rows, grafts, staged, discarded, large_values };
+        let mut rows = Vec::with_capacity(commits.len() * 8);
         let mut add = |writes: &'a Writes, write: &'a Write| {
-            if lane_of(write.tree) == lane {
+            if self.lane_of(write.tree) == lane {
                 rows.push(Sortable::new(writes, write));
             }
         };
-        let mut large_values = false;
+        let mut staged_bytes = 0;
         for (index, commit) in commits.iter().enumerate() {
             commits.get(index + 2 * LOOK_AHEAD).into_iter().for_each(|commit| commit.expect());
             commits.get(index + LOOK_AHEAD).into_iter().for_each(|commit| commit.writes.expect());
-            large_values |= commit.large_values;
+            work.large_values |= commit.large_values;
             let writes = &commit.writes;
             let Some(large) = &commit.large else {
                 writes.all().iter().for_each(|write| add(writes, write));
                 continue;
             };
-            let write = |at: usize| &writes.all()[large.sorted[at] as usize];
-            let mut start = 0;
-            for graft in &large.grafts {
-                let ends = [write(graft.rows.start - 1), write(graft.rows.end)];
-                let tree = ends[0].tree;
-                if lane_of(tree) == lane && !spoiled.iter().any(|it| std::ptr::eq(it.graft, graft))
-                {
-                    (start..graft.rows.start).for_each(|at| add(writes, write(at)));
-                    start = graft.rows.end;
-                    grafts.push(Anchored { graft, tree, ends: ends.map(|end| writes.key(end)) });
+            staged_bytes += large.staged.as_ref().map_or(0, Staged::batch_bytes);
+            let usable = (spoiled, staged_bytes <= MAX_STAGED_BYTES);
+            let taken = self.take_prepared(lane, (writes, large), usable, &mut work);
+            let (mut start, all) = (0, large.sorted.len());
+            for skipped in taken.into_iter().chain(std::iter::once(all..all)) {
+                for &position in &large.sorted[start..skipped.start] {
+                    add(writes, &writes.all()[position as usize]);
                 }
+                start = skipped.end;
             }
-            (start..large.sorted.len()).for_each(|at| add(writes, write(at)));
         }
         self.own.all().iter().for_each(|write| add(&self.own, write));
 
@@ -123,8 +172,34 @@ impl Round {
             }
             same
         });
-        (rows, grafts, large_values)
+        Work { rows, ..work }
     }
+}
+
+/// A page has one record in a batch. So a staged leaf is spoiled if any other row of the round goes
+/// to it, or if two commits have staged it.
+async fn spoil_shared_leaves<'a>(
+    merger: &Merger<'a>,
+    work: &Work<'a, Sortable<'a>>,
+    spoiled: &mut Spoiled<'a>,
+) -> Result<()> {
+    let (mut leaves, mut trees) = (FxHashSet::default(), FxHashSet::default());
+    for Candidate { leaf, .. } in &work.staged {
+        if !leaves.insert(leaf.id) {
+            spoiled.leaves.insert(leaf.id);
+        }
+        if trees.insert(leaf.tree) && !merger.has_tree(leaf.tree).await? {
+            spoiled.trees.insert(leaf.tree);
+        }
+    }
+    let rows = work.rows.iter().filter(|row| trees.contains(&row.tree()));
+    for leaf in merger.leaves_of(rows.map(AsRow::as_row)).await? {
+        if leaves.contains(&leaf) {
+            tracing::debug!("another row of the round goes to a staged leaf");
+            spoiled.leaves.insert(leaf);
+        }
+    }
+    Ok(())
 }
 
 /// Whether nothing else in the round touches the graft's run, its ends included.
@@ -183,8 +258,8 @@ impl AsRow for Sortable<'_> {
 pub(super) struct Helper(mpsc::UnboundedSender<Job>);
 
 enum Job {
-    Plan(Arc<Round>, oneshot::Sender<Result<Arc<Plan>>>),
-    Apply(Arc<Plan>, Lsn, oneshot::Sender<()>),
+    Plan(Arc<Round>, oneshot::Sender<Result<Arc<Planned>>>),
+    Apply(Arc<Planned>, Lsn, oneshot::Sender<()>),
 }
 
 impl Helper {
@@ -198,8 +273,8 @@ impl Helper {
                         drop(round);
                         _ = done.send(plan);
                     }
-                    Job::Apply(plan, lsn, done) => {
-                        plan.apply(&cache, lsn);
+                    Job::Apply(planned, lsn, done) => {
+                        planned.plan.apply(&cache, lsn);
                         _ = done.send(());
                     }
                 }
@@ -210,13 +285,13 @@ impl Helper {
     }
 
     /// The work starts at once, as with `apply`.
-    pub fn plan(&self, round: Arc<Round>) -> impl Future<Output = Result<Arc<Plan>>> + use<> {
+    pub fn plan(&self, round: Arc<Round>) -> impl Future<Output = Result<Arc<Planned>>> + use<> {
         let (done, plan) = oneshot::channel();
         _ = self.0.send(Job::Plan(round, done));
         async { plan.await.unwrap_or(Err(Error::Deposed)) }
     }
 
-    pub fn apply(&self, plan: Arc<Plan>, lsn: Lsn) -> impl Future<Output = Result<()>> + use<> {
+    pub fn apply(&self, plan: Arc<Planned>, lsn: Lsn) -> impl Future<Output = Result<()>> + use<> {
         let (done, applied) = oneshot::channel();
         _ = self.0.send(Job::Apply(plan, lsn, done));
         async { applied.await.map_err(|_| Error::Deposed) }

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use ledgerline_log::prefetch;
 
 use super::writes::{RowKey, Write, Writes, keys_in};
-use crate::tree::{Direction, External, Graft, Hint, KeyRange};
+use crate::tree::{Direction, External, Graft, Hint, KeyRange, Staged};
 use crate::{Key, Padded, TreeId};
 
 /// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
@@ -34,6 +34,7 @@ pub(crate) struct Large {
     /// What [`Writes::sort`] gave.
     pub sorted: Vec<u32>,
     pub grafts: Vec<Graft>,
+    pub staged: Option<Staged>,
 }
 
 impl Commit {
@@ -51,7 +52,8 @@ impl Commit {
         }
         let large =
             writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
-        let large = large.then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new() }));
+        let large = large
+            .then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new(), staged: None }));
         Box::new(Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() })
     }
 
@@ -104,6 +106,11 @@ impl Chunk {
     /// The number of its last commit so far.
     pub fn last(&self) -> u64 {
         self.first + self.len() as u64 - 1
+    }
+
+    /// What its commit has staged, if that is a large one.
+    pub fn staged(&self) -> Option<&Staged> {
+        self.commits.first()?.get()?.large.as_ref()?.staged.as_ref()
     }
 
     pub fn is_large(&self) -> bool {

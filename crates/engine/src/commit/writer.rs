@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
@@ -18,7 +18,7 @@ use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
 use crate::transaction::Sequences;
-use crate::tree::{Extent, Records, Reservation};
+use crate::tree::{Extent, Records, Reservation, Watch};
 use crate::view::{State, View, Views};
 use crate::{Error, Padded, Result, TreeId};
 
@@ -79,11 +79,13 @@ pub(crate) enum Task {
         tree: Option<TreeId>,
         extents: Vec<Extent>,
     },
-    /// Logs some of a graft's leaves.
+    /// Logs new leaves that a later commit will link.
     Prebuild {
         leaves: Records,
         pages: Arc<Reservation>,
     },
+    /// From now on, notes the changes to leaves that a transaction is staging.
+    Watch(Weak<Watch>),
 }
 
 /// About the commits that the applier has not taken yet.

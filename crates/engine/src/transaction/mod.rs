@@ -5,6 +5,7 @@ mod counters;
 mod cursor;
 mod dependence;
 mod follow;
+mod large;
 mod rows;
 mod trees;
 
@@ -15,7 +16,6 @@ pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
 pub use follow::Followed;
-use ledgerline_log::PAGE_SIZE;
 use smallvec::SmallVec;
 use trees::Trees;
 
@@ -24,12 +24,8 @@ use crate::lock::HeldRow;
 use crate::view::{Local, State};
 use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
 
-/// Bounds the leaves that one commit pins in the cache.
-const MAX_CHANGED_LEAVES: usize = 256 << 10;
 /// A long transaction lets other tasks run after this many rows.
 const ROWS_BETWEEN_YIELDS: u32 = 256;
-/// Evicted leaves that a commit asks for at once.
-const COMMIT_READS: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -257,8 +253,7 @@ impl Transaction {
         }
         let mut commit = Commit::new(std::mem::take(&mut self.writes));
         if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
-            Box::pin(self.prebuild(&mut commit)).await?;
-            Box::pin(self.fetch_leaves(&commit)).await?;
+            Box::pin(self.prepare(&mut commit)).await?;
         }
         let departures = Departure::net(self.departed.drain(..).map(|(_, step)| step).collect());
         self.writer()?;
@@ -282,39 +277,6 @@ impl Transaction {
         }
         self.unlock_rows(0);
         Ok(Ticket { writer: self.writer.clone(), seen: self.seen, reads: false, commits: true })
-    }
-
-    /// Brings back the leaves that were evicted since they were written, so that the wait is this
-    /// transaction's and not the applier's.
-    ///
-    /// A small one that others are queued behind does not wait. The queue would move at one read from
-    /// storage a commit, and so keep everyone in it for long enough to lose their leaves too.
-    async fn fetch_leaves(&self, commit: &Commit) -> Result<()> {
-        let hinted = commit.writes.all().iter().filter_map(|write| write.hint.leaf());
-        let mut previous = None;
-        let mut leaves: Vec<_> =
-            hinted.filter(|&leaf| previous.replace(leaf) != Some(leaf)).collect();
-        leaves.sort_unstable();
-        leaves.dedup();
-        if leaves.len() > MAX_CHANGED_LEAVES {
-            let limit = MAX_CHANGED_LEAVES * PAGE_SIZE;
-            return Err(Error::TooLarge {
-                what: "the size of the pages that this transaction changes",
-                limit,
-            });
-        }
-        let cache = &self.view.base.cache;
-        leaves.retain(|&leaf| cache.peek(leaf, |_| ()).is_none());
-        let locks = &self.client.engine().locks;
-        if commit.large.is_none() && self.row_locks.iter().any(|&row| locks.is_awaited(row)) {
-            leaves.drain(..).for_each(|leaf| cache.prefetch(leaf));
-        }
-        for leaves in leaves.chunks(COMMIT_READS) {
-            self.client.check_cancelled()?;
-            futures::future::try_join_all(leaves.iter().map(|&leaf| cache.load(leaf, false)))
-                .await?;
-        }
-        Ok(())
     }
 
     #[inline]

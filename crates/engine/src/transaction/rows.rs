@@ -10,6 +10,9 @@ use crate::{
 
 /// Bounds the memory of one transaction's buffered writes.
 const MAX_WRITE_BYTES: usize = 1 << 30;
+/// The cache keeps the leaves of so many writes for the applier. A longer transaction would push other
+/// clients' pages out, and lose its own before it commits all the same.
+const MAX_HELD_LEAVES: usize = 1024;
 
 /// The last key that was looked up for writing, and where it was.
 #[derive(Default)]
@@ -338,7 +341,8 @@ impl Transaction {
         if self.writes.is_empty() {
             self.turnover = self.view.base.cache.turnover();
         }
-        if let Some(leaf) = hint.leaf().filter(|_| self.turnover > 0) {
+        let holds = self.turnover > 0 && self.writes.all().len() < MAX_HELD_LEAVES;
+        if let Some(leaf) = hint.leaf().filter(|_| holds) {
             self.view.base.cache.hold(leaf);
         }
         if let Some(trees) = &mut self.trees {

@@ -5,17 +5,14 @@ use std::sync::{Arc, OnceLock};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use crate::commit::{Commit, Large, RowKey, Task, Writes};
-use crate::tree::{Graft, Hint, check_stretch, estimate_size};
+use crate::commit::{Commit, RowKey, Task, Writes};
+use crate::tree::{Hint, check_stretch, estimate_size};
 use crate::{Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
 /// What a buffered write costs beyond its key and value, roughly.
 const WRITE_OVERHEAD: usize = 64;
-/// Leaves that are logged ahead in one step, which costs the applier about half a millisecond.
-const PREBUILD_LEAVES: usize = 24;
-const PREBUILDS_IN_FLIGHT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Trees {
@@ -108,30 +105,6 @@ impl Transaction {
     #[inline]
     pub(super) fn owns(&self, tree: TreeId) -> bool {
         self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
-    }
-
-    /// Has the leaves for a large commit's long runs of new keys logged ahead of it.
-    pub(super) async fn prebuild(&mut self, commit: &mut Commit) -> Result<()> {
-        let Commit { writes, large: Some(large), .. } = commit else { return Ok(()) };
-        let Large { sorted, grafts } = &mut **large;
-        let row = |at: usize| writes.row(&writes.all()[sorted[at] as usize]);
-        *grafts = Graft::find(sorted.len(), row);
-
-        let (handle, mut in_flight) = (self.writer()?.clone(), [0; PREBUILDS_IN_FLIGHT]);
-        for graft in grafts {
-            tracing::debug!("building leaves ahead of a commit");
-            let mut rest = graft.rows.clone();
-            while !rest.is_empty() {
-                let leaves = graft.pack(&mut rest, PREBUILD_LEAVES, row);
-                self.pause().await?;
-                handle.wait_for_durable(in_flight[0]).await?;
-                handle.admit().await?;
-                let task = Task::Prebuild { leaves, pages: graft.pages.clone() };
-                in_flight[0] = handle.writer.order_task(task, Writes::default())?;
-                in_flight.rotate_left(1);
-            }
-        }
-        Ok(())
     }
 
     async fn spill_now(&mut self, tree: TreeId) -> Result<()> {

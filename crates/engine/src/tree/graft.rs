@@ -62,6 +62,10 @@ impl Graft {
         grafts
     }
 
+    pub fn rows_with_ends(&self) -> Range<usize> {
+        self.rows.start - 1..self.rows.end + 1
+    }
+
     /// Packs up to `leaves` more leaves from the start of `rest`. The records name no page yet.
     pub fn pack<'r>(
         &mut self,

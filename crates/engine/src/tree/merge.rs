@@ -9,9 +9,12 @@ use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Page, PageId};
 use tokio::sync::Mutex;
 
-use super::plan::{Action, Edit, Edited, used_after, write_edits};
+use super::plan::{Action, Edit, Edited, used_after, write_in_place};
 use super::split::Child;
-use super::{Anchored, Extent, External, Hint, NO_TREE, Records, Space, TreeId, child, route};
+use super::staging::Prepared;
+use super::{
+    Anchored, Candidate, Extent, External, Hint, NO_TREE, Plan, Space, TreeId, child, route,
+};
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
 
@@ -42,6 +45,14 @@ pub(super) struct Place {
     pub id: PageId,
 }
 
+impl Place {
+    /// Checks the page that a descent to `level` ended at.
+    #[inline]
+    fn check(self, page: &Page, level: u8) -> Result<()> {
+        self.tree.check(page, (self.id != self.tree.root()).then_some(level + 1))
+    }
+}
+
 /// What a page's change asks of its parent.
 struct Lift {
     tree: TreeId,
@@ -59,25 +70,76 @@ enum Fate {
 
 /// Where a row belongs.
 #[derive(Clone, Copy)]
-struct Spot {
+pub(super) struct Spot {
     slot: u16,
     present: bool,
     /// What the cell that is there refers to.
-    external: Option<External>,
+    pub external: Option<External>,
+}
+
+impl Spot {
+    #[inline]
+    pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
+        let found = page.search(0, key);
+        Self::at(page, found.unwrap_or_else(|slot| slot), found.is_ok())
+    }
+
+    #[inline]
+    fn at(page: &Page, slot: usize, present: bool) -> Result<Self> {
+        let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
+        let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
+        Ok(Self { slot: slot as u16, present, external })
+    }
+}
+
+/// Adds what leaves `cell` at the spot, or no cell at all.
+#[inline]
+pub(super) fn push_edits<'a>(edits: &mut Vec<Edit<'a>>, spot: Spot, cell: Option<Cell<'a>>) {
+    let mut push = |action| edits.push(Edit { slot: spot.slot, action });
+    match (cell, spot.present) {
+        (None, false) => {}
+        (None, true) => push(Action::Remove),
+        (Some(cell), false) => push(Action::Insert(cell)),
+        (Some(cell), true) if cell.external == spot.external.is_some() => {
+            push(Action::Update(cell.value));
+        }
+        (Some(cell), true) => {
+            push(Action::Insert(cell));
+            push(Action::Remove);
+        }
+    }
+}
+
+/// What one lane merges in one round.
+pub(crate) struct Work<'a, R> {
+    /// In order of tree and key. No key comes twice.
+    pub rows: Vec<R>,
+    /// In the same order.
+    pub grafts: Vec<Anchored<'a>>,
+    /// Staged leaves that are unchanged, and to which none of `rows` goes.
+    pub staged: Vec<Candidate<'a>>,
+    /// The other staged leaves, whose rows are among `rows`.
+    pub discarded: Vec<Candidate<'a>>,
+    /// False if no value needs to be external.
+    pub large_values: bool,
 }
 
 pub(crate) struct Merger<'a> {
     cache: &'a Arc<Cache>,
     pub(super) space: &'a Mutex<Space>,
-    /// For pages that nothing refers to until `changes` are applied.
-    pub(super) fresh: Records,
-    pub(super) changes: Records,
+    pub(super) plan: Plan,
     /// Those that go into the leaf being planned.
     pub(super) grafts: VecDeque<Anchored<'a>>,
     freed: Vec<Extent>,
     lifts: Vec<Lift>,
     /// The leaf that the last descent found, and the lowest key beyond it.
     last_leaf: Option<(Place, Option<Key>)>,
+}
+
+/// Whether `key` belongs to a page that an earlier descent for a lower key found.
+#[inline]
+fn still_leads_to((place, end): &(Place, Option<Key>), tree: TreeId, key: &[u8]) -> bool {
+    place.tree == tree && end.as_ref().is_none_or(|end| compare_keys(key, end).is_lt())
 }
 
 /// Reads a page for the applier, which cannot go on without it.
@@ -106,8 +168,8 @@ async fn read_frame<R>(
 
 impl<'a> Merger<'a> {
     pub fn new(cache: &'a Arc<Cache>, space: &'a Mutex<Space>) -> Self {
-        let (fresh, changes, grafts, freed, lifts) = Default::default();
-        Self { cache, space, fresh, changes, grafts, freed, lifts, last_leaf: None }
+        let (plan, grafts, freed, lifts) = Default::default();
+        Self { cache, space, plan, grafts, freed, lifts, last_leaf: None }
     }
 
     /// Whether the tree has no key from one end of the graft's run to the other, and one leaf is
@@ -122,23 +184,43 @@ impl<'a> Merger<'a> {
         Ok(spots[0].is_err() && spots[0] == spots[1] && beyond.is_none_or(|key| ends[1] < &key[..]))
     }
 
-    /// Gives the records for new pages, and the others. `rows` and `grafts` are in order of tree and
-    /// key, and no key comes twice. Unless `large_values`, none needs to be external.
-    pub async fn merge(
-        mut self,
-        rows: &[impl AsRow],
-        grafts: Vec<Anchored<'a>>,
-        large_values: bool,
-    ) -> Result<(Records, Records)> {
+    /// The leaves that `rows` go to, which are not read. `rows` are in order of tree and key.
+    pub async fn leaves_of(&self, rows: impl Iterator<Item = Row<'_>>) -> Result<Vec<PageId>> {
+        let (mut leaves, mut last) = (Vec::new(), None);
+        for Row { tree, key, .. } in rows {
+            if !last.as_ref().is_some_and(|last| still_leads_to(last, tree, key)) {
+                match self.descend(tree, key, 0).await {
+                    Ok(leaf) => leaves.push(last.insert(leaf).0.id),
+                    Err(Error::ConcurrentUpdate) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(leaves)
+    }
+
+    pub async fn has_tree(&self, tree: TreeId) -> Result<bool> {
+        read_pinned(self.cache, tree.root(), |root| tree.check(root, None).is_ok()).await
+    }
+
+    pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<Plan> {
+        let Work { rows, grafts, staged, discarded, large_values } = work;
         let mut references = Vec::new();
-        for row in if large_values { rows } else { &[] } {
+        for row in if large_values { &rows[..] } else { &[] } {
             let row = row.as_row();
             if let Some(value) = row.value.filter(|value| External::is_needed(row.key, value)) {
                 let first = self.allocate(External::pages_for(value.len())).await?;
-                references.push(External::write(first, value, &mut self.fresh).encode());
+                references.push(External::write(first, value, &mut self.plan.fresh).encode());
             }
         }
-        self.merge_leaves(rows, &grafts, &references).await?;
+        self.merge_leaves(&rows, &grafts, &references).await?;
+        if !staged.is_empty() {
+            staged.into_iter().for_each(|candidate| self.link_staged(candidate));
+            self.lifts.sort_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
+        }
+        for Candidate { staged, leaf, .. } in discarded {
+            self.freed.extend(staged.new_pages(leaf).into_iter().map(Extent::single));
+        }
         let mut level = 0;
         while !self.lifts.is_empty() {
             level += 1;
@@ -148,8 +230,29 @@ impl<'a> Merger<'a> {
         self.freed.into_iter().for_each(|extent| space.free(extent));
         for anchored in grafts {
             space.claim(&anchored.graft.pages).await?;
+            anchored.graft.pages.0.lock().iter().for_each(|&page| self.plan.unheld.stamp(page));
         }
-        Ok((self.fresh, self.changes))
+        Ok(self.plan)
+    }
+
+    /// Puts what a transaction has prepared for a leaf into the batch.
+    fn link_staged(&mut self, Candidate { staged, leaf, key }: Candidate<'_>) {
+        match staged.prepared(leaf) {
+            Prepared::Record(change) => self.plan.unheld.push(leaf.id, change),
+            Prepared::Replacement(mut pages) => {
+                staged.new_pages(leaf).into_iter().for_each(|page| self.plan.unheld.stamp(page));
+                self.plan.unheld.disown(leaf.id);
+                self.freed.push(Extent::single(leaf.id));
+                let fate =
+                    if pages.is_empty() { Fate::Gone } else { Fate::Moved(pages.remove(0).1) };
+                self.lifts.push(Lift {
+                    tree: leaf.tree,
+                    key: Key::from_slice(key),
+                    fate,
+                    new_siblings: pages,
+                });
+            }
+        }
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
@@ -192,19 +295,7 @@ impl<'a> Merger<'a> {
             if let Some(external) = spot.external {
                 self.freed.push(external.extent());
             }
-            let mut push = |slot, action| edits.push(Edit { slot, action });
-            match (cell, spot.present) {
-                (None, false) => {}
-                (None, true) => push(spot.slot, Action::Remove),
-                (Some(cell), false) => push(spot.slot, Action::Insert(cell)),
-                (Some(cell), true) if cell.external == spot.external.is_some() => {
-                    push(spot.slot, Action::Update(cell.value));
-                }
-                (Some(cell), true) => {
-                    push(spot.slot, Action::Insert(cell));
-                    push(spot.slot, Action::Remove);
-                }
-            }
+            push_edits(&mut edits, spot, cell);
         }
         match open {
             Some((place, key)) => self.plan_page(place, key, &edits).await,
@@ -230,11 +321,14 @@ impl<'a> Merger<'a> {
 
     async fn merge_parents(&mut self, level: u8) -> Result<()> {
         let lifts = std::mem::take(&mut self.lifts);
-        let (mut edits, mut open) = (Vec::new(), None);
+        let (mut edits, mut open, mut last) = (Vec::new(), None, None);
         for lift in &lifts {
-            let (place, _) = self.descend(lift.tree, &lift.key, level).await?;
-            let slot =
-                read_pinned(self.cache, place.id, |page| route(page, &lift.key)).await? as u16;
+            let place = match last.as_ref().filter(|it| still_leads_to(it, lift.tree, &lift.key)) {
+                Some(&(place, _)) => place,
+                None => last.insert(self.descend(lift.tree, &lift.key, level).await?).0,
+            };
+            let search = |page: &Page| place.check(page, level).map(|()| route(page, &lift.key));
+            let slot = read_pinned(self.cache, place.id, search).await?? as u16;
             if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
                 self.plan_page(previous, key, &edits).await?;
                 edits.clear();
@@ -259,11 +353,7 @@ impl<'a> Merger<'a> {
     #[inline]
     async fn locate(&mut self, row: Row<'_>) -> Result<Option<(Place, Spot)>> {
         let Row { tree, key, hint, .. } = row;
-        let below = |end: &Key| compare_keys(key, end).is_lt();
-        let known = self.last_leaf.as_ref();
-        let known =
-            known.filter(|(place, end)| place.tree == tree && end.as_ref().is_none_or(below));
-        let place = match known {
+        let place = match self.last_leaf.as_ref().filter(|it| still_leads_to(it, tree, key)) {
             Some(&(place, _)) => place,
             None => {
                 if let Some(id) = hint.leaf()
@@ -279,17 +369,21 @@ impl<'a> Merger<'a> {
                 }
             }
         };
-        let search = |page: &Page| match hint.leaf() == Some(place.id) && hint.lsn == page.lsn() {
-            true => spot(page, hint.slot.into(), hint.present),
-            false => search_leaf(page, key),
+        let search = |page: &Page| {
+            place.check(page, 0)?;
+            match hint.leaf() == Some(place.id) && hint.lsn == page.lsn() {
+                true => Spot::at(page, hint.slot.into(), hint.present),
+                false => Spot::search(page, key),
+            }
         };
         Ok(Some((place, read_pinned(self.cache, place.id, search).await??)))
     }
 
-    /// The page at `level` that leads to `key`, and the lowest key beyond it.
+    /// The page at `level` that leads to `key`, and the lowest key beyond it. Only the root and the
+    /// pages above that one are read.
     async fn descend(&self, tree: TreeId, key: &[u8], level: u8) -> Result<(Place, Option<Key>)> {
         let (mut id, mut above, mut end) = (tree.root(), None, None);
-        loop {
+        while above != Some(level + 1) {
             let step = |page: &Page| -> Result<_> {
                 tree.check(page, above)?;
                 if page.level() <= level {
@@ -303,31 +397,27 @@ impl<'a> Merger<'a> {
             };
             match read_pinned(self.cache, id, step).await?? {
                 Some(next) => (id, above) = next,
-                None => return Ok((Place { tree, id }, end)),
+                None => break,
             }
         }
+        Ok((Place { tree, id }, end))
     }
 
     /// `key` leads to the page.
     #[inline]
     async fn plan_page(&mut self, place: Place, key: &[u8], edits: &[Edit<'_>]) -> Result<()> {
         let in_place = self.grafts.is_empty()
-            && (place.id == place.tree.root() || self.changes.bytes() < MAX_CHANGE_BYTES);
+            && (place.id == place.tree.root() || self.plan.changes.bytes() < MAX_CHANGE_BYTES);
         let plan = |page: &Page| {
             if !edits.is_empty() {
                 if !in_place || !(1..=CAPACITY).contains(&used_after(page, edits)) {
                     return Some(page.clone());
                 }
-                self.changes.change(place.id, |mut change| {
+                self.plan.changes.change(place.id, |mut change| {
                     if page.tree() == NO_TREE {
                         change.format(place.tree.0, 0);
                     }
-                    let start = change.0.len();
-                    write_edits(page, edits, &mut change);
-                    // Old snapshots take a leaf's LSN to cover writes of the same value too.
-                    if change.0.len() == start {
-                        change.splice(edits[0].slot.into(), 0..0, &[]);
-                    }
+                    write_in_place(page, edits, &mut change);
                 });
             }
             None
@@ -350,14 +440,14 @@ impl<'a> Merger<'a> {
         let emptied = used_after(page, edits) == 0;
         let (fate, new_siblings) = if id == tree.root() {
             match emptied {
-                true => self.changes.format(id, tree.0, 0, &[]),
+                true => self.plan.changes.format(id, tree.0, 0, &[]),
                 false => self.grow(tree, page, edits).await?,
             }
             return Ok(());
         } else if in_place && !emptied {
             (Fate::Stays, self.split(place, page, edits).await?)
         } else {
-            self.changes.disown(id);
+            self.plan.changes.disown(id);
             self.freed.push(Extent::single(id));
             let mut pages = self.pack(tree, page.level(), None, Edited::new(page, edits)).await?;
             (if emptied { Fate::Gone } else { Fate::Moved(pages.remove(0).1) }, pages)
@@ -371,20 +461,7 @@ impl<'a> Merger<'a> {
 #[inline]
 fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
     match frame.page.lsn() == hint.lsn {
-        true => Some(spot(&frame.page, hint.slot.into(), hint.present)),
-        false => (frame.reshaped <= hint.lsn).then(|| search_leaf(&frame.page, key)),
+        true => Some(Spot::at(&frame.page, hint.slot.into(), hint.present)),
+        false => (frame.reshaped <= hint.lsn).then(|| Spot::search(&frame.page, key)),
     }
-}
-
-#[inline]
-fn search_leaf(page: &Page, key: &[u8]) -> Result<Spot> {
-    let found = page.search(0, key);
-    spot(page, found.unwrap_or_else(|slot| slot), found.is_ok())
-}
-
-#[inline]
-fn spot(page: &Page, slot: usize, present: bool) -> Result<Spot> {
-    let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
-    let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
-    Ok(Spot { slot: slot as u16, present, external })
 }

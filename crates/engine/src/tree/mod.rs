@@ -14,6 +14,7 @@ mod plan;
 mod scan;
 mod space;
 mod split;
+mod staging;
 mod survey;
 
 pub(crate) use check::check_stretch;
@@ -24,11 +25,12 @@ pub(crate) use graft::{Anchored, Graft, Reservation};
 use ledgerline_log::page::CAPACITY;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{lookup, lookup_locked};
-pub(crate) use merge::{AsRow, Merger, Row};
-pub(crate) use plan::Records;
+pub(crate) use merge::{AsRow, Merger, Row, Work};
+pub(crate) use plan::{Plan, Records};
 pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use space::{Extent, Space};
+pub(crate) use staging::{Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, Stager, Watch};
 pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};
 

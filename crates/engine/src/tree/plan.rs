@@ -4,7 +4,41 @@
 use std::ops::Range;
 
 use ledgerline_log::page::{Cell, Change};
-use ledgerline_log::{Page, PageId, Record};
+use ledgerline_log::{Lsn, Page, PageId, Record};
+
+use crate::cache::Cache;
+
+/// Some of a batch's records, by what the writer's cache does with them.
+#[derive(Default)]
+pub(crate) struct Plan {
+    /// For pages that nothing refers to until `changes` are applied.
+    pub fresh: Records,
+    /// For leaves that need not be cached. Those that are not stay out of the cache.
+    pub unheld: Records,
+    /// For pages that are pinned in the cache.
+    pub changes: Records,
+}
+
+impl Plan {
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.fresh.iter().chain(self.records_of_old_pages())
+    }
+
+    pub fn records_of_old_pages(&self) -> impl Iterator<Item = Record<'_>> {
+        self.unheld.iter().chain(self.changes.iter())
+    }
+
+    /// New pages come first, so that a reader that is led to one finds it.
+    pub fn apply(&self, cache: &Cache, lsn: Lsn) {
+        cache.apply(lsn, &self.fresh.iter().collect::<Vec<_>>());
+        self.apply_to_old_pages(cache, lsn);
+    }
+
+    pub fn apply_to_old_pages(&self, cache: &Cache, lsn: Lsn) {
+        cache.apply_unheld(lsn, &self.unheld.iter().collect::<Vec<_>>());
+        cache.apply(lsn, &self.changes.iter().collect::<Vec<_>>());
+    }
+}
 
 /// Records in the making.
 #[derive(Default)]
@@ -16,6 +50,10 @@ pub(crate) struct Records {
 impl Records {
     pub fn bytes(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
@@ -31,6 +69,18 @@ impl Records {
         if self.bytes.len() > start {
             self.records.push((page, start..self.bytes.len()));
         }
+    }
+
+    /// Adds a record that was made earlier.
+    pub fn push(&mut self, page: PageId, change: &[u8]) {
+        self.change(page, |record| record.0.extend_from_slice(change));
+    }
+
+    /// Gives a page that was logged ahead the LSN of the batch that links it, and changes nothing else.
+    /// Readers take a leaf's LSN to cover the commits of all its rows: a reply waits for that batch
+    /// (R2), and an older snapshot may conflict with it.
+    pub fn stamp(&mut self, page: PageId) {
+        self.change(page, |mut change| change.remove(0..0));
     }
 
     /// Marks a page as in no tree, so that no hint or stale id leads into it.
@@ -80,6 +130,17 @@ pub(super) fn used_after(page: &Page, edits: &[Edit<'_>]) -> usize {
             used - old.size() + Cell { value, ..old }.size()
         }
     })
+}
+
+/// Writes the whole record for edits whose result fits the page.
+#[inline]
+pub(super) fn write_in_place(page: &Page, edits: &[Edit<'_>], change: &mut Change<'_>) {
+    let start = change.0.len();
+    write_edits(page, edits, change);
+    // Old snapshots take a leaf's LSN to cover writes of the same value too.
+    if let Some(edit) = edits.first().filter(|_| change.0.len() == start) {
+        change.splice(edit.slot(), 0..0, &[]);
+    }
 }
 
 /// Writes edits whose result fits the page. Those that free room go first, so each step fits too.

@@ -48,6 +48,9 @@ pub(crate) struct Space {
     freed: Vec<Extent>,
     /// Pages that count as used here, and as free in the log; each list with whose it is.
     reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
+    /// The same pages as a bitmap for each region that has any, so that a batch's cost does not grow
+    /// with their number.
+    reserved: BTreeMap<usize, Box<[u8; BITMAP_BYTES]>>,
 }
 
 struct Region {
@@ -67,6 +70,7 @@ impl Space {
             regions: BTreeMap::new(),
             freed: Vec::new(),
             reservations: Vec::new(),
+            reserved: BTreeMap::new(),
         }
     }
 
@@ -100,6 +104,8 @@ impl Space {
     pub async fn reserve(&mut self, reservation: &Arc<Reservation>) -> Result<PageId> {
         let page = self.allocate(1).await?;
         reservation.0.lock().push(page);
+        let (index, offset) = locate(page);
+        flip(&mut self.reserved.entry(index).or_insert_with(|| Box::new([0; _]))[..], offset);
         let owner = Arc::downgrade(reservation);
         match self.reservations.iter_mut().rev().find(|(other, _)| other.ptr_eq(&owner)) {
             Some((_, pages)) => pages.push(page),
@@ -111,9 +117,10 @@ impl Space {
     /// Makes reserved pages used in the log too.
     pub async fn claim(&mut self, reservation: &Arc<Reservation>) -> Result<()> {
         let pages = reservation.0.lock().clone();
-        for page in pages {
+        for &page in &pages {
             self.region(locate(page).0).await?;
         }
+        self.unreserve(&pages);
         let owner = Arc::downgrade(reservation);
         self.reservations.retain(|(other, _)| !other.ptr_eq(&owner));
         Ok(())
@@ -132,18 +139,20 @@ impl Space {
             self.reopen(index).await?;
         }
         for (index, mut region) in std::mem::take(&mut self.regions) {
-            self.reserved_in(index).for_each(|offset| region.flip(offset));
+            self.flip_reserved(index, &mut region);
             region.log(PageId((index * REGION_PAGES) as u64), records);
         }
         let dropped = self.reservations.extract_if(.., |(owner, _)| owner.strong_count() == 0);
-        for page in dropped.flat_map(|(_, pages)| pages).collect::<Vec<_>>() {
+        let dropped: Vec<_> = dropped.flat_map(|(_, pages)| pages).collect();
+        self.unreserve(&dropped);
+        for page in dropped {
             self.cache.counters.pages_freed.inc();
             self.reopen(locate(page).0).await?;
         }
 
         let Some((logged, mut header)) = self.header else { return Ok(()) };
-        for page in self.reservations.iter().filter_map(|(_, pages)| pages.iter().min()) {
-            header.first_open = header.first_open.min(locate(*page).0 as u32);
+        if let Some(&index) = self.reserved.keys().next() {
+            header.first_open = header.first_open.min(index as u32);
         }
         if header != logged {
             let words = [header.first_open, header.trees_created].map(u32::to_le_bytes);
@@ -153,9 +162,21 @@ impl Space {
         Ok(())
     }
 
-    fn reserved_in(&self, region: usize) -> impl Iterator<Item = usize> {
-        let pages = self.reservations.iter().flat_map(|(_, pages)| pages).map(|&page| locate(page));
-        pages.filter(move |&(index, _)| index == region).map(|(_, offset)| offset)
+    /// Turns a region's bitmap as it is logged into one that counts reserved pages as used, or back.
+    fn flip_reserved(&self, index: usize, region: &mut Region) {
+        if let Some(reserved) = self.reserved.get(&index) {
+            region.bits.iter_mut().zip(&reserved[..]).for_each(|(bits, flipped)| *bits ^= flipped);
+        }
+    }
+
+    fn unreserve(&mut self, pages: &[PageId]) {
+        if pages.is_empty() {
+            return;
+        }
+        for (index, offset) in pages.iter().copied().map(locate) {
+            flip(&mut self.reserved.get_mut(&index).expect("the page is reserved")[..], offset);
+        }
+        self.reserved.retain(|_, bits| bits.iter().any(|&byte| byte != 0));
     }
 
     /// Notes that a region has gained room.
@@ -194,7 +215,7 @@ impl Space {
             if region.logged.is_none() {
                 region.take(if index == 0 { RESERVED_PAGES } else { 1 });
             }
-            self.reserved_in(index).for_each(|offset| region.flip(offset));
+            self.flip_reserved(index, &mut region);
             self.regions.insert(index, region);
         }
         Ok(self.regions.get_mut(&index).expect("just read"))
@@ -204,6 +225,10 @@ impl Space {
 /// A page's region, and its place in that.
 fn locate(page: PageId) -> (usize, usize) {
     (page.0 as usize / REGION_PAGES, page.0 as usize % REGION_PAGES)
+}
+
+fn flip(bitmap: &mut [u8], page: usize) {
+    bitmap[page / 8] ^= 1 << (page % 8);
 }
 
 fn only_value(page: &Page) -> Option<Vec<u8>> {
@@ -241,7 +266,7 @@ impl Region {
     }
 
     fn flip(&mut self, page: usize) {
-        self.bits[page / 8] ^= 1 << (page % 8);
+        flip(&mut self.bits, page);
     }
 
     fn log(&self, page: PageId, records: &mut Records) {

@@ -38,7 +38,7 @@ impl Merger<'_> {
             }
             (kept, last_key) = (longer, Some(cell.key));
         }
-        self.changes.change(place.id, |mut change| {
+        self.plan.changes.change(place.id, |mut change| {
             // Even if no old cell moves: hints must learn that the page's range has shrunk.
             change.remove(kept.slots_done..page.len());
             write_edits(page, &edits[..kept.edits_done], &mut change);
@@ -59,7 +59,7 @@ impl Merger<'_> {
             level += 1;
             let cells: Vec<_> = children.iter().map(|(key, id)| Cell::new(key, id)).collect();
             if cells.iter().map(Cell::size).sum::<usize>() <= CAPACITY {
-                self.changes.format(tree.root(), tree.0, level, &cells);
+                self.plan.changes.format(tree.root(), tree.0, level, &cells);
                 return Ok(());
             }
             children = self.pack(tree, level, None, cells.into_iter()).await?;
@@ -88,7 +88,7 @@ impl Merger<'_> {
                 filling.push(cell);
             }
             let id = self.allocate(1).await?;
-            self.fresh.format(id, tree.0, level, &filling);
+            self.plan.fresh.format(id, tree.0, level, &filling);
             let key = match last_key {
                 Some(last_key) if level == 0 => separator(last_key, first.key),
                 _ => first.key,
@@ -120,7 +120,7 @@ fn ascending_run_end(page: &Page, edits: &[Edit<'_>]) -> Option<usize> {
 }
 
 /// A short key above `left` and not above `right`.
-fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
+pub(super) fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
     let common = left.iter().zip(right).take_while(|(a, b)| a == b).count();
     &right[..right.len().min(SHORT_KEY_BYTES.max(common + 1))]
 }

@@ -5,6 +5,7 @@ mod concurrency;
 mod damage;
 mod durability;
 mod isolation;
+mod large;
 mod locks;
 mod model;
 mod trees;

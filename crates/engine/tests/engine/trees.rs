@@ -215,8 +215,10 @@ async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_fo
     let write = async |step, value: u64| {
         let mut transaction = begin(&engine);
         for key in (0..LEAVES * 16).step_by(step) {
-            // Rows that are alike would be packed, and not evicted.
-            let row: [u8; 1000] = StdRng::seed_from_u64(key * 2 + value).random();
+            // Rows that are alike would be packed, and not evicted. Those of the second commit are
+            // external, so that their leaves are not staged but left to the applier.
+            let mut row = vec![0; if value == 0 { 1000 } else { 3000 }];
+            StdRng::seed_from_u64(key * 2 + value).fill_bytes(&mut row);
             transaction.put(tree, &key.to_be_bytes(), &row).await.unwrap();
         }
         transaction

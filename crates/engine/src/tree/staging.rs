@@ -1,0 +1,322 @@
+//! Merging a large transaction's rows into their leaves before it is ordered.
+//!
+//! Commits are applied in order, so everyone would wait while the applier read and rewrote thousands
+//! of leaves. The transaction does that work itself, a few leaves at a time. For each it prepares either
+//! a short record, or new pages that hold the whole leaf with its rows merged in. The new pages are
+//! logged between other commits, and nothing refers to them yet (shadow paging). The commit then only
+//! ships the short records and points the parents at the new pages, and reads no leaf.
+//!
+//! What was prepared for a leaf is good only if no other commit changes that leaf first. Otherwise it
+//! is discarded, and the applier merges that leaf's rows as it does any others.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
+use ledgerline_log::{Lsn, Page, PageId};
+use rustc_hash::FxHashMap;
+
+use super::merge::{Spot, push_edits};
+use super::plan::{Edit, Edited, used_after, write_in_place};
+use super::split::{Child, FILL_BYTES, separator};
+use super::{External, Records, Reservation, Row, TreeId, child, child_bytes, route};
+use crate::cache::Base;
+use crate::{Error, Key, Result};
+
+/// Bounds the records that one commit stages for existing leaves, all of which go in its last batch.
+/// Leaves whose records would overrun their share of this are replaced instead.
+const MAX_RECORD_BYTES: usize = 2 << 20;
+/// Each replaced leaf and each new page costs the last batch a short record too, of this size at most.
+const SHORT_RECORD_BYTES: usize = 8;
+pub(crate) const MAX_STAGED_LEAVES: usize = 512 << 10;
+/// New pages that are logged in one step, which costs the applier about half a millisecond.
+pub(crate) const PAGES_PER_STEP: usize = 24;
+/// Leaves that are read side by side.
+const LEAVES_PER_WINDOW: usize = 32;
+
+/// For each leaf that a transaction means to stage, the last batch that changed it since the applier
+/// was told to watch.
+pub(crate) struct Watch(FxHashMap<PageId, AtomicU64>);
+
+impl Watch {
+    pub fn new(leaves: &[PageId]) -> Arc<Self> {
+        Arc::new(Self(leaves.iter().map(|&leaf| (leaf, AtomicU64::new(0))).collect()))
+    }
+
+    /// The applier calls this for each record, before it plans the next batch.
+    #[inline]
+    pub fn note(&self, page: PageId, lsn: Lsn) {
+        if let Some(changed) = self.0.get(&page) {
+            changed.store(lsn.0, Relaxed);
+        }
+    }
+}
+
+/// All that one commit has prepared.
+pub(crate) struct Staged {
+    /// In the order of the commit's sorted rows.
+    pub leaves: Vec<StagedLeaf>,
+    watch: Arc<Watch>,
+    records: Vec<u8>,
+    /// For each new page, the key that its parent's cell will have.
+    separators: Vec<Key>,
+    /// The new pages, in the same order.
+    pub pages: Arc<Reservation>,
+}
+
+pub(crate) struct StagedLeaf {
+    /// Among the commit's sorted rows.
+    pub rows: Range<usize>,
+    pub tree: TreeId,
+    pub id: PageId,
+    /// The batch as of which the leaf was read.
+    as_of: Lsn,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    /// A range of [`Staged::records`].
+    Record(Range<usize>),
+    /// A range of the new pages. It is empty if the leaf loses all its rows.
+    Replacement(Range<usize>),
+}
+
+/// What a commit does with a staged leaf that nobody has changed.
+pub(super) enum Prepared<'a> {
+    Record(&'a [u8]),
+    Replacement(Vec<Child>),
+}
+
+impl Staged {
+    pub fn is_unchanged(&self, leaf: &StagedLeaf) -> bool {
+        self.watch.0[&leaf.id].load(Relaxed) <= leaf.as_of.0
+    }
+
+    /// About what it adds to the batch that publishes it.
+    pub fn batch_bytes(&self) -> usize {
+        self.records.len() + (self.leaves.len() + self.separators.len()) * SHORT_RECORD_BYTES
+    }
+
+    pub(super) fn prepared(&self, leaf: &StagedLeaf) -> Prepared<'_> {
+        match &leaf.outcome {
+            Outcome::Record(range) => Prepared::Record(&self.records[range.clone()]),
+            Outcome::Replacement(range) => {
+                let separators = self.separators[range.clone()].iter().cloned();
+                let pages = self.new_pages(leaf).into_iter().map(child_bytes);
+                Prepared::Replacement(separators.zip(pages).collect())
+            }
+        }
+    }
+
+    pub(super) fn new_pages(&self, leaf: &StagedLeaf) -> Vec<PageId> {
+        match &leaf.outcome {
+            Outcome::Record(_) => Vec::new(),
+            Outcome::Replacement(range) => self.pages.0.lock()[range.clone()].to_vec(),
+        }
+    }
+}
+
+/// A staged leaf as the applier meets it.
+#[derive(Clone, Copy)]
+pub(crate) struct Candidate<'a> {
+    pub staged: &'a Staged,
+    pub leaf: &'a StagedLeaf,
+    /// Leads to the leaf.
+    pub key: &'a [u8],
+}
+
+/// Works through a commit's sorted rows.
+pub(crate) struct Stager<F> {
+    staged: Staged,
+    row: F,
+    /// The rows that are still to be looked at.
+    rest: Range<usize>,
+    /// Rows that are in grafts, in order. A leaf that any of them goes to is left to the applier.
+    grafted: VecDeque<Range<usize>>,
+    /// New pages that are still to be logged, in steps. Their records name no page yet.
+    unlogged: VecDeque<Records>,
+}
+
+impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
+    /// The applier must already have `watch`.
+    pub fn new(watch: Arc<Watch>, rows: usize, row: F, grafted: VecDeque<Range<usize>>) -> Self {
+        let (leaves, records, separators, pages) = Default::default();
+        let staged = Staged { leaves, watch, records, separators, pages };
+        Self { staged, row, rest: 0..rows, grafted, unlogged: VecDeque::new() }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    pub fn reservation(&self) -> Arc<Reservation> {
+        self.staged.pages.clone()
+    }
+
+    /// The next new pages to log. A step that is not full waits for more, while more can come.
+    pub fn take_step(&mut self) -> Option<Records> {
+        let is_done = self.is_done();
+        self.unlogged.pop_front_if(|step| is_done || step.len() == PAGES_PER_STEP)
+    }
+
+    pub fn finish(self) -> Staged {
+        assert!(self.is_done() && self.unlogged.is_empty(), "pages are logged before their commit");
+        self.staged
+    }
+
+    /// Stages the next few leaves, as they are in `base`.
+    pub async fn advance(&mut self, base: &Base) -> Result<()> {
+        let mut window = Vec::new();
+        for _ in 0..LEAVES_PER_WINDOW {
+            if self.is_done() {
+                break;
+            }
+            let (leaf, rows) = self.next_leaf(base).await?;
+            let is_grafted = self.meets_graft(&rows);
+            if let Some(id) = leaf.filter(|id| !is_grafted && self.staged.watch.0.contains_key(id))
+            {
+                window.push((id, rows, base.read_ahead(id)));
+            }
+        }
+        for (id, rows, ahead) in window {
+            let page = match ahead {
+                Some(ahead) => ahead.page().await?,
+                None => base.read(id, Page::clone).await?,
+            };
+            let tree = (self.row)(rows.start).tree;
+            tree.check(&page, Some(1))?;
+            if let Some(outcome) = self.prepare(&page, rows.clone())? {
+                self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of: base.lsn(), outcome });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes all the next rows that go to one leaf. There is no leaf to stage in a tree that has only
+    /// its root, or that is gone.
+    async fn next_leaf(&mut self, base: &Base) -> Result<(Option<PageId>, Range<usize>)> {
+        let Row { tree, key, .. } = (self.row)(self.rest.start);
+        let (leaf, end) = match find_leaf(base, tree, key).await {
+            Err(Error::ConcurrentUpdate) => (None, None),
+            found => found?,
+        };
+        let belongs = |at: usize| {
+            let row = (self.row)(at);
+            row.tree == tree && end.as_ref().is_none_or(|end| compare_keys(row.key, end).is_lt())
+        };
+        let rows = self.rest.start..gallop(self.rest.clone(), belongs);
+        self.rest.start = rows.end;
+        Ok((leaf, rows))
+    }
+
+    fn meets_graft(&mut self, rows: &Range<usize>) -> bool {
+        while self.grafted.pop_front_if(|graft| graft.end <= rows.start).is_some() {}
+        self.grafted.front().is_some_and(|graft| graft.start < rows.end)
+    }
+
+    /// `None` if a value that comes or goes is external, since the applier manages those pages.
+    fn prepare(&mut self, page: &Page, rows: Range<usize>) -> Result<Option<Outcome>> {
+        let mut edits = Vec::with_capacity(rows.len());
+        for Row { key, value, .. } in rows.map(&self.row) {
+            let spot = Spot::search(page, key)?;
+            if spot.external.is_some() || value.is_some_and(|it| External::is_needed(key, it)) {
+                return Ok(None);
+            }
+            push_edits(&mut edits, spot, value.map(|value| Cell::new(key, value)));
+        }
+        let used = used_after(page, &edits);
+        if (1..=CAPACITY).contains(&used) {
+            let Staged { records, leaves, watch, .. } = &mut self.staged;
+            let start = records.len();
+            write_in_place(page, &edits, &mut Change(records));
+            let allowed = MAX_RECORD_BYTES * (leaves.len() + 1) / watch.0.len();
+            if records.len() <= allowed {
+                return Ok(Some(Outcome::Record(start..records.len())));
+            }
+            records.truncate(start);
+        }
+        Ok(Some(Outcome::Replacement(self.replace(page, &edits, used))))
+    }
+
+    /// Spreads the edited leaf's `used` bytes evenly over new pages.
+    fn replace(&mut self, page: &Page, edits: &[Edit<'_>], used: usize) -> Range<usize> {
+        let first = self.staged.separators.len();
+        let pages = if used <= CAPACITY { 1 } else { used.div_ceil(FILL_BYTES) };
+        let mut cells = Edited::new(page, edits).peekable();
+        let (mut filling, mut last_key) = (Vec::new(), None);
+        while let Some(first_key) = cells.peek().map(|cell| cell.key) {
+            let mut bytes = 0;
+            filling.clear();
+            while bytes * pages < used
+                && let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= CAPACITY)
+            {
+                bytes += cell.size();
+                filling.push(cell);
+            }
+            let key = last_key.map_or(first_key, |last_key| separator(last_key, first_key));
+            self.staged.separators.push(Key::from_slice(key));
+            last_key = filling.last().map(|cell| cell.key);
+
+            if self.unlogged.back().is_none_or(|step| step.len() == PAGES_PER_STEP) {
+                self.unlogged.push_back(Records::default());
+            }
+            let step = self.unlogged.back_mut().expect("there is a step with room");
+            step.format(PageId(0), page.tree(), 0, &filling);
+        }
+        first..self.staged.separators.len()
+    }
+}
+
+/// The leaf for `key`, unless that is the root, and the lowest key beyond it. The leaf is not read.
+async fn find_leaf(base: &Base, tree: TreeId, key: &[u8]) -> Result<(Option<PageId>, Option<Key>)> {
+    let (mut id, mut above, mut end) = (tree.root(), None, None);
+    while above != Some(1) {
+        let step = |page: &Page| -> Result<_> {
+            tree.check(page, above)?;
+            if page.level() == 0 {
+                return Ok(None);
+            }
+            let slot = route(page, key);
+            if slot + 1 < page.len() {
+                end = Some(Key::from_slice(page.cell(slot + 1).key));
+            }
+            Ok(Some((child(page, slot)?, Some(page.level()))))
+        };
+        match base.read(id, step).await?? {
+            Some(next) => (id, above) = next,
+            None => return Ok((None, None)),
+        }
+    }
+    Ok((Some(id), end))
+}
+
+/// The end of the run at the start of `range` for which `holds`, which is true of the first. It takes
+/// time in the logarithm of the run's length.
+pub(super) fn gallop(range: Range<usize>, holds: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut step) = (range.start + 1, 1);
+    while low + step <= range.end && holds(low + step - 1) {
+        low += step;
+        step *= 2;
+    }
+    let mut high = (low + step - 1).min(range.end);
+    while low < high {
+        let middle = (low + high) / 2;
+        if holds(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn galloping_finds_the_end_of_every_run() {
+        for end in 4..40 {
+            for run_end in 4..=end {
+                assert_eq!(super::gallop(3..end, |at| at < run_end), run_end);
+            }
+        }
+    }
+}

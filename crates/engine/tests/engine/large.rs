@@ -1,0 +1,169 @@
+//! Large transactions, whose leaves are prepared before they are ordered.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use ledgerline_engine::{Error, RowLock, Wait};
+use rand::prelude::*;
+
+use crate::*;
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn key(number: u32) -> Vec<u8> {
+    number.to_be_bytes().to_vec()
+}
+
+/// Random, so that pages are evicted rather than packed.
+fn noise(rng: &mut StdRng, bytes: usize) -> Vec<u8> {
+    let mut value = vec![0; bytes];
+    rng.fill_bytes(&mut value);
+    value
+}
+
+/// A tree with the even keys below twice `rows`.
+async fn even_keys(writer: &Arc<Engine>, rows: u32, bytes: usize) -> (TreeId, Model) {
+    let (tree, mut rng) = (tree_with(writer, &[]).await, StdRng::seed_from_u64(0));
+    let model: Model = (0..rows).map(|row| (key(2 * row), noise(&mut rng, bytes))).collect();
+    let mut loader = begin(writer);
+    for (key, value) in &model {
+        loader.put(tree, key, value).await.unwrap();
+    }
+    commit(loader).await;
+    (tree, model)
+}
+
+/// Lets the applier and the volume, which share the test's thread, do all that they can.
+async fn let_others_run() {
+    for _ in 0..1000 {
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn the_applier_reads_no_leaf_for_a_commit_that_is_far_larger_than_the_cache() {
+    // Inserts between old keys, which replace the leaves; and small updates, which do not.
+    for (offset, bytes) in [(1, 1500), (0, 8)] {
+        let volume = MemoryVolume::new();
+        let writer = tiny_writer(&volume);
+        let (tree, mut model) = even_keys(&writer, 4000, 1500).await;
+        let (mut large, mut rng) = (begin(&writer), StdRng::seed_from_u64(1));
+        for row in 0..4000 {
+            let (key, value) = (key(2 * row + offset), noise(&mut rng, bytes));
+            large.put(tree, &key, &value).await.unwrap();
+            model.insert(key, value);
+        }
+        let ordered = large.commit().await.unwrap();
+        let before = writer.stats().cache_misses;
+        ordered.wait().await.unwrap();
+        let reads = writer.stats().cache_misses - before;
+        assert!(reads < 10, "{reads} reads after the commit was ordered");
+
+        for engine in [writer, volume.replica()] {
+            let rows = all_rows(&mut begin(&engine), tree).await.unwrap();
+            assert!(rows.into_iter().eq(model.clone()));
+        }
+    }
+}
+
+/// Two large transactions and a stream of small ones write different keys of the same leaves.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn leaves_that_others_change_while_they_are_staged_keep_every_row() {
+    const KEYS: u32 = 9000;
+    async fn write(writer: Arc<Engine>, tree: TreeId, client: u32, seed: u64) -> Model {
+        let (mut rng, mut model) =
+            (StdRng::seed_from_u64(seed * 3 + u64::from(client)), Model::new());
+        let (commits, most_rows) = if client == 0 { (400, 3) } else { (6, KEYS / 3) };
+        for _ in 0..commits {
+            let mut transaction = begin(&writer);
+            let (first, step) = (rng.random_range(0..KEYS / 3), rng.random_range(1..4));
+            let bytes = *[0, 0, 5, 100, 700].choose(&mut rng).unwrap();
+            for row in (first..KEYS / 3).step_by(step).take(most_rows as usize) {
+                let key = key(3 * row + client);
+                if bytes == 0 {
+                    transaction.delete(tree, &key).await.unwrap();
+                    model.remove(&key);
+                } else {
+                    let value = noise(&mut rng, bytes);
+                    transaction.put(tree, &key, &value).await.unwrap();
+                    model.insert(key, value);
+                }
+            }
+            commit(transaction).await;
+        }
+        model
+    }
+
+    for seed in 0..12 {
+        let volume = MemoryVolume::new();
+        let (writer, replica) = (tiny_writer(&volume), volume.replica_with(TINY_CACHE));
+        let tree = tree_with(&writer, &[]).await;
+        let clients = (0..3).map(|client| tokio::spawn(write(writer.clone(), tree, client, seed)));
+        let models = futures::future::try_join_all(clients).await.unwrap();
+        let model: Model = models.into_iter().flatten().collect();
+        for engine in [&writer, &replica] {
+            let rows = all_rows(&mut begin(engine), tree).await.unwrap();
+            assert!(rows.into_iter().eq(model.clone()), "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn replaced_leaves_are_freed() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let (tree, model) = even_keys(&writer, 4000, 1500).await;
+    let (loaded, mut rng) = (volume.pages(), StdRng::seed_from_u64(1));
+    for _ in 0..6 {
+        let mut large = begin(&writer);
+        for key in model.keys() {
+            large.put(tree, key, &noise(&mut rng, 1500)).await.unwrap();
+        }
+        commit(large).await;
+    }
+    assert!(volume.pages() <= 2 * loaded + 20, "{} pages, from {loaded}", volume.pages());
+}
+
+/// The row's leaf is durable by then, since it was logged ahead.
+#[tokio::test]
+async fn a_reply_that_shows_a_row_of_a_leaf_built_ahead_waits_for_its_commit() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    let mut loader = begin(&writer);
+    for row in 0..20_000 {
+        loader.put(tree, format!("{row:05}").as_bytes(), &[b'x'; 100]).await.unwrap();
+    }
+    let ordered = loader.commit().await.unwrap();
+    volume.set_stalled(true);
+    let_others_run().await;
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+
+    let mut reader = begin(&writer);
+    assert!(get(&mut reader, tree, "00500").await.unwrap().is_some());
+    assert!(reader.ticket().wait().now_or_never().is_none(), "the commit is not durable");
+    volume.set_stalled(false);
+    ordered.wait().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_snapshot_taken_after_a_leaf_was_built_ahead_conflicts_with_its_commit() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let (tree, model) = even_keys(&writer, 4000, 1500).await;
+    let (mut large, mut rng) = (begin(&writer), StdRng::seed_from_u64(1));
+    for key in model.keys() {
+        large.put(tree, key, &noise(&mut rng, 1500)).await.unwrap();
+    }
+    let (batches, committing) = (writer.stats().batches, tokio::spawn(commit(large)));
+    while writer.stats().batches < batches + 5 {
+        tokio::task::yield_now().await;
+    }
+    let mut old = writer.connect(0).begin(Isolation::RepeatableRead);
+    old.statement().unwrap();
+    committing.await.unwrap();
+    put(&writer, tree, "later", "").await;
+
+    let locked = old.lock_row(tree, &key(20), RowLock::Update, Wait::No).await;
+    assert_eq!(locked, Err(Error::ConcurrentUpdate));
+}
