@@ -32,6 +32,7 @@ pub struct ExecState {
     pub pinned: Option<Snapshot>,
     pub(crate) deferred: Deferred,
     pub(crate) tables_in_use: TablesInUse,
+    pub(crate) paused_queries: crate::routine::PausedQueries,
     pub(crate) action_plans: ActionPlans,
     /// How many triggers are running, one inside another.
     pub(crate) trigger_depth: i32,

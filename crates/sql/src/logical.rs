@@ -146,6 +146,8 @@ pub struct SetCall {
     pub columns: Vec<ColId>,
     /// Whether each item is a record whose fields are the columns, and if so their types.
     pub fields: Option<Arc<[Field]>>,
+    /// Whether it is in a select list. As in PostgreSQL, a function in `FROM` runs to its end.
+    pub on_demand: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

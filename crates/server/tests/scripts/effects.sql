@@ -57,6 +57,22 @@ select currval('s') from jobs where id < 4 and nextval('s') > 0;
 select drawn();
 select current_setting('my.id') from jobs where id < 4 and set_config('my.id', id::text, true) <> '';
 
+-- A SQL function in a select list runs as far as it is read. One in FROM, or in PL/pgSQL, runs to its end.
+create function draws(n int) returns setof bigint language sql strict as $$ select nextval('s') from generate_series(1, n) $$;
+create function pairs() returns table (n bigint, zone text) language sql security definer set timezone = 'Asia/Tokyo'
+    as $$ select nextval('s'); select nextval('s'), current_setting('timezone') from generate_series(1, 3) $$;
+create function draws_all() returns setof bigint language plpgsql as 'begin return query select draws(5); end';
+select draws(100) limit 2;
+select drawn();
+select * from draws(100) limit 2;
+select drawn();
+select draws_all() limit 2;
+select drawn();
+select g, draws(g), draws(2), draws(null) from generate_series(0, 3) g;
+select drawn();
+select pairs(), current_setting('timezone');
+select drawn();
+
 -- A function in a write sees the rows that the statement has written so far.
 create table spend (id int primary key, amount int);
 create function total() returns bigint language plpgsql as 'begin return (select coalesce(sum(amount), 0) from spend); end';

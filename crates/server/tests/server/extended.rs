@@ -54,6 +54,33 @@ async fn a_portal_gives_its_rows_in_turns_until_its_transaction_ends() {
 }
 
 #[tokio::test]
+async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE SEQUENCE s; BEGIN").await;
+    let draws = "WITH x AS (SELECT nextval('s') FROM generate_series(1, 9)) SELECT * FROM x";
+    let open = [parse("s", draws), bind("p", "s", &[]), execute("p", 2), sync()];
+    assert_eq!(raw.exchange(&open).await, "1, 2, (1), (2), s, ready T");
+    assert_eq!(raw.query("SELECT nextval('s')").await, "T, (3), SELECT 1, ready T");
+    assert_eq!(raw.exchange(&[execute("p", 1), sync()]).await, "(4), s, ready T");
+}
+
+#[tokio::test]
+async fn a_paused_function_does_not_outlive_the_savepoint_in_which_it_was_called() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    let body = "SELECT nextval('s') FROM generate_series(1, 9)";
+    raw.query("CREATE SEQUENCE s").await;
+    raw.query(&format!("CREATE FUNCTION f() RETURNS SETOF bigint LANGUAGE sql AS $${body}$$"))
+        .await;
+    raw.query("BEGIN; DECLARE early CURSOR FOR SELECT f(); DECLARE late CURSOR FOR SELECT f()")
+        .await;
+    raw.query("FETCH early; SAVEPOINT p; FETCH early; FETCH late; ROLLBACK TO p").await;
+    assert_eq!(raw.query("FETCH early").await, "T, (4), FETCH 1, ready T");
+    assert_eq!(raw.query("FETCH late").await, "T, ERROR 0A000, ready E");
+}
+
+#[tokio::test]
 async fn mistakes_in_well_formed_messages_leave_the_connection_open() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -281,7 +281,7 @@ impl Binder<'_> {
                     Expr::column(columns[columns.len() - 1], ty.clone()).with_typmod(*typmod),
                 ));
             }
-            calls.push(SetCall { call, columns, fields });
+            calls.push(SetCall { call, columns, fields, on_demand: false });
             check_width("the column lists of functions", item.columns.len())?;
         }
         let ordinality = source.ordinality.then(|| self.new_column("ordinality"));

@@ -349,6 +349,7 @@ impl Binder<'_> {
                 call,
                 columns: vec![id],
                 fields: None,
+                on_demand: true,
             });
             query = Logical::Expand {
                 input: Box::new(query),

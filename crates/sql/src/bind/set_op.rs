@@ -141,7 +141,12 @@ impl Binder<'_> {
         }
         let call =
             self.plain_call("pg_catalog", "generate_series", vec![number(1), copies], &[])?;
-        let calls = vec![SetCall { call, columns: vec![self.new_column("copy")], fields: None }];
+        let calls = vec![SetCall {
+            call,
+            columns: vec![self.new_column("copy")],
+            fields: None,
+            on_demand: false,
+        }];
         Ok(Logical::Expand { input: Box::new(groups), calls, ordinality: None })
     }
 }

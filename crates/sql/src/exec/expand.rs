@@ -4,19 +4,34 @@ use ledgerline_value::{Body, Result, Type, Value, bail};
 
 use super::evaluate::Args;
 use super::{Operator, Reader, Run};
-use crate::expr::{Expr, Kind};
+use crate::catalog::Function;
+use crate::expr::Kind;
 use crate::logical::SetCall;
 use crate::plan::Node;
+use crate::routine::ReturnedSet;
 use crate::{Rows, routine};
 
 type Items = ledgerline_value::Rows;
+
+/// One call's items for one input row.
+struct Set {
+    items: std::iter::Fuse<Items>,
+    /// Set while a SQL function has more to give. `items` then holds one at a time.
+    paused: Option<Box<ReturnedSet>>,
+}
+
+impl Set {
+    fn of(items: Items) -> Set {
+        Set { items: items.fuse(), paused: None }
+    }
+}
 
 pub(super) struct Expand<'p> {
     input: Reader<'p>,
     calls: &'p [SetCall],
     ordinality: bool,
     /// Each call's set for the current input row; empty between rows.
-    sets: Vec<std::iter::Fuse<Items>>,
+    sets: Vec<Set>,
     number: i64,
 }
 
@@ -30,7 +45,7 @@ impl<'p> Expand<'p> {
         self.input.row().iter().for_each(|value| out.push_value(value.clone()));
         let mut any = false;
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
-            let item = set.next().transpose()?;
+            let item = set.items.next().transpose()?;
             any |= item.is_some();
             match (&call.fields, item.unwrap_or_default()) {
                 (None, item) => out.push_value(item),
@@ -70,9 +85,17 @@ impl Operator for Expand<'_> {
                     break;
                 }
                 for call in self.calls {
-                    self.sets.push(start(run, &call.call, self.input.row()).await?.fuse());
+                    self.sets.push(start(run, call, self.input.row()).await?);
                 }
                 self.number = 0;
+            } else {
+                for (SetCall { call, .. }, set) in self.calls.iter().zip(&mut self.sets) {
+                    if let Some(paused) = set.paused.take()
+                        && let Kind::Routine(function) = &call.kind
+                    {
+                        *set = call_routine(run, function, &call.ty, &mut [], *paused).await?;
+                    }
+                }
             }
             if !self.emit(out)? {
                 self.sets.clear();
@@ -83,8 +106,12 @@ impl Operator for Expand<'_> {
     }
 }
 
-async fn start(run: &mut Run<'_>, call: &Expr, row: &[Value]) -> Result<Items> {
-    let all = |items: Vec<Value>| -> Items { Box::new(items.into_iter().map(Ok)) };
+async fn start(
+    run: &mut Run<'_>,
+    SetCall { call, on_demand, .. }: &SetCall,
+    row: &[Value],
+) -> Result<Set> {
+    let all = |items: Vec<Value>| Set::of(Box::new(items.into_iter().map(Ok)));
     if !call.returns_set() {
         return Ok(all(vec![run.eval(call, row).await?]));
     }
@@ -95,7 +122,7 @@ async fn start(run: &mut Run<'_>, call: &Expr, row: &[Value]) -> Result<Items> {
     let has_null = args.iter().any(Value::is_null);
     match &call.kind {
         Kind::Call(function) if !(function.strict && has_null) => match function.body {
-            Body::Set(body) => body(&run.cx.env, &args),
+            Body::Set(body) => body(&run.cx.env, &args).map(Set::of),
             _ => unreachable!("it returns a set"),
         },
         Kind::System(function) if !(function.strict && has_null) => {
@@ -103,15 +130,28 @@ async fn start(run: &mut Run<'_>, call: &Expr, row: &[Value]) -> Result<Items> {
             Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
         }
         Kind::Routine(function) => {
-            let (mut rows, caller) = (Rows::default(), run.pin_for(function)?);
-            let result = Box::pin(routine::call_set(run.cx, function, &mut args, &mut rows)).await;
-            run.cx.exec.pinned = caller;
-            result?;
-            let ty = call.ty.clone();
-            Ok(Box::new((0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()))))
+            call_routine(run, function, &call.ty, &mut args, ReturnedSet::new(*on_demand)).await
         }
         _ => Ok(all(Vec::new())),
     }
+}
+
+/// Starts a user's function, or goes on with it if `returned` is paused.
+async fn call_routine(
+    run: &mut Run<'_>,
+    function: &Function,
+    ty: &Type,
+    args: &mut [Value],
+    mut returned: ReturnedSet,
+) -> Result<Set> {
+    let caller = run.pin_for(function)?;
+    let result = routine::call_set(run.cx, function, args, &mut returned).await;
+    run.cx.exec.pinned = caller;
+    result?;
+    let (ty, mut rows) = (ty.clone(), std::mem::take(&mut returned.rows));
+    let items = (0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()));
+    let paused = returned.is_paused().then(|| Box::new(returned));
+    Ok(Set { paused, ..Set::of(Box::new(items)) })
 }
 
 /// A user's function gives a row of a composite type as its columns.

@@ -9,9 +9,10 @@ use super::compiled::{Routine, in_body};
 use super::fragment::{Form, Fragment, Slot, VariantRef};
 use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
+use super::sets::ReturnedSet;
+use crate::Context;
 use crate::catalog::Language;
 use crate::session::{Savepoint, Stream};
-use crate::{Context, Rows};
 
 /// What a call needs on the heap. The session keeps the last call's for the next.
 #[derive(Default)]
@@ -32,7 +33,7 @@ pub struct Frame<'a> {
     /// The errors whose handlers are running, innermost last.
     pub handling: Vec<SqlError>,
     pub row_count: u64,
-    pub set: Option<&'a mut Rows>,
+    pub set: Option<&'a mut ReturnedSet>,
     pub set_bytes: usize,
     may_commit: bool,
 }
@@ -94,7 +95,7 @@ impl<'a> Frame<'a> {
         routine: &'a Routine,
         Buffers { mut values, stream }: Buffers,
         args: &mut [Value],
-        set: Option<&'a mut Rows>,
+        set: Option<&'a mut ReturnedSet>,
         may_commit: bool,
     ) -> Frame<'a> {
         let program = &routine.program;
@@ -125,6 +126,12 @@ impl<'a> Frame<'a> {
     }
 
     pub async fn run(&mut self, cx: &mut Context) -> Result<Value> {
+        if self.set.as_ref().is_some_and(|set| set.is_paused()) {
+            let returned = Box::pin(self.return_one(cx)).await;
+            return returned
+                .map(|()| Value::Null)
+                .map_err(|e| in_body(e, self.routine.title.clone()));
+        }
         let (routine, mut at, mut ran) = (self.routine, 0, Steps::default());
         routine.habits.announce(cx, &routine.program, &self.values);
         loop {

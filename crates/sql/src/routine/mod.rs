@@ -12,6 +12,7 @@ mod procedure;
 mod program;
 mod queries;
 mod raise;
+mod sets;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -26,9 +27,10 @@ use self::compiled::Routine;
 pub(crate) use self::interpreter::Buffers;
 use self::interpreter::Frame;
 pub(crate) use self::procedure::ProcedureCall;
+pub use self::sets::{PausedQueries, ReturnedSet};
 use crate::catalog::{Function, Language, Relation, Trigger};
 use crate::session::settings::ExtraCheck;
-use crate::{Command, Context, Rows, stack};
+use crate::{Command, Context, stack};
 
 /// About what PostgreSQL's default stack allows.
 const MAX_CALL_DEPTH: usize = 1000;
@@ -42,12 +44,12 @@ pub fn call<'a>(
     invoke(cx, Invocation { function, args, table: None, set: None, may_commit: false })
 }
 
-/// Appends to `out`, which gets one column for each output column.
+/// Appends to `out`. If that is paused, this goes on with the earlier call, and needs no `args`.
 pub fn call_set<'a>(
     cx: &'a mut Context,
     function: &'a Function,
     args: &'a mut [Value],
-    out: &'a mut Rows,
+    out: &'a mut ReturnedSet,
 ) -> BoxFuture<'a, Result<()>> {
     let invocation = Invocation { function, args, table: None, set: Some(out), may_commit: false };
     invoke(cx, invocation).map(|result| result.map(drop)).boxed()
@@ -160,7 +162,7 @@ struct Invocation<'a> {
     args: &'a mut [Value],
     /// Of the trigger that makes the call.
     table: Option<&'a Relation>,
-    set: Option<&'a mut Rows>,
+    set: Option<&'a mut ReturnedSet>,
     may_commit: bool,
 }
 
@@ -201,7 +203,7 @@ async fn run(
     cx: &mut Context,
     routine: &Routine,
     args: &mut [Value],
-    set: Option<&mut Rows>,
+    set: Option<&mut ReturnedSet>,
     may_commit: bool,
 ) -> Result<Value> {
     if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {

@@ -11,6 +11,7 @@ use super::assign::{convert, record_of_row, reshape};
 use super::fragment::{Form, Fragment};
 use super::interpreter::Frame;
 use super::program::{Into, Query, Target};
+use super::sets::ReturnedSet;
 use super::{ProcedureCall, extra_checks};
 use crate::catalog::Language;
 use crate::ddl::Arguments;
@@ -264,9 +265,18 @@ impl Frame<'_> {
     }
 
     pub async fn return_query(&mut self, cx: &mut Context, query: &Query) -> Result<()> {
-        self.open(cx, query, usize::MAX).await?;
+        let may_pause = self.routine.language == Language::Sql
+            && self.set.as_ref().is_some_and(|set| set.may_pause);
+        self.open(cx, query, if may_pause { 1 } else { usize::MAX }).await?;
         let mut stream = std::mem::take(&mut self.stream);
         self.check_shape(stream.columns().ok_or_else(|| self.mismatch())?)?;
+        if may_pause
+            && stream.plan().is_some_and(|plan| plan.has_effects_on_demand())
+            && let Some(set) = &mut self.set
+        {
+            set.pause(cx, stream);
+            return self.return_one(cx).await;
+        }
         self.row_count = 0;
         while stream.advance(cx, usize::MAX).await? {
             let (columns, row) = stream.current();
@@ -279,8 +289,19 @@ impl Frame<'_> {
         Ok(())
     }
 
+    /// Returns the next row of the set's paused query, if it has one.
+    pub async fn return_one(&mut self, cx: &mut Context) -> Result<()> {
+        let Some(set) = self.set.take() else { return Ok(()) };
+        let item = set.advance(cx).await?.map(|stream| {
+            let (columns, row) = stream.current();
+            self.item(cx, columns, row.into_iter().flatten().map(std::mem::take).collect())
+        });
+        self.set = Some(set);
+        item.map_or(Ok(()), |item| self.return_next(item?))
+    }
+
     pub fn return_next(&mut self, item: Value) -> Result<()> {
-        let Some(set) = &mut self.set else {
+        let Some(ReturnedSet { rows: set, .. }) = &mut self.set else {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "set-valued function called in context that cannot accept a set"

@@ -38,6 +38,7 @@ pub struct Savepoint {
     settings: Mark,
     modes: Modes,
     deferred: DeferredMark,
+    paused_queries: u64,
 }
 
 pub(super) struct NamedSavepoint {
@@ -125,6 +126,7 @@ impl Context {
         Savepoint {
             writes: self.txn.savepoint(),
             catalog: self.catalog.clone(),
+            paused_queries: self.exec.paused_queries.mark(),
             new_labels: self.exec.new_labels.len(),
             settings,
             modes,
@@ -133,8 +135,10 @@ impl Context {
     }
 
     pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
-        let Savepoint { writes, catalog, new_labels, settings, modes: _, deferred } = savepoint;
+        let Savepoint { writes, catalog, new_labels, settings, modes: _, deferred, paused_queries } =
+            savepoint;
         self.txn.rollback_to(*writes);
+        self.exec.paused_queries.undo_since(*paused_queries);
         self.exec.new_labels.truncate(*new_labels);
         self.exec.deferred.return_to(deferred);
         self.session.settings.return_to(settings.clone());

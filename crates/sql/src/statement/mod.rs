@@ -125,6 +125,11 @@ impl Plan {
         !self.recipes.is_empty()
     }
 
+    /// Whether it is a query whose locks or calls depend on how many of its rows are read.
+    pub(crate) fn has_effects_on_demand(&self) -> bool {
+        self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
+    }
+
     /// Whether it was compiled against this catalog, role and search path.
     #[inline]
     pub fn is_current(&self, cx: &Context) -> bool {
