@@ -58,3 +58,8 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} nodes of zone {{ $labels.zone }} do not answer" }
+
+      - alert: StatementPanicked
+        expr: increase(ledgerline_statement_panics_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A statement on {{ $labels.instance }} ran into a bug" }

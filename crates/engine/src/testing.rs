@@ -15,6 +15,11 @@ use crate::{Config, Engine};
 const FOREVER: Instant = Instant::from_nanos(u64::MAX - 1);
 const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 
+/// Panics at a line of this crate, as a failed assertion of the engine would.
+pub fn break_invariant() {
+    panic!("a broken invariant of the engine");
+}
+
 /// A ready writer on a new volume.
 pub fn writer() -> Arc<Engine> {
     MemoryVolume::new().writer()

@@ -19,7 +19,7 @@ mod secrets;
 mod status;
 mod verify;
 
-use std::process::{ExitCode, exit};
+use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -28,12 +28,9 @@ fn main() -> ExitCode {
     // A writer has a socket for each client and two for each storage node.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
-    // Whatever the build profile, a broken invariant stops the process and not just one thread.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        exit(101);
-    }));
+    // A broken invariant stops the process and not just one thread. Only a bug in one SQL
+    // statement does not.
+    ledgerline_server::install_panic_hook();
 
     match cli::run(cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -12,6 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use ledgerline_host::real::Place;
+use ledgerline_sql::panics::{self, Panic};
 use ledgerline_sql::session::{Formats, Interrupt, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
@@ -127,7 +128,8 @@ impl Connection<'_> {
                 continue;
             }
             let ends_request = matches!(frame.kind, b'Q' | b'S' | b'F');
-            if let Err(error) = self.handle(&frame).await {
+            let handled = panics::contain(pin!(self.handle(&frame))).await;
+            if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
                 if self.fail(error, self.client.is_broken) {
                     return;
                 }
@@ -234,6 +236,20 @@ impl Connection<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    #[cold]
+    fn recover(&mut self, panic: &Panic) -> SqlError {
+        tracing::error!(
+            at = panic.location,
+            cause = panic.message,
+            statement = self.session.statement_excerpt(),
+            backtrace = %panic.backtrace,
+            "a statement panicked, and has failed"
+        );
+        self.home.counters.panics.fetch_add(1, Relaxed);
+        self.client.replies.drop_unfinished();
+        self.session.recover(panic)
     }
 
     /// Says whether the connection must end.

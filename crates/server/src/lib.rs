@@ -26,6 +26,7 @@ use std::time::Duration;
 pub use config::{Config, Superuser, Tls};
 use ledgerline_engine::{Engine, Role};
 use ledgerline_sql::catalog;
+pub use ledgerline_sql::panics::install_hook as install_panic_hook;
 use ledgerline_sql::session::{Interrupt, Node};
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 use tokio::task::JoinHandle;

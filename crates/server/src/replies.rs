@@ -18,6 +18,17 @@ impl Replies {
         self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
     }
 
+    /// Removes the message that a panic interrupted, if any. Its length is still zero.
+    pub fn drop_unfinished(&mut self) {
+        let mut end = 0;
+        while let Some(&[_, a, b, c, d]) = self.0[end..].first_chunk()
+            && let length @ 4.. = u32::from_be_bytes([a, b, c, d])
+        {
+            end += 1 + length as usize;
+        }
+        self.0.truncate(end);
+    }
+
     #[inline]
     pub fn bare(&mut self, kind: u8) {
         self.0.extend_from_slice(&[kind, 0, 0, 0, 4]);
@@ -170,4 +181,25 @@ fn put_row(
         body[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn a_message_that_a_panic_interrupted_is_not_sent() {
+        let mut replies = Replies::default();
+        replies.setting("name", "value");
+        let whole = replies.0.clone();
+        let half_written = |body: &mut Vec<u8>| {
+            body.extend(b"half a row");
+            panic!("a bug in printing a value");
+        };
+        assert!(catch_unwind(AssertUnwindSafe(|| replies.message(b'D', half_written))).is_err());
+        replies.drop_unfinished();
+        assert_eq!(replies.0, whole);
+    }
 }

@@ -20,6 +20,8 @@ pub struct Stats {
     /// Transactions that wrote, and were acknowledged.
     pub commits: u64,
     pub errors: u64,
+    /// Statements that failed because of a bug of ours.
+    pub panics: u64,
     /// Statements turned away with a retryable error: overload, or a stale replica.
     pub refusals: u64,
     /// Commits by their wait from ordering to acknowledgment. Not cumulative.
@@ -33,6 +35,7 @@ pub(crate) struct Counters {
     pub failed_logins: AtomicU64,
     pub statements: AtomicU64,
     pub errors: AtomicU64,
+    pub panics: AtomicU64,
     pub refusals: AtomicU64,
     commit_waits: [AtomicU64; WAIT_BOUNDS_MICROS.len() + 1],
     commit_wait_micros: AtomicU64,
@@ -50,6 +53,7 @@ impl Counters {
         stats.failed_logins += self.failed_logins.load(Relaxed);
         stats.statements += self.statements.load(Relaxed);
         stats.errors += self.errors.load(Relaxed);
+        stats.panics += self.panics.load(Relaxed);
         stats.refusals += self.refusals.load(Relaxed);
         stats.commit_wait_micros += self.commit_wait_micros.load(Relaxed);
         for (total, bucket) in stats.commit_waits.iter_mut().zip(&self.commit_waits) {

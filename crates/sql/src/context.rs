@@ -56,6 +56,12 @@ impl ExecState {
         self.deferred.end_transaction();
     }
 
+    /// Forgets all but the values that `currval` gives.
+    pub(crate) fn keep_lasting(&mut self) {
+        let (drawn, open) = (std::mem::take(&mut self.drawn), self.open.clone());
+        *self = ExecState { drawn, open, ..ExecState::default() };
+    }
+
     pub(crate) fn open_statement(&self) -> Arc<()> {
         self.open.clone()
     }

@@ -9,6 +9,7 @@ pub mod ddl;
 mod exec;
 mod expr;
 mod logical;
+pub mod panics;
 pub mod parse;
 mod plan;
 mod routine;
@@ -19,6 +20,8 @@ mod stack;
 mod statement;
 pub mod system;
 mod table;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use context::{Context, EngineResult, engine_error};
 pub use rows::Rows;

@@ -10,6 +10,8 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ParseResult, Token};
 use prost::Message;
 
+use crate::panics::pure;
+
 /// Every pass over a parse tree recurses, down to its `Drop`. A level of SQL nesting is two or
 /// three messages, so this admits some 500 nested operators and keeps hostile SQL off the stack.
 const MAX_MESSAGE_DEPTH: usize = 1000;
@@ -47,7 +49,7 @@ pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
     check_numbers(sql)?;
     multiple_assignment::check_copies(sql)?;
     let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
-    let tree = stacker::maybe_grow(stack, MOST_STACK, || raw_parse(sql, mode))?;
+    let tree = stacker::maybe_grow(stack, MOST_STACK, || pure(|| raw_parse(sql, mode)))?;
     let statements = tree.stmts.into_iter().filter_map(|raw| {
         let start = raw.stmt_location.max(0) as usize;
         let end = if raw.stmt_len == 0 { sql.len() } else { start + raw.stmt_len as usize };

@@ -7,6 +7,7 @@ use crate::bind::{Binder, Found, LocalLiteral};
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::{Run, RunState};
 use crate::expr::{Expr, Scope};
+use crate::panics::pure;
 use crate::plan::lower_over_table;
 use crate::{Context, Variables};
 
@@ -39,7 +40,7 @@ impl Scalar {
         mut binder: Binder<'_>,
         node: &Node,
     ) -> Result<Option<Scalar>> {
-        match binder.lone_expr(node, None, "an expression") {
+        match pure(|| binder.lone_expr(node, None, "an expression")) {
             Err(_) if binder.found.needs_plan => Ok(None),
             bound => Ok(Some(Scalar::bound(cx, &bound?, binder.found))),
         }
@@ -54,7 +55,7 @@ impl Scalar {
         place: &'static str,
     ) -> Result<Scalar> {
         let mut binder = Binder::new(cx, &[], None).storing();
-        let expr = binder.lone_expr(node, table, place)?;
+        let expr = pure(|| binder.lone_expr(node, table, place))?;
         Ok(Scalar::bound(cx, &expr, binder.found))
     }
 

@@ -132,6 +132,9 @@ impl Db {
         counter("commits", "Writing transactions acknowledged", |db| db.server.stats().commits);
         counter("statements", "Statements run", |db| db.server.stats().statements);
         counter("errors", "Statements that failed", |db| db.server.stats().errors);
+        counter("statement_panics", "Statements that failed because of a bug", |db| {
+            db.server.stats().panics
+        });
         counter("refusals", "Statements refused for overload or lag", |db| {
             db.server.stats().refusals
         });

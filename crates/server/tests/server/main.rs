@@ -8,6 +8,7 @@ mod literals;
 mod login;
 mod long_lists;
 mod node;
+mod panics;
 mod raw;
 mod roles;
 mod schedules;

@@ -11,6 +11,7 @@ use super::memory::Budget;
 use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, Source, sort, spill};
 use crate::Rows;
 use crate::expr::AggregateCall;
+use crate::panics::pure;
 use crate::plan::{Aggregate, Grouping};
 use crate::rows::row_bytes;
 
@@ -105,7 +106,7 @@ impl<'p> Streaming<'p> {
                 match state {
                     _ if !call.takes(inputs) => {}
                     State::Running(state) => {
-                        state.update(&run.cx.env, &inputs[..call.arguments])?;
+                        pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
                         held += if is_large { state.heap_bytes() } else { 0 };
                     }
                     State::Sorting(sorting) => {
@@ -132,11 +133,11 @@ async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) 
             key.clone_into(&mut previous);
             row.clear();
             spill::decode_row(payload, &mut row)?;
-            state.update(&run.cx.env, &row.last()[..call.arguments])?;
+            pure(|| state.update(&run.cx.env, &row.last()[..call.arguments]))?;
         }
         run.cx.spend(1).await?;
     }
-    state.finish(&run.cx.env)
+    pure(|| state.finish(&run.cx.env))
 }
 
 impl Operator for Streaming<'_> {
@@ -157,7 +158,7 @@ impl Operator for Streaming<'_> {
             self.keys.drain(..).for_each(|key| out.push_value(key));
             for (call, state) in self.plan.calls.iter().zip(self.states.drain(..)) {
                 out.push_value(match state {
-                    State::Running(state) => state.finish(&run.cx.env)?,
+                    State::Running(state) => pure(|| state.finish(&run.cx.env))?,
                     State::Sorting(sorting) => {
                         Box::pin(finish_sorted(run, call, sorting.0)).await?
                     }
@@ -265,7 +266,7 @@ impl Groups<'_> {
         for (call, state) in calls.iter().zip(&mut self.states[group * calls.len()..]) {
             if call.takes(inputs) {
                 let before = state.heap_bytes();
-                state.update(&run.cx.env, &inputs[..call.arguments])?;
+                pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
                 grown += state.heap_bytes().saturating_sub(before);
                 if grown > MAX_VALUE_BYTES {
                     self.budget.require(std::mem::take(&mut grown))?;
@@ -292,7 +293,7 @@ impl Operator for Groups<'_> {
             self.held -= 1;
             self.table.keys.take_row(group).for_each(|key| out.push_value(key));
             for state in &self.states[group * calls..][..calls] {
-                out.push_value(state.finish(&run.cx.env)?);
+                out.push_value(pure(|| state.finish(&run.cx.env))?);
             }
             out.end_row();
         }

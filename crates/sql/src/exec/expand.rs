@@ -7,6 +7,7 @@ use super::{Operator, Reader, Run};
 use crate::catalog::Function;
 use crate::expr::Kind;
 use crate::logical::SetCall;
+use crate::panics::pure;
 use crate::plan::Node;
 use crate::routine::ReturnedSet;
 use crate::{Rows, routine};
@@ -122,7 +123,7 @@ async fn start(
     let has_null = args.iter().any(Value::is_null);
     match &call.kind {
         Kind::Call(function) if !(function.strict && has_null) => match function.body {
-            Body::Set(body) => body(&run.cx.env, &args).map(Set::of),
+            Body::Set(body) => pure(|| body(&run.cx.env, &args)).map(Set::of),
             _ => unreachable!("it returns a set"),
         },
         Kind::System(function) if !(function.strict && has_null) => {

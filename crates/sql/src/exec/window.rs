@@ -13,6 +13,7 @@ use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
 use crate::Rows;
 use crate::expr::{AggregateCall, Expr};
 use crate::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use crate::panics::pure;
 use crate::plan::Window;
 use crate::rows::row_bytes;
 
@@ -225,11 +226,12 @@ impl Place<'_, '_> {
             .unwrap_or_else(|| Running { state: call.start(), covered: whole.start..whole.start });
         for row in self.members(covered.end - before..frame.end) {
             if call.takes(self.inputs(row)) {
-                state.update(&self.run.cx.env, &self.inputs(row)[..call.arguments])?;
+                pure(|| state.update(&self.run.cx.env, &self.inputs(row)[..call.arguments]))?;
             }
             *work += 1;
         }
-        running.insert(Running { state, covered: whole }).state.finish(&self.run.cx.env)
+        let state = &mut running.insert(Running { state, covered: whole }).state;
+        pure(|| state.finish(&self.run.cx.env))
     }
 
     /// The rows of a range that the frame does not exclude.

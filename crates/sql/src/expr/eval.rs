@@ -9,6 +9,7 @@ use ledgerline_value::{
 use smallvec::SmallVec;
 
 use super::{Expr, Kind};
+use crate::panics::pure;
 
 /// All that an expression can refer to.
 #[derive(Clone, Copy)]
@@ -168,7 +169,7 @@ impl Expr {
                 quantified(operator, *all, &args[0], &args[1], env)?
             }
             Kind::Int(_, function) | Kind::Call(function) => call_scalar(function, args, env)?,
-            Kind::Cast(cast) => cast.apply(env, args[0].clone())?,
+            Kind::Cast(cast) => pure(|| cast.apply(env, args[0].clone()))?,
             Kind::Fit { explicit } => {
                 apply_typmod(args[0].clone(), &self.ty, self.typmod, *explicit)?
             }
@@ -273,7 +274,7 @@ pub fn compare_rows(comparison: Comparison, left: &[Value], right: &[Value]) -> 
 pub fn call_scalar(function: &Builtin, args: &[Value], env: &value::Context) -> Result<Value> {
     match function.body {
         _ if function.strict && args.iter().any(Value::is_null) => Ok(Value::Null),
-        Body::Scalar(body) => body(env, args),
+        Body::Scalar(body) => pure(|| body(env, args)),
         _ => Err(SqlError::internal(format!("{} was called as a scalar", function.name))),
     }
 }

@@ -4,13 +4,13 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_value::{NO_TYPMOD, Result, Type, Value, bail};
-use parking_lot::Mutex;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
 use crate::bind::Binder;
 use crate::catalog::Oid;
+use crate::panics::Mutex;
 use crate::parse::{Mode, parse_with};
 use crate::session::Scope;
 use crate::statement::compile_bound;

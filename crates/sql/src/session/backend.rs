@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use futures::task::AtomicWaker;
 use ledgerline_engine::{Client, Engine};
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
-use parking_lot::Mutex;
 
 use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
+use crate::panics::Mutex;
 
 /// What all the sessions of one database node share.
 pub struct Node {

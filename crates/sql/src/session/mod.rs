@@ -44,6 +44,7 @@ pub(crate) use transaction::Savepoint;
 pub(crate) use views::relations;
 
 use crate::Context;
+use crate::panics::Panic;
 
 /// How much of its last statement an idle connection keeps, for `pg_stat_activity`.
 const MAX_IDLE_TEXT_BYTES: usize = 1024;
@@ -135,6 +136,38 @@ impl Session {
             std::mem::take(&mut state.notices).iter().for_each(|notice| out.notice(notice));
             (state.notice_bytes, self.reveals) = (0, true);
         }
+    }
+
+    /// Makes the session sound after a request has panicked, and gives the error to [`fail`] with.
+    ///
+    /// The whole transaction is rolled back, and its savepoints with it: the request may have been
+    /// half-way through something that a savepoint does not restore, such as the deferred checks.
+    ///
+    /// [`fail`]: Session::fail
+    #[cold]
+    pub fn recover(&mut self, panic: &Panic) -> SqlError {
+        self.roll_back();
+        self.cx.exec.keep_lasting();
+        self.cx.session.keep_lasting();
+        self.cx.session.in_block = self.block != Block::None;
+        self.cx.apply_settings();
+        self.cx.resolve_path();
+        let message = format!("internal error at {}", panic.location);
+        // A commit that has its place in the order must never be reported as failed (R2).
+        if self.cx.session.backend.committing.load(Relaxed) {
+            self.cx.session.backend.interrupt(Interrupt::Terminate);
+            return SqlError::new(code::TRANSACTION_RESOLUTION_UNKNOWN, message)
+                .with_detail("The request had begun a commit, which may have succeeded.");
+        }
+        SqlError::new(code::INTERNAL_ERROR, message)
+            .with_detail("The transaction was rolled back, with all its savepoints.")
+            .with_hint("This is a bug in Ledgerline. The node's log has more.")
+    }
+
+    /// The start of the statement at hand, for the log.
+    pub fn statement_excerpt(&self) -> &str {
+        let text = self.text.as_deref().unwrap_or_default();
+        &text[..text.floor_char_boundary(MAX_IDLE_TEXT_BYTES)]
     }
 
     /// Undoes what the error spoils.

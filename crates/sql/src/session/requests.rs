@@ -276,14 +276,14 @@ impl Session {
         }
         let mut portal = self.cx.session.portals.open(portal_name, statement.clone())?;
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
-            let value = match param {
+            let value = crate::panics::pure(|| match param {
                 None => Ok(ledgerline_value::Value::Null),
                 Some(bytes) if param_formats.is_binary(index) => {
                     wire::parse_binary(&self.cx.env, ty, bytes)
                 }
                 Some(bytes) => wire::check_text(bytes)
                     .and_then(|text| wire::parse_text(&self.cx.env, ty, text)),
-            };
+            });
             portal.params.push(
                 value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
             );

@@ -104,6 +104,16 @@ impl State {
         }
     }
 
+    /// Forgets all but what outlives a transaction, which must have ended. It names what is kept, so
+    /// that whatever a call sets and puts back, such as another role's rights, cannot be missed.
+    pub(super) fn keep_lasting(&mut self) {
+        let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
+        (self.settings, self.login_role) = (old.settings, old.login_role);
+        (self.notices, self.notice_bytes) = (old.notices, old.notice_bytes);
+        (self.prepared, self.portals) = (old.prepared, old.portals);
+        (self.owed, self.temporaries) = (old.owed, old.temporaries);
+    }
+
     /// `current_user`.
     #[inline]
     pub fn role(&self) -> Oid {

@@ -196,7 +196,11 @@ pub(crate) fn compile_trusted(
 }
 
 /// Also gives what the plan does not keep of the binder's findings.
-fn compile_with(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
+fn compile_with(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
+    crate::panics::pure(|| bind_and_plan(cx, binder, node))
+}
+
+fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
     let (bound, outputs) = match node {
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;

@@ -58,6 +58,8 @@ static FUNCTIONS: LazyLock<FxHashMap<&str, Vec<Function>>> = LazyLock::new(|| {
         rights::functions(),
         sets::functions(),
         crate::session::functions(),
+        #[cfg(feature = "testing")]
+        crate::testing::functions(),
         crate::table::verify::functions(),
     ];
     for function in all.into_iter().flatten() {
