@@ -494,7 +494,14 @@ impl Binder<'_> {
     /// An aggregate or `GROUPING` belongs to the innermost query whose columns it reads. If that is
     /// an enclosing query, this gives a column that stands for the call. `what` names its kind.
     pub(super) fn assign_to_query(&mut self, call: Expr, name: &str, what: &str) -> Result<Expr> {
-        let owner = call.columns().iter().map(|id| self.level_of(id)).max();
+        let read = call.columns();
+        let owner = read.iter().map(|id| self.level_of(id)).max();
+        // An enclosing query's aggregate is a column here, which the test above did not see.
+        let is_nested =
+            |(id, level, _): &(_, usize, _)| Some(*level) == owner && read.contains(*id);
+        if self.outer_aggregates.iter().any(is_nested) {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
+        }
         if let Some(level) = owner.filter(|level| level + 1 < self.levels.len()) {
             let place = self.levels[level].place;
             if !place.aggregates {

@@ -295,10 +295,10 @@ impl Binder<'_> {
         let value = self.assign(value, &Column::new(&column.name, ty.clone(), column.typmod))?;
         let mut args = vec![whole, value];
         for node in subscripts.iter().flat_map(|indices| indices.lidx.iter().chain(&indices.uidx)) {
-            args.push(match kind {
-                Kind::SetJsonPath => self.json_subscript(node)?,
-                _ => self.array_subscript(node)?,
-            });
+            args.push(self.in_place(Place::plain("UPDATE"), |binder| match kind {
+                Kind::SetJsonPath => binder.json_subscript(node),
+                _ => binder.array_subscript(node),
+            })?);
         }
         Ok(Expr::new(kind, args, column.ty.clone()))
     }
