@@ -6,7 +6,7 @@ use pg_query::protobuf::Node;
 use crate::bind::{Binder, Found, LocalLiteral};
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::{Run, RunState};
-use crate::expr::{Expr, Scope};
+use crate::expr::{Expr, Kind, Scope};
 use crate::panics::pure;
 use crate::plan::lower_over_table;
 use crate::{Context, Variables};
@@ -72,6 +72,17 @@ impl Scalar {
             literals: Vec::new(),
             expr: lower_over_table(cx, expr),
         }
+    }
+
+    /// Whether it reads a column of its table other than as a part of the whole row.
+    pub(crate) fn names_column(&self, id: ColumnId) -> bool {
+        fn names(expr: &Expr, id: ColumnId) -> bool {
+            match expr.kind {
+                Kind::Slot(at) => at == id,
+                _ => !expr.is_whole_row() && expr.args.iter().any(|arg| names(arg, id)),
+            }
+        }
+        names(&self.expr, id)
     }
 
     /// Converts the result; `None` if there is no such cast. A bare literal is still `unknown`

@@ -222,3 +222,22 @@ async fn a_statement_that_holds_many_large_values_fails_alone() {
     let one_by_one = format!("SELECT count({large}) FROM generate_series(1, 20) g");
     assert_eq!(raw.query(&one_by_one).await, "T, (20), SELECT 1, ready I");
 }
+
+#[tokio::test]
+async fn a_change_that_a_view_over_a_row_type_cannot_follow_is_refused() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let setup = "CREATE TABLE m (a int, b text);
+                 CREATE FUNCTION f() RETURNS SETOF m LANGUAGE sql AS 'TABLE m'";
+    client.batch_execute(setup).await.unwrap();
+    for (view, change) in [
+        ("SELECT b FROM f()", "RENAME b TO c"),
+        ("SELECT (m).b FROM m", "RENAME b TO c"),
+        ("SELECT *, 1 c FROM f()", "ADD c int"),
+        ("SELECT DISTINCT * FROM f()", "ADD c int"),
+        ("SELECT *, to_json(m) FROM m", "ADD c int"),
+    ] {
+        let text = format!("CREATE VIEW v AS {view}; ALTER TABLE m {change}");
+        assert_eq!(code(client.batch_execute(&text).await), "0A000", "{text}");
+    }
+}

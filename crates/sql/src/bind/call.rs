@@ -365,6 +365,7 @@ impl Binder<'_> {
         if let ([row], "") = (&args[..], schema)
             && let Some(field) = field_of(row, name)
         {
+            self.note_field(&row.ty, name, None);
             return Ok(Some(field));
         }
         match (args.pop(), self.cx.catalog.find_type(&self.path, schema, name)?) {

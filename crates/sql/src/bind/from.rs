@@ -255,6 +255,8 @@ impl Binder<'_> {
             }
         }
 
+        // Aliases go by position, so they depend on every column.
+        let is_renamed = source.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty());
         let alone = source.alias.as_ref().filter(|_| written.len() == 1);
         let (mut item, mut calls) =
             (Item::new(written.first().ok_or_else(malformed)?.0, Vec::new()), Vec::new());
@@ -276,6 +278,7 @@ impl Binder<'_> {
             let mut columns = Vec::new();
             for Field { name, ty, typmod } in fields.as_deref().unwrap_or(&scalar) {
                 columns.push(self.new_column(name));
+                self.note_field(&call.ty, name, columns.last().copied().filter(|_| !is_renamed));
                 item.columns.push((
                     name.clone(),
                     Expr::column(columns[columns.len() - 1], ty.clone()).with_typmod(*typmod),

@@ -22,6 +22,7 @@ mod window;
 mod with;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use hoist::{Candidate, Hoisting};
@@ -36,7 +37,7 @@ pub use select::Query;
 pub use spelling::spell;
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 
-use crate::catalog::{ColumnId, Oid, Privileges, Relation, SearchPath};
+use crate::catalog::{ColumnId, FIRST_USER_OID, Oid, Privileges, Relation, SearchPath};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{Context, Variables};
@@ -123,9 +124,22 @@ pub struct References {
     /// Each mention of a relation, with the ids of its columns.
     relations: Vec<(Oid, Vec<ColId>)>,
     columns: ColumnSet,
+    /// The fields that are taken from values of a user's row type, by the type's oid. One that has a
+    /// column counts only if that column is read.
+    fields: Vec<(Oid, String, Option<ColId>)>,
 }
 
 impl References {
+    pub fn row_types(&self) -> BTreeSet<Oid> {
+        self.fields.iter().map(|(ty, ..)| *ty).collect()
+    }
+
+    pub fn contains_field(&self, row_type: Oid, name: &str) -> bool {
+        let mut taken =
+            self.fields.iter().filter(|(ty, field, _)| *ty == row_type && field == name);
+        taken.any(|(.., column)| column.is_none_or(|id| self.columns.contains(id)))
+    }
+
     pub fn contains(&self, relation: Oid, column: ColumnId) -> bool {
         let mut mentions = self.relations.iter().filter(|(oid, _)| *oid == relation);
         mentions.any(|(_, ids)| ids.get(column).is_some_and(|id| self.columns.contains(*id)))
@@ -209,6 +223,14 @@ impl<'a> Binder<'a> {
     fn note_references<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) {
         if let Some(references) = self.references() {
             references.columns = references.columns.and_read_by(exprs);
+        }
+    }
+
+    fn note_field(&mut self, row_type: &Type, name: &str, column: Option<ColId>) {
+        if let Some(references) = self.references()
+            && matches!(row_type, Type::Composite(row) if row.oid >= FIRST_USER_OID)
+        {
+            references.fields.push((row_type.oid(), name.to_owned(), column));
         }
     }
 

@@ -150,6 +150,7 @@ impl Binder<'_> {
         };
         let fields = ty.fields.iter().enumerate().map(|(at, field)| {
             let value = field_at(record, at, field);
+            self.note_field(&record.ty, &field.name, None);
             self.count_nodes(value.size())?;
             Ok((field.name.clone(), value))
         });

@@ -2,6 +2,7 @@
 //!
 //! The parse tree says what each name is and where it starts; the scanner says where it ends.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ledgerline_value::builtin::quote_literal;
@@ -23,6 +24,8 @@ pub(crate) struct Mention {
     /// The dotted parts, unquoted. A star is `*`.
     pub parts: Vec<String>,
     pub span: Range<usize>,
+    /// For `name.*` where it is one value, as in a call's arguments, and not a list of columns.
+    pub is_whole_row: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -57,7 +60,8 @@ pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
     if tokens.len() > MAX_STORED_TOKENS {
         bail!(PROGRAM_LIMIT_EXCEEDED, "a definition can have at most {MAX_STORED_TOKENS} tokens");
     }
-    let mut walk = Walk { sql, tokens, ctes: Vec::new(), found: Vec::new() };
+    let mut walk =
+        Walk { sql, tokens, ctes: Vec::new(), list_items: BTreeSet::new(), found: Vec::new() };
     for statement in parse_with(sql, mode)? {
         // The tree has some 250 kinds of node and no visitor, but it can describe itself.
         stacker::grow(WALK_STACK, || serde_json::to_value(&statement.node).map(|j| walk.visit(&j)))
@@ -144,6 +148,8 @@ struct Walk<'a> {
     tokens: Vec<ScanToken>,
     /// The `WITH` queries in scope, which hide relations of the same name.
     ctes: Vec<String>,
+    /// The locations of the column references that [`Walk::note_list_item`] has met.
+    list_items: BTreeSet<i64>,
     found: Vec<Mention>,
 }
 
@@ -163,7 +169,12 @@ impl Walk<'_> {
                 "RangeVar" => self.relation(value),
                 // The table of a write, which only a function's body has.
                 "relation" if value["relname"].is_string() => self.relation(value),
-                "ColumnRef" => self.add(Kind::Column, names(&value["fields"]), value),
+                "ColumnRef" => self.column(value),
+                "ResTarget" => self.note_list_item(&value["val"]),
+                "RowExpr" => items(&value["args"]).for_each(|item| self.note_list_item(item)),
+                "values_lists" => items(value)
+                    .flat_map(|row| items(&row["node"]["List"]["items"]))
+                    .for_each(|item| self.note_list_item(item)),
                 "type_name" => self.add(Kind::Type, names(&value["names"]), value),
                 "FuncCall" => self.call(value),
                 "TypeCast"
@@ -210,6 +221,19 @@ impl Walk<'_> {
         }
     }
 
+    /// Call for each item of a list in which a star stands for columns, before the item is visited.
+    fn note_list_item(&mut self, item: &Json) {
+        self.list_items.extend(item["node"]["ColumnRef"]["location"].as_i64());
+    }
+
+    fn column(&mut self, node: &Json) {
+        self.add(Kind::Column, names(&node["fields"]), node);
+        let is_listed = node["location"].as_i64().is_some_and(|at| self.list_items.contains(&at));
+        if let Some(mention) = self.found.last_mut() {
+            mention.is_whole_row = mention.name() == "*" && !is_listed;
+        }
+    }
+
     fn call(&mut self, node: &Json) {
         let parts = names(&node["funcname"]);
         if matches!(parts.last().map(String::as_str), Some("nextval" | "currval" | "setval")) {
@@ -226,7 +250,12 @@ impl Walk<'_> {
     }
 
     fn implied_columns(&mut self, columns: Vec<String>) {
-        let mention = |name| Mention { kind: Kind::Column, parts: vec![name], span: 0..0 };
+        let mention = |name| Mention {
+            kind: Kind::Column,
+            parts: vec![name],
+            span: 0..0,
+            is_whole_row: false,
+        };
         self.found.extend(columns.into_iter().map(mention));
     }
 
@@ -242,8 +271,12 @@ impl Walk<'_> {
             Some([first, .., last] | [first @ last]) => first.start as usize..last.end as usize,
             _ => 0..0,
         };
-        self.found.push(Mention { kind, parts, span });
+        self.found.push(Mention { kind, parts, span, is_whole_row: false });
     }
+}
+
+fn items(list: &Json) -> impl Iterator<Item = &Json> {
+    list.as_array().into_iter().flatten()
 }
 
 fn text(json: &Json) -> String {

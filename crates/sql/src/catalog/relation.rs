@@ -137,6 +137,9 @@ pub struct View {
     pub original: String,
     /// What the relation names in `original` meant.
     pub sources: Vec<ViewSource>,
+    /// The relations whose columns it reads as fields of their row types, as from a function's result.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub row_sources: Vec<ViewSource>,
     /// Each is `name=value`, as `pg_class.reloptions` shows it, and each value is a boolean.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     pub options: Vec<String>,

@@ -87,7 +87,9 @@ async fn add_check(
     refuse(constraint.is_no_inherit, "NO INHERIT")?;
     refuse(!constraint.is_enforced, "NOT ENFORCED")?;
     let node = required(&constraint.raw_expr)?;
-    let (_, expression) = stored::condition(cx, node, table, "check constraint", "CHECK")?;
+    let (scalar, mut expression) = stored::condition(cx, node, table, "check constraint", "CHECK")?;
+    // A check is dropped with any of its columns, but a whole row outlives each of them.
+    expression.columns.retain(|id| scalar.names_column(*id));
     let sole_column = if expression.columns.len() == 1 { &expression.columns[..] } else { &[] };
     let check = Check {
         oid: cx.catalog.allocate(1)?,

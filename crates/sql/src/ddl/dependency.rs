@@ -178,7 +178,7 @@ impl Graph<'_> {
         if let Some(view) = relation.definition() {
             self.sql(item, &view.query);
             relation.columns.iter().for_each(|column| self.ty(item, &column.ty));
-            for source in &view.sources {
+            for source in view.sources.iter().chain(&view.row_sources) {
                 self.columns(item, source.relation, &source.read, Link::Normal);
             }
         }

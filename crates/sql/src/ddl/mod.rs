@@ -32,6 +32,7 @@ mod target;
 pub(crate) mod temporary;
 mod trigger;
 mod view;
+mod view_rows;
 
 use futures::future::BoxFuture;
 use ledgerline_value::{Result, SqlError, Type, Value, bail};

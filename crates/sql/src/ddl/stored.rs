@@ -8,7 +8,7 @@ use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error
 use pg_query::NodeEnum;
 use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation, a_const};
 
-use super::{bound_body, view};
+use super::{bound_body, view, view_rows};
 use crate::bind::LocalLiteral;
 use crate::catalog::mentions::{self, Kind, WALK_STACK};
 use crate::catalog::{Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, StoredSql};
@@ -44,6 +44,8 @@ pub(super) fn freeze(
     let (from, to) = (cx.namer(), Namer::qualifying(&cx.catalog));
     let mut uses = Vec::new();
     let sql = mentions::rewrite(sql, mode, |mention| {
+        // A whole row has no name but its table's.
+        let column_parts = if mention.name() == "*" { column_parts.max(2) } else { column_parts };
         if mention.kind == Kind::Column && mention.parts.len() > column_parts {
             return Ok(Some(dotted(&mention.parts[mention.parts.len() - column_parts..])));
         }
@@ -211,6 +213,28 @@ pub(super) fn rename_column(table: &mut Relation, old: &str, new: &str) -> Resul
     Ok(())
 }
 
+/// Rewrites the references to whole rows in the expressions on a table that was named `old`.
+fn rename_whole_rows(table: &mut Relation, old: &str) -> Result<()> {
+    // A trigger's condition knows the rows as `old` and `new`, whatever the table's name.
+    let Some(triggers) = table.table().map(|it| it.triggers.clone()) else { return Ok(()) };
+    let (new, is_column) = (quote_ident(&table.name), table.column_id(old).is_some());
+    for expression in table.expressions_mut() {
+        expression.sql = mentions::rewrite(&expression.sql, Mode::Expression, |mention| {
+            Ok(match (&mention.kind, &mention.parts[..]) {
+                (Kind::Column, [name, star]) if name == old && star == "*" => {
+                    Some(format!("{new}.*"))
+                }
+                (Kind::Column, [name]) if name == old && !is_column => {
+                    Some(format!("COALESCE({new}.*)"))
+                }
+                _ => None,
+            })
+        })?;
+    }
+    super::access::table_mut(table)?.triggers = triggers;
+    Ok(())
+}
+
 /// Brings all stored SQL up to date after objects were renamed or moved, or columns were added,
 /// dropped or renamed. `before` is the catalog that the texts are valid in.
 pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
@@ -228,6 +252,12 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
     for old in after.relations().filter(|relation| relation.oid >= FIRST_USER_OID) {
         let mut new = Relation::clone(old);
         new.expressions_mut().into_iter().try_for_each(follow)?;
+        if let Some(earlier) = before.relation(old.oid).filter(|it| it.name != old.name) {
+            rename_whole_rows(&mut new, &earlier.name)?;
+        }
+        if let Some(view) = old.definition() {
+            view_rows::confirm_unaffected(view, before, &after)?;
+        }
         if let Some(view) = new.definition_mut()
             && view.query.uses.iter().any(|oid| {
                 before.object(*oid) != after.object(*oid) || from.object(*oid) != to.object(*oid)

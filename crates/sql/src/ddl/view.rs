@@ -9,6 +9,7 @@ use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 use super::stored::{self, deparse};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
+use super::view_rows;
 use crate::Context;
 use crate::bind::References;
 use crate::catalog::mentions::{self, Kind, Mention};
@@ -86,7 +87,9 @@ pub(super) fn define(
     let sql = stored::fix_literals(sql, &plan.literals)?;
     let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
-    Ok((View { original: query.sql.clone(), query, sources, options: Vec::new() }, columns))
+    let row_sources = view_rows::sources(&cx.catalog, required(&plan.references)?);
+    let original = query.sql.clone();
+    Ok((View { query, original, sources, row_sources, options: Vec::new() }, columns))
 }
 
 fn modifies_data(select: &SelectStmt) -> bool {
@@ -230,9 +233,8 @@ fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> bool {
     *renames_columns
         || mentions.iter().filter(|mention| mention.kind == Kind::Column).any(|mention| {
             let (qualifier, name) = (mention.qualifier(), mention.name());
-            let whole_row = qualifier.is_empty() && name == alias;
             let reaches = qualifier == alias || !is_other_table(qualifier);
-            whole_row || reaches && (name == column || name == "*")
+            reaches && !mention.is_whole_row && (name == column || name == "*")
         })
 }
 
@@ -251,10 +253,20 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
         let source = *required(&view.sources.iter().find(named))?;
         let now = *required(&to.catalog.relation(source.relation))?;
+        let known_as = alias.as_deref().unwrap_or(&source.name);
+        let whole_rows = view_rows::whole_rows(&all, &view.sources, source, known_as);
         let noticed = now.live_columns().any(|(id, column)| {
-            let old = source.columns.iter().find(|(old, _)| *old == id);
-            old.is_none_or(|(_, old)| *old != column.name)
-                && (source.read.contains(&id) || may_read(&all, mention, &column.name))
+            // A column with the relation's own name would take the place of its whole row.
+            let takes_a_name = column.name == known_as || may_read(&all, mention, &column.name);
+            match source.columns.iter().find(|(old, _)| *old == id) {
+                None => takes_a_name,
+                Some((_, old)) if *old == column.name => false,
+                // A whole row reads every column, but by no name.
+                Some((_, old)) if !whole_rows.is_empty() => {
+                    takes_a_name || may_read(&all, mention, old)
+                }
+                Some(_) => takes_a_name || source.read.contains(&id),
+            }
         });
         let mut text = to.relation(now);
         if noticed {
@@ -263,7 +275,20 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
                 new if new == old => quote_ident(old),
                 new => format!("{} AS {}", quote_ident(new), quote_ident(old)),
             });
-            text = format!("(SELECT {} FROM {text})", outputs.collect::<Vec<_>>().join(", "));
+            let mut outputs: Vec<_> = outputs.collect();
+            // The subquery's own rows would not be the relation's, so it passes those on as one more
+            // column, which has the name that the query knows them by.
+            if !whole_rows.is_empty() {
+                if may_read(&all, mention, "*") || whole_rows.iter().any(|it| it.is_whole_row) {
+                    return Err(view_rows::refusal(now));
+                }
+                outputs.push(format!(
+                    "COALESCE({}.*) AS {}",
+                    quote_ident(&now.name),
+                    quote_ident(known_as)
+                ));
+            }
+            text = format!("(SELECT {} FROM {text})", outputs.join(", "));
         }
         if alias.is_none() && (noticed || now.name != source.name) {
             text = format!("{text} {}", quote_ident(&source.name));

@@ -260,6 +260,13 @@ impl Expr {
         replaced
     }
 
+    /// Whether it is a relation's whole row, which has whatever columns the relation has now.
+    pub fn is_whole_row(&self) -> bool {
+        matches!(self.kind, Kind::Row(_))
+            && self.ty.oid() != Type::Record.oid()
+            && self.args.iter().all(|arg| matches!(arg.kind, Kind::Column(_) | Kind::Slot(_)))
+    }
+
     pub fn returns_set(&self) -> bool {
         match &self.kind {
             Kind::Call(function) => matches!(function.body, ledgerline_value::Body::Set(_)),

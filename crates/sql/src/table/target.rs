@@ -118,6 +118,7 @@ impl Target {
                     && check.validated
                     && condition.volatility() == Volatility::Immutable
                     && !condition.waits
+                    && condition.find(&Expr::is_whole_row).is_none()
                     && !touches_any(&check.expression.columns);
                 if !still_holds {
                     checks.push((check.name.clone(), condition));

@@ -1,0 +1,108 @@
+//! Views that use a relation's rows as values: whole, or as the results of functions.
+//!
+//! A view is kept as text, and `view.rs` hides later changes to a relation by replacing its name with
+//! a subquery. A row type has no name in the text to replace. So a change that would give such a
+//! view another meaning is refused.
+
+use ledgerline_value::{Result, SqlError};
+use pg_query::NodeEnum;
+use pg_query::protobuf::Node;
+
+use super::syntax::required;
+use crate::bind::References;
+use crate::catalog::mentions::{self, Kind, Mention};
+use crate::catalog::{Catalog, Relation, View, ViewSource};
+use crate::parse::{Mode, parse};
+
+/// What each relation looks like now whose row type the query takes fields from.
+pub(super) fn sources(catalog: &Catalog, references: &References) -> Vec<ViewSource> {
+    let source = |row_type| {
+        let relation = catalog.relation(catalog.type_definition(row_type)?.oid())?;
+        let columns = || relation.live_columns();
+        let read = columns().filter(|(_, it)| references.contains_field(row_type, &it.name));
+        Some(ViewSource {
+            relation: relation.oid,
+            schema: catalog.schema_name(relation.schema).to_owned(),
+            name: relation.name.clone(),
+            columns: columns().map(|(id, column)| (id, column.name.clone())).collect(),
+            read: read.map(|(id, _)| id).collect(),
+        })
+    };
+    references.row_types().into_iter().filter_map(source).collect()
+}
+
+/// The references to whole rows of `source`, which the query knows as `name`.
+pub(super) fn whole_rows<'m>(
+    mentions: &'m [Mention],
+    all_sources: &[ViewSource],
+    source: &ViewSource,
+    name: &str,
+) -> Vec<&'m Mention> {
+    // A bare name means a column if there is one, and a whole row would have read every column.
+    let is_column = all_sources.iter().flat_map(|it| &it.columns).any(|(_, it)| it == name);
+    let reads_all = source.columns.iter().all(|(id, _)| source.read.contains(id));
+    let is_whole_row = |mention: &&Mention| match &mention.parts[..] {
+        [bare] => bare == name && !is_column,
+        _ => mention.is_whole_row && mention.qualifier() == name,
+    };
+    mentions.iter().filter(|it| reads_all && it.kind == Kind::Column).filter(is_whole_row).collect()
+}
+
+pub(super) fn refusal(relation: &Relation) -> SqlError {
+    let name = &relation.name;
+    SqlError::unsupported(format!(
+        "changing these columns of \"{name}\" while a view uses its row type"
+    ))
+    .with_hint("Drop the view first, and create it again afterwards.")
+}
+
+/// Fails if the step from one catalog to the other may have changed what the view takes from the
+/// fields of row types. A field that it reads cannot have been dropped, as it depends on that.
+pub(super) fn confirm_unaffected(view: &View, before: &Catalog, after: &Catalog) -> Result<()> {
+    for source in &view.row_sources {
+        let Some(now) = after.relation(source.relation) else { continue };
+        if before.relation(source.relation).is_some_and(|old| old.columns == now.columns) {
+            continue;
+        }
+        let mut mentions = mentions::find(&view.original, Mode::Statements)?;
+        mentions.retain(|mention| mention.kind == Kind::Column && !mention.is_whole_row);
+        let count = |name: &str| mentions.iter().filter(|mention| mention.name() == name).count();
+        let stars_can_grow = count("*") == 0 || count("*") == 1 && ends_with_star(&view.original)?;
+        for (id, column) in now.live_columns() {
+            let is_affected = match source.columns.iter().find(|(old, _)| *old == id) {
+                Some((_, old)) if *old == column.name => false,
+                Some(_) => source.read.contains(&id) || count(&column.name) > 0,
+                None => !stars_can_grow || count(&column.name) > 0,
+            };
+            if is_affected {
+                return Err(refusal(now));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether it is `SELECT …, * FROM function(…)`. A new field is then only one more output at the
+/// end, which the view leaves out.
+fn ends_with_star(sql: &str) -> Result<bool> {
+    let statement = parse(sql)?.pop();
+    let NodeEnum::SelectStmt(select) = &required(&statement)?.node else { return Ok(false) };
+    let is_star = |node: &Node| match &node.node {
+        Some(NodeEnum::ColumnRef(reference)) => {
+            matches!(reference.fields.last(), Some(Node { node: Some(NodeEnum::AStar(_)) }))
+        }
+        _ => false,
+    };
+    let last_is_star = matches!(
+        select.target_list.last(),
+        Some(Node { node: Some(NodeEnum::ResTarget(last)) }) if last.val.as_deref().is_some_and(is_star)
+    );
+    let reads_one_function = matches!(
+        &select.from_clause[..],
+        [Node { node: Some(NodeEnum::RangeFunction(from)) }] if from.functions.len() == 1 && !from.ordinality
+    );
+    Ok(last_is_star
+        && reads_one_function
+        && select.distinct_clause.is_empty()
+        && select.group_clause.is_empty())
+}
