@@ -27,6 +27,10 @@ known that the last commit before a quiet spell was durable, and the loss of a s
 unreported. A node now writes an empty frame when its durable point has risen and it has saved nothing for 200 ms.
 Under load that never happens.
 
+The simulator's referee fails any run in which a node raises the alarm and no script has restored anything.
+The first 4,000 seeds, with 8,708 failovers, had no such alarm. With the comparison made wrong by one batch,
+the first seed failed.
+
 ## What the node does
 It cannot go on as it is, because layers cannot be cut back and may have the lost records folded into
 pages. It could start afresh at once beside its old files, which would bring six copies back sooner. But that

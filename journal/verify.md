@@ -31,5 +31,5 @@ million rows of about 250 bytes, a unique index on a hash of the key, and a fore
 | 6,001,000 | 271.5 s | 150 MB | 173 MB |
 
 That is 22,000 a second, for an index whose order has nothing to do with the table's. At that pace a
-billion rows with one such index take a day. Several tables can be checked at once with `--table`, but
+billion rows with one such index take a day. Several runs can each take some tables with `--table`, but
 one table is not split among connections.
