@@ -130,6 +130,8 @@ pub struct BoundIndex {
     pub primary: bool,
     pub unique: bool,
     pub nulls_not_distinct: bool,
+    /// Whether it may only settle `ON CONFLICT`, as its rows may be newer than the snapshot's.
+    pub withheld: bool,
     pub keys: Vec<(Expr, Order)>,
     pub predicate: Vec<Expr>,
 }

@@ -39,31 +39,14 @@ struct Reads {
 
 impl Fixed {
     pub fn new(snapshot: Snapshot, isolation: Isolation) -> Box<Self> {
-        let unchecked = snapshot.view.chunks.last().map(|chunk| (chunk.clone(), snapshot.visible));
-        let reads =
-            (isolation == Isolation::Serializable).then(|| Reads { unchecked, ..Reads::default() });
+        let reads = (isolation == Isolation::Serializable).then(|| Reads::since(&snapshot));
         let snapshot = Snapshot { fixed: true, ..snapshot };
         Box::new(Self { snapshot, reads, sound_trees: FxHashSet::default() })
     }
 
-    /// Checks the commits since the last call. If some are forgotten, it must assume the worst.
+    /// Fails if a commit since the snapshot has written what was read.
     pub fn validate(&mut self) -> Result<()> {
-        let Some(reads) = self.reads.as_mut().filter(|reads| !reads.is_empty()) else {
-            return Ok(());
-        };
-        while let Some((chunk, first)) = reads.unchecked.take() {
-            // In this order: a chunk that has a successor grows no more.
-            let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
-            if (first..len).any(|index| reads.overlap(chunk.commit(index))) {
-                return Err(Error::Serialization);
-            }
-            let Some(next) = next else {
-                reads.unchecked = Some((chunk, len));
-                break;
-            };
-            reads.unchecked = Some((next.ok_or(Error::Serialization)?, 0));
-        }
-        Ok(())
+        self.reads.as_mut().filter(|reads| !reads.is_empty()).map_or(Ok(()), Reads::validate)
     }
 
     /// Whether the key was written since the snapshot. `None` if that is forgotten.
@@ -87,6 +70,28 @@ impl Fixed {
 }
 
 impl Reads {
+    fn since(snapshot: &Snapshot) -> Reads {
+        let unchecked = snapshot.view.chunks.last().map(|chunk| (chunk.clone(), snapshot.visible));
+        Reads { unchecked, ..Reads::default() }
+    }
+
+    /// Checks the commits since the last call. If some are forgotten, it must assume the worst.
+    fn validate(&mut self) -> Result<()> {
+        while let Some((chunk, first)) = self.unchecked.take() {
+            // In this order: a chunk that has a successor grows no more.
+            let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
+            if (first..len).any(|index| self.overlap(chunk.commit(index))) {
+                return Err(Error::Serialization);
+            }
+            let Some(next) = next else {
+                self.unchecked = Some((chunk, len));
+                break;
+            };
+            self.unchecked = Some((next.ok_or(Error::Serialization)?, 0));
+        }
+        Ok(())
+    }
+
     fn is_empty(&self) -> bool {
         self.visited.is_empty()
     }
@@ -112,6 +117,16 @@ impl Reads {
 }
 
 impl Transaction {
+    /// False if the transaction sees the newest committed rows of `tree`, whose writers the caller
+    /// has locked out.
+    pub fn may_have_changed_since_snapshot(&self, tree: TreeId) -> bool {
+        let Some(fixed) = self.fixed.as_ref().filter(|_| !self.owns(tree)) else { return false };
+        let mut whole_tree = Reads::since(&fixed.snapshot);
+        whole_tree.trees.insert(tree);
+        whole_tree.visited.insert(tree);
+        whole_tree.validate().is_err()
+    }
+
     /// Where a read of `tree` is to be noted, if it must be.
     #[inline]
     fn reads(&mut self, tree: TreeId) -> Option<&mut Reads> {

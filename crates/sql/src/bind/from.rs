@@ -205,12 +205,11 @@ impl Binder<'_> {
         self.note_lock(relation.oid, mode);
         let columns: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
-        let catalog = &self.cx.catalog;
         // These only tell the planner what each index holds, so their functions are not called.
         let checked = std::mem::replace(&mut self.checks_execute, false);
         let indexes = relation
             .indexes()
-            .filter(|index| catalog.may_read(index))
+            .filter(|index| index.valid)
             .map(|index| self.index(relation, index, &columns));
         let indexes = indexes.collect::<Result<_>>();
         self.checks_execute = checked;

@@ -120,6 +120,7 @@ impl Binder<'_> {
             primary: relation.table().is_some_and(|table| table.tree == index.tree),
             unique: index.unique,
             nulls_not_distinct: index.nulls_not_distinct,
+            withheld: self.cx.catalog.is_withheld(index),
             keys,
             predicate,
         })

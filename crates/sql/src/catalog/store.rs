@@ -159,9 +159,8 @@ impl Catalog {
         }
     }
 
-    /// Whether queries may read an index.
-    pub(crate) fn may_read(&self, index: &Index) -> bool {
-        index.valid && !self.withheld.contains(&index.tree)
+    pub(crate) fn is_withheld(&self, index: &Index) -> bool {
+        self.withheld.contains(&index.tree)
     }
 
     /// Keeps this transaction's queries off an index that it has built. The index has the newest

@@ -231,6 +231,7 @@ impl Planner<'_> {
         let mut accesses: Vec<_> = table
             .indexes
             .iter()
+            .filter(|index| !index.withheld)
             .filter_map(|index| self.through(table, index, &own, need))
             .collect();
         // All ways give the same rows, so the most certain guess holds for each.

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use ledgerline_engine::{Cursor, Direction, Isolation, LockMode, LockName, Wait};
+use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, apply_typmod};
 
 use super::target::IndexRule;
@@ -189,7 +189,7 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
         run.cx.txn.spill(index.tree).await.sql()?;
         run.cx.breathe().await?;
     }
-    if cx.txn.isolation() != Isolation::ReadCommitted {
+    if cx.txn.may_have_changed_since_snapshot(reader.layout.tree) {
         cx.catalog.withhold(index);
     }
     Ok(())
