@@ -8,7 +8,7 @@ use ledgerline_value::{Result, Value, apply_typmod};
 
 use super::target::IndexRule;
 use super::write::Entry;
-use super::{Layout, Target, Writing, foreign_key, violation};
+use super::{InUse, Layout, Target, Writing, foreign_key, violation};
 use crate::catalog::{ColumnId, ForeignKey, Index, Relation};
 use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
 use crate::expr::Expr;
@@ -25,6 +25,7 @@ pub struct TableWriter {
     row: Vec<Value>,
     state: RunState,
     in_catalog: bool,
+    _in_use: InUse,
 }
 
 impl TableWriter {
@@ -62,7 +63,7 @@ impl TableWriter {
         TableWriter::compile(cx, &bare, columns)
     }
 
-    fn compile(cx: &Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {
+    fn compile(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {
         let mut defaults = Vec::new();
         for (id, _) in table.live_columns().filter(|(id, _)| !columns.contains(id)) {
             defaults.push((id, lower_over_table(cx, &bind::bind_default(cx, table, id)?)));
@@ -75,6 +76,7 @@ impl TableWriter {
             row: vec![Value::Null; table.columns.len()],
             state: RunState::default(),
             in_catalog: false,
+            _in_use: cx.exec.tables_in_use.hold(&[table.oid]),
         })
     }
 
@@ -129,6 +131,7 @@ pub struct TableReader {
     cursor: Cursor,
     key: Vec<u8>,
     row: Vec<Value>,
+    _in_use: InUse,
 }
 
 impl TableReader {
@@ -136,7 +139,13 @@ impl TableReader {
         let (layout, snapshot) = (Layout::of(table)?, cx.txn.latest().sql()?);
         let all = Bound::Unbounded;
         let cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
-        Ok(TableReader { row: vec![Value::Null; layout.width], key: Vec::new(), layout, cursor })
+        Ok(TableReader {
+            row: vec![Value::Null; layout.width],
+            key: Vec::new(),
+            layout,
+            cursor,
+            _in_use: cx.exec.tables_in_use.hold(&[table.oid]),
+        })
     }
 
     /// Clears `out` and fills it with a batch; false at the end.
