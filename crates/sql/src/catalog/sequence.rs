@@ -1,5 +1,6 @@
 //! Drawing from sequences. Their positions are the engine's counters, outside any transaction.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_engine::{Counter, LockMode, LockName, Wait};
@@ -14,6 +15,16 @@ use crate::{Context, EngineResult};
 pub struct Drawn {
     current: FxHashMap<Oid, i64>,
     last: Option<Oid>,
+}
+
+impl Drawn {
+    /// For sequences whose creation was rolled back, as later ones may get their oids.
+    pub(crate) fn forget(&mut self, oids: Range<Oid>) {
+        if !oids.is_empty() {
+            self.current.retain(|oid, _| !oids.contains(oid));
+            self.last.take_if(|oid| oids.contains(oid));
+        }
+    }
 }
 
 impl Sequence {

@@ -44,6 +44,8 @@ struct Names {
 pub struct Catalog {
     pub(super) header: Header,
     pub(super) origin: Origin,
+    /// If the origin is [`Origin::Changed`], the first oid that its transaction could give out.
+    pub(super) first_own_oid: Oid,
     /// Zero unless this differs from the stored catalog of its header, by the next two fields.
     pub(super) variant: u64,
     /// Set exactly if the origin is [`Origin::Amended`].

@@ -1,6 +1,6 @@
 //! The catalog in the volume: one key for each object, and a header that every change rewrites.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use ledgerline_engine::{
@@ -149,6 +149,17 @@ impl Catalog {
     #[inline]
     pub(crate) fn is_changed(&self) -> bool {
         self.origin == Origin::Changed
+    }
+
+    /// The oids that may be given out again if its transaction rolls back, to a savepoint that has
+    /// the catalog `kept` or altogether.
+    pub(crate) fn oids_undone(&self, kept: Option<&Catalog>) -> Range<Oid> {
+        let first = match kept {
+            _ if !self.is_changed() => self.header.next_oid,
+            Some(kept) if kept.is_changed() => kept.header.next_oid,
+            _ => self.first_own_oid,
+        };
+        first..self.header.next_oid
     }
 
     /// Call as a transaction ends. Whether its changes committed or not, others may now follow them.
@@ -310,6 +321,9 @@ impl Catalog {
 
     fn change(self: &mut Arc<Self>) -> &mut Catalog {
         let catalog = Arc::make_mut(self);
+        if !catalog.is_changed() {
+            catalog.first_own_oid = catalog.header.next_oid;
+        }
         (catalog.origin, catalog.sources) = (Origin::Changed, None);
         catalog.header.generation = rand::random();
         catalog

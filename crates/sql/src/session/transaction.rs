@@ -81,6 +81,7 @@ impl Context {
             self.roll_back();
             return Err(error);
         }
+        let new_oids = self.catalog.oids_undone(None);
         self.end();
         let wrote = self.txn.has_writes();
         if wrote {
@@ -96,6 +97,7 @@ impl Context {
                 Ok(())
             }
             Err(error) => {
+                self.exec.drawn.forget(new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
                 Err(error)
@@ -106,6 +108,7 @@ impl Context {
     }
 
     pub(crate) fn roll_back(&mut self) {
+        self.exec.drawn.forget(self.catalog.oids_undone(None));
         self.end();
         let ticket = self.txn.rollback_in_place();
         self.session.owed.ticket.merge(ticket);
@@ -144,6 +147,7 @@ impl Context {
         self.session.settings.return_to(settings.clone());
         // A committed catalog has nothing to undo, and may be newer than the savepoint's.
         if self.catalog.is_changed() && !Arc::ptr_eq(&self.catalog, catalog) {
+            self.exec.drawn.forget(self.catalog.oids_undone(Some(catalog)));
             self.catalog = catalog.clone();
             self.resolve_path();
         }
