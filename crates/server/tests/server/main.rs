@@ -15,4 +15,5 @@ mod schedules;
 mod scripts;
 mod seating;
 mod security;
+mod stale_catalogs;
 mod verify;

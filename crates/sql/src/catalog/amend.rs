@@ -45,6 +45,11 @@ impl Catalog {
     pub(crate) fn unamended(&self) -> Option<&Arc<Catalog>> {
         self.sources.as_ref().map(|sources| &sources.in_snapshot)
     }
+
+    /// The newest catalog, if this one is amended.
+    pub(crate) fn superseded_by(&self) -> Option<&Arc<Catalog>> {
+        self.sources.as_ref().map(|sources| &sources.newest)
+    }
 }
 
 /// What takes the place of `old`, unless it can stay as it is. `new` is `None` if it was dropped.

@@ -34,6 +34,7 @@ pub use relation::{
     StoredSql, Table, View, ViewSource,
 };
 pub use snapshot::{Catalog, SearchPath};
+pub(crate) use store::altered_concurrently;
 pub use store::{CatalogCache, bootstrap};
 
 pub use ledgerline_engine::TreeId;

@@ -330,7 +330,7 @@ impl Catalog {
     }
 }
 
-fn altered_concurrently() -> SqlError {
+pub(crate) fn altered_concurrently() -> SqlError {
     error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change")
         .with_hint("The transaction might succeed if retried.")
 }

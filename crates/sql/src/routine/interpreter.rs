@@ -11,7 +11,7 @@ use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
 use super::sets::ReturnedSet;
 use crate::Context;
-use crate::catalog::Language;
+use crate::catalog::{Language, altered_concurrently};
 use crate::session::{Savepoint, Stream};
 
 /// What a call needs on the heap. The session keeps the last call's for the next.
@@ -289,7 +289,7 @@ impl<'a> Frame<'a> {
     }
 
     /// A fragment that did not compile may name what another session has made since the routine's
-    /// last statement.
+    /// last statement. If only the transaction's snapshot is too old for that, a retry will do.
     pub async fn compile_again<'f>(
         &mut self,
         cx: &mut Context,
@@ -298,10 +298,22 @@ impl<'a> Frame<'a> {
     ) -> Result<VariantRef<'f>> {
         let generation = cx.catalog.generation();
         cx.refresh_catalog().await?;
-        if cx.catalog.generation() == generation {
-            return Err(error);
+        let compile =
+            |cx: &Context| fragment.variant(cx, &self.routine.program.namespace, &self.values);
+        let compiled = if cx.catalog.generation() == generation { Err(error) } else { compile(cx) };
+        if compiled.is_err()
+            && let Some(newest) = cx.catalog.superseded_by().cloned()
+        {
+            let amended = std::mem::replace(&mut cx.catalog, newest);
+            cx.resolve_path();
+            let would_compile = compile(cx).is_ok();
+            cx.catalog = amended;
+            cx.resolve_path();
+            if would_compile {
+                return Err(altered_concurrently());
+            }
         }
-        fragment.variant(cx, &self.routine.program.namespace, &self.values)
+        compiled
     }
 
     pub async fn evaluate_as(
