@@ -29,6 +29,8 @@ pub struct Frame<'a> {
     pub iterations: Vec<Option<Iterating>>,
     /// How many loops and cursors the call has started.
     started: u64,
+    /// The cursors that it has opened at any time, which therefore have names.
+    named: Vec<Iteration>,
     protected: Vec<Protected<'a>>,
     /// The errors whose handlers are running, innermost last.
     pub handling: Vec<SqlError>,
@@ -110,6 +112,7 @@ impl<'a> Frame<'a> {
             stream,
             iterations: (0..program.iterations).map(|_| None).collect(),
             started: 0,
+            named: Vec::new(),
             protected: Vec::new(),
             handling: Vec::new(),
             row_count: 0,
@@ -226,6 +229,9 @@ impl<'a> Frame<'a> {
                 self.iterations[*iteration] =
                     Some(Iterating { items, passed: 0, portal, number: self.started });
                 self.started += 1;
+                if matches!(source, Source::Cursor { .. }) && !self.named.contains(iteration) {
+                    self.named.push(*iteration);
+                }
             }
             Op::Next { iteration, targets, done } => {
                 if !self.advance(cx, *iteration, targets, false).await? {
@@ -241,7 +247,7 @@ impl<'a> Frame<'a> {
                 self.row_count = found.into();
                 self.set_found(found);
             }
-            Op::Close(iteration) => drop(self.iterations[*iteration].take().ok_or_else(not_open)?),
+            Op::Close(iteration) => drop(self.take_open(*iteration)?),
             Op::ReturnNext(None) => self.return_next(self.outputs())?,
             Op::ReturnNext(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
@@ -446,7 +452,7 @@ impl<'a> Frame<'a> {
         targets: &[Target],
         fetch: bool,
     ) -> Result<bool> {
-        let mut iterating = self.iterations[at].take().ok_or_else(not_open)?;
+        let mut iterating = self.take_open(at)?;
         let found = match &mut iterating.items {
             Items::Range { next, last, step } => {
                 let found = if *step > 0 { next <= last } else { next >= last };
@@ -544,8 +550,12 @@ impl<'a> Frame<'a> {
         cx.begin();
         cx.refresh_catalog().await
     }
-}
 
-fn not_open() -> SqlError {
-    error!(NULL_VALUE_NOT_ALLOWED, "cursor variable is null")
+    fn take_open(&mut self, at: Iteration) -> Result<Iterating> {
+        match self.iterations[at].take() {
+            Some(iterating) => Ok(iterating),
+            None if self.named.contains(&at) => bail!(INVALID_CURSOR_NAME, "cursor does not exist"),
+            None => bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable is null"),
+        }
+    }
 }
