@@ -272,6 +272,10 @@ impl Catalog {
         catalog: &mut Arc<Catalog>,
     ) -> Result<()> {
         txn.check_writable().sql()?;
+        // Its header need not be the stored one: the DDL whose function calls this may have taken oids.
+        if catalog.is_changed() {
+            return Ok(());
+        }
         txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::Block).await.sql()?;
         cache.refresh(txn, catalog).await?;
         let latest = txn.latest().sql()?;
