@@ -88,7 +88,9 @@ impl Writer {
     }
 
     fn hear(&mut self, reply: Option<Reply>) {
-        reply.into_iter().for_each(|reply| self.holder.handle_reply(self.now, reply));
+        if let Some(reply) = reply {
+            self.holder.handle_reply(self.now, reply);
+        }
     }
 
     /// As a node would that has everything.
