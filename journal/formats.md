@@ -56,6 +56,16 @@ The volume covers what is not a struct. Its checks were answered by PostgreSQL 1
 behaviour rather than read definitions: a duplicate key is refused only if this build encodes the key to
 the bytes that the old one stored.
 
+Each of these changes was then made on purpose:
+
+| Change | Outcome |
+|---|---|
+| Swap `unique` and `nulls_not_distinct` in `Index`, and the actions `Cascade` and `SetNull` | Harmless: the old volume passes every check |
+| Swap the two flags of `Append`, which is positional | Caught, and `make pin-formats` refuses to overwrite the sample |
+| Add a variant to a reply | The test fails, and names the variant that has no sample |
+| Take `deny_unknown_fields` off a stored struct | The test fails, and names the struct |
+| Change how a boolean is written in a key | The volume's check of duplicate keys fails |
+
 ## A wrong guess
 The first version (e636939) did not compress the catalog, on the guess that leaving out unused fields
 would be enough. The measurement showed 2.6 times the old size, and compression followed.
