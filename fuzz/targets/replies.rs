@@ -75,6 +75,8 @@ impl Writer {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            lost_commits: Default::default(),
+            old_metadata: Default::default(),
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();
