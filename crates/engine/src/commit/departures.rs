@@ -56,7 +56,8 @@ impl Departure {
     /// What others can see of one transaction's departures, given in the order it made them: for
     /// each key, where the row that first had it ended up, unless that is the same key.
     pub fn net(steps: Vec<Departure>) -> Vec<Departure> {
-        if steps.iter().all(|step| step.to.is_none()) {
+        // Deletions are their own net effect, and more steps than a generation holds are not kept.
+        if steps.len() > NOTES_PER_GENERATION || steps.iter().all(|step| step.to.is_none()) {
             return steps;
         }
         let mut by_origin: FxHashMap<RowName, Departure> = FxHashMap::default();
