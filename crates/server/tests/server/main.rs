@@ -7,6 +7,7 @@ mod interrupts;
 mod literals;
 mod login;
 mod long_lists;
+mod moving_rows;
 mod node;
 mod panics;
 mod raw;
