@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, apply_typmod};
 
+use super::long_key::refuse_if_compressible;
 use super::target::IndexRule;
 use super::write::Entry;
 use super::{InUse, Layout, Target, Writing, foreign_key, violation};
@@ -194,6 +195,7 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
             return Err(violation::not_unique(run.cx, table, index, &values));
         }
         key.clone_into(&mut previous);
+        refuse_if_compressible(key)?;
         run.cx.txn.write_unlocked(index.tree, key, Some(row_key)).await.sql()?;
         run.cx.txn.spill(index.tree).await.sql()?;
         run.cx.breathe().await?;

@@ -8,6 +8,7 @@ mod deferred;
 mod foreign_key;
 mod in_use;
 mod layout;
+mod long_key;
 mod target;
 pub(crate) mod verify;
 mod violation;

@@ -6,6 +6,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::foreign_key::{self, Obligation};
+use super::long_key::refuse_if_compressible;
 use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Target, violation};
 use crate::exec::{Run, eval};
@@ -100,6 +101,7 @@ impl Target {
             key::encode(&mut writing.key, &id.into(), Order::ASC);
         } else {
             self.layout.encode_key(row, &mut writing.key);
+            refuse_if_compressible(&writing.key)?;
         }
 
         let mut undo = None;
@@ -169,6 +171,7 @@ impl Target {
     }
 
     async fn relocate(&self, run: &mut Run<'_>, writing: &Writing, new: &[Value]) -> Result<()> {
+        refuse_if_compressible(&writing.moved_key)?;
         let (txn, tree) = (&mut run.cx.txn, self.layout.tree);
         match txn.move_row(tree, &writing.key, &writing.moved_key, &writing.value).await.sql()? {
             Some(_) => Err(violation::duplicate_row(run.cx, &self.relation, new)),
@@ -397,6 +400,9 @@ impl IndexRule {
         key: &[u8],
         row_key: &[u8],
     ) -> Result<Option<Blob>> {
+        if entry != Entry::Absent {
+            refuse_if_compressible(key)?;
+        }
         let txn = &mut run.cx.txn;
         match entry {
             Entry::Absent => Ok(None),

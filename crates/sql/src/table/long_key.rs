@@ -1,0 +1,29 @@
+//! The error for a key that is too long for a tree.
+//!
+//! PostgreSQL has about the same limit, but compresses a value before it applies it. Keys here are
+//! compared as bytes, so they cannot be compressed, and one that PostgreSQL might take is refused
+//! with 0A000. For the others the engine gives 54000, as PostgreSQL does.
+
+use ledgerline_engine::MAX_KEY_BYTES;
+use ledgerline_value::{Result, SqlError};
+
+#[inline]
+pub(super) fn refuse_if_compressible(key: &[u8]) -> Result<()> {
+    if key.len() > MAX_KEY_BYTES && might_compress_to_fit(key) {
+        let feature =
+            format!("an index key that exceeds {MAX_KEY_BYTES} bytes unless it is compressed");
+        return Err(
+            SqlError::unsupported(feature).with_hint("Index a hash of the value, such as its md5.")
+        );
+    }
+    Ok(())
+}
+
+/// PostgreSQL's own method is not LZ4 and may do better, so this errs towards yes.
+#[cold]
+fn might_compress_to_fit(key: &[u8]) -> bool {
+    // Neither method shrinks anything by more than this factor.
+    const BEST_RATIO: usize = 255;
+    key.len() <= BEST_RATIO * MAX_KEY_BYTES
+        && lz4_flex::compress(key).len() <= (2 * MAX_KEY_BYTES).min(key.len() / 10 * 9)
+}
