@@ -176,10 +176,28 @@ fn syntax_error(sql: &str, message: &str, position: c_int) -> SqlError {
     match usize::try_from(position - 1) {
         Ok(characters) => {
             let offset = sql.char_indices().nth(characters).map_or(sql.len(), |(at, _)| at);
-            error.at(offset as i32)
+            match newer_keyword_called(&sql[..offset]) {
+                Some(name) => SqlError::unsupported(format_args!(
+                    "{name} as a function's name without quotes"
+                )),
+                None => error,
+            }
+            .at(offset as i32)
         }
         Err(_) => error,
     }
+}
+
+/// The parser is a later version's, whose grammar has taken these names for forms of its own. Finds
+/// one that is used as a function's name in the text before a syntax error.
+fn newer_keyword_called(before_error: &str) -> Option<&'static str> {
+    const KEYWORDS: &str = "json_array json_arrayagg json_exists json_objectagg json_query \
+        json_scalar json_serialize json_table json_value merge_action";
+    before_error.split('(').find_map(|before_parenthesis| {
+        let is_in_name = |c: char| c.is_alphanumeric() || matches!(c, '_' | '.');
+        let name = before_parenthesis.trim_end().rsplit(|c| !is_in_name(c)).next()?;
+        KEYWORDS.split(' ').find(|keyword| keyword.eq_ignore_ascii_case(name))
+    })
 }
 
 pub(crate) fn too_deep() -> SqlError {

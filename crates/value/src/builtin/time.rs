@@ -200,7 +200,7 @@ fn named_zone(args: &[Value]) -> Result<TimeZone> {
         _ if !is_finite(args.micros(1)?) => Ok(TimeZone::UTC),
         Value::Interval(Interval { months: 0, days: 0, micros }) => {
             TimeZone::east_of_utc(micros / MICROS_PER_SECOND)
-                .ok_or_else(datetime::interval_overflow)
+                .ok_or_else(|| crate::SqlError::unsupported("a time zone a week or more from UTC"))
         }
         Value::Interval(_) => {
             bail!(INVALID_PARAMETER_VALUE, "an interval time zone must not include months or days")
