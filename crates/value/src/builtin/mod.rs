@@ -24,6 +24,7 @@ mod registry;
 mod series;
 mod text;
 mod time;
+mod time_combine;
 mod time_fields;
 mod time_format;
 mod time_scan;

@@ -4,13 +4,11 @@
 //! steps, and applications rely on just how: a stricter or looser reading gives another date, not an
 //! error. The differential test `templates` compares the two on generated templates and texts.
 
+use super::time_combine::{Calendar, Fields, Moment};
 use super::time_template::{Pattern, ROMAN_MONTHS, Token, is_separator, tokens};
 use super::{Args, Registry};
-use crate::datetime::{
-    Civil, FIRST_DAY, MICROS_PER_SECOND, MONTHS, WEEKDAYS, check_date, check_timestamp,
-    timestamp_at,
-};
-use crate::{Context, Result, SqlError, TimeZone, Value, bail, error, wire};
+use crate::datetime::{MONTHS, WEEKDAYS, check_date, check_timestamp, timestamp_at};
+use crate::{Context, Result, SqlError, Value, bail, error, state, wire};
 
 pub(super) fn register(r: &mut Registry) {
     r.scalar("to_date(text, text) date", |_, a| {
@@ -27,49 +25,6 @@ fn to_timestamp(context: &Context, args: &[Value]) -> Result<Value> {
     let unit = 10i64.pow(6 - fields.precision.unwrap_or(6));
     let rounded = (utc + utc.signum() * (unit / 2)) / unit * unit;
     check_timestamp(rounded.into()).map(Value::TimestampTz)
-}
-
-/// What a template found in a text. As in PostgreSQL, a number that is zero counts as not given.
-/// Each is read as an `i32`, so that combining them cannot overflow.
-#[derive(Default)]
-struct Fields {
-    /// Set by the first pattern that belongs to only one of the two calendars.
-    calendar: Option<Calendar>,
-    century: i64,
-    year: i64,
-    /// The year's pattern has one or two digits, so a century completes it.
-    is_short_year: bool,
-    /// 1 for BC.
-    era: i64,
-    month: i64,
-    week_of_year: i64,
-    week_of_month: i64,
-    day_of_year: i64,
-    day_of_month: i64,
-    /// Sunday is 1.
-    day_of_week: i64,
-    julian_day: i64,
-    has_12_hour_clock: bool,
-    /// 1 for PM.
-    half_of_day: i64,
-    hour: i64,
-    minute: i64,
-    second: i64,
-    second_of_day: i64,
-    millis: i64,
-    micros: i64,
-    /// The `n` of `FFn`, to which the result is rounded.
-    precision: Option<u32>,
-    /// 1 for east of UTC and -1 for west.
-    zone_sign: i64,
-    zone_hour: i64,
-    zone_minute: i64,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Calendar {
-    Gregorian,
-    IsoWeek,
 }
 
 fn scan(text: &str, template: &str) -> Result<Fields> {
@@ -176,7 +131,13 @@ impl<'a> Input<'a> {
         let sign = usize::from(rest.starts_with(['+', '-']));
         let digits = rest.bytes().skip(sign).take_while(u8::is_ascii_digit).count();
         let length = width.unwrap_or(sign + digits);
-        if length > sign + digits || length <= sign {
+        // Where the width is fixed, PostgreSQL reads spaces that no number follows as zero.
+        let has_no_number = digits == 0 || length <= sign;
+        if has_no_number && spaces > 0 && width.is_some_and(|width| width <= rest.len()) {
+            self.at += spaces;
+            return Ok(0);
+        }
+        if has_no_number || length > sign + digits {
             return Err(invalid_value(key));
         }
         self.at += spaces + length;
@@ -202,10 +163,6 @@ fn leading_spaces(text: &str) -> usize {
 
 fn invalid_value(key: &str) -> SqlError {
     error!(INVALID_DATETIME_FORMAT, "invalid value for \"{key}\"")
-}
-
-fn out_of_range() -> SqlError {
-    error!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range")
 }
 
 /// A field may be given twice, but not with two values.
@@ -283,15 +240,19 @@ impl Fields {
 
     fn read_year_with_comma(&mut self, input: &mut Input) -> Result<()> {
         let key = "Y,YYY";
-        // A missing comma is reported before a number that is too large.
-        let thousands = input.number(key, None);
+        // PostgreSQL 15 lets such a year overflow in silence.
+        let too_large = || SqlError::unsupported("a year of over nine digits");
+        let thousands = input.number(key, None).map_err(|error| match error.state {
+            state::DATETIME_FIELD_OVERFLOW => too_large(),
+            _ => error,
+        })?;
         input.word(key, [","])?;
         input.at += leading_spaces(input.rest());
         let sign = usize::from(input.rest().starts_with(['+', '-']));
         let digits = input.rest().bytes().skip(sign).take_while(u8::is_ascii_digit).count();
-        let year = thousands? * 1000 + input.number(key, Some((sign + digits).min(3)))?;
+        let year = thousands * 1000 + input.number(key, Some((sign + digits).min(3)))?;
         self.is_short_year = false;
-        set(&mut self.year, i32::try_from(year).map_err(|_| out_of_range())?.into(), key)
+        set(&mut self.year, i32::try_from(year).map_err(|_| too_large())?.into(), key)
     }
 
     fn read_number(&mut self, key: &str, input: &mut Input, is_delimited: bool) -> Result<()> {
@@ -360,138 +321,4 @@ fn year_nearest_2020(last_digits: i64) -> i64 {
             520..1000 => 1000,
             _ => 0,
         }
-}
-
-/// A local date and time, with its zone if the text gave one.
-struct Moment {
-    days: i64,
-    micros: i64,
-    zone: Option<TimeZone>,
-}
-
-impl Fields {
-    /// The order of the steps decides which of several faults is reported.
-    fn combine(&self) -> Result<Moment> {
-        if self.has_12_hour_clock && !(1..=12).contains(&self.hour_as_written()) {
-            let hour = self.hour_as_written();
-            bail!(INVALID_DATETIME_FORMAT, "hour \"{hour}\" is invalid for the 12-hour clock");
-        }
-        Ok(Moment { days: self.date()?.days(), micros: self.time()?, zone: self.zone()? })
-    }
-
-    /// Year 0 is 1 BC.
-    fn full_year(&self) -> Option<i64> {
-        let era_sign = if self.era == 1 { -1 } else { 1 };
-        let (century, year) = (self.century * era_sign, self.year * era_sign);
-        if century == 0 || (year != 0 && !self.is_short_year) {
-            return (year != 0).then_some(year + i64::from(year < 0));
-        }
-        // The 21st century runs from 2001 to 2100, and the 6th BC from 600 BC to 501 BC.
-        Some(match (self.year, self.year % 100, century > 0) {
-            (0, _, true) => (century - 1) * 100 + 1,
-            (_, 0, true) => century * 100,
-            (_, 0, false) => century * 100 + 1,
-            (_, within, true) => (century - 1) * 100 + within,
-            (_, within, false) => (century + 1) * 100 - within + 1,
-        })
-    }
-
-    fn date(&self) -> Result<Civil> {
-        let is_iso = self.calendar == Some(Calendar::IsoWeek);
-        let given = |number: i64| Some(number).filter(|&number| number != 0);
-
-        // A Julian day or an ISO week gives a whole date, whose parts other fields may replace.
-        let mut whole = match self.julian_day {
-            ..0 => return Err(out_of_range()),
-            0 => None,
-            day => Some(Civil::from_days(FIRST_DAY + day)),
-        };
-        let year_of = |whole: Option<Civil>| whole.map(|date| date.year).or(self.full_year());
-        if is_iso && self.week_of_year != 0 {
-            let since_monday =
-                given(self.day_of_week).map_or(0, |day| if day > 1 { day - 2 } else { 6 });
-            let first = first_iso_monday(year_of(whole).unwrap_or(0));
-            whole = Some(Civil::from_days(first + (self.week_of_year - 1) * 7 + since_monday));
-        }
-        let first_day_of = |week: i64| given(week).map(|week| week * 7 - 6);
-        let year = year_of(whole);
-        let mut month = given(self.month).or(whole.map(|date| date.month));
-        let mut day = (first_day_of(self.week_of_month).or(given(self.day_of_month)))
-            .or(whole.map(|date| date.day));
-
-        // A day of the year supplies the month and the day, where they are not past their first.
-        let day_of_year = first_day_of(self.week_of_year).filter(|_| !is_iso);
-        let is_open = |part: Option<i64>| part.is_none_or(|part| part <= 1);
-        if let Some(day_of_year) = day_of_year.or(given(self.day_of_year))
-            && (is_open(month) || is_open(day))
-        {
-            let year = year.unwrap_or(0);
-            if year == 0 && self.era == 0 {
-                bail!(
-                    INVALID_DATETIME_FORMAT,
-                    "cannot calculate day of year without year information"
-                );
-            }
-            if is_iso {
-                return Ok(Civil::from_days(first_iso_monday(year) + day_of_year - 1));
-            }
-            let (its_month, its_day) = month_and_day(year, day_of_year);
-            month = if is_open(month) { Some(its_month) } else { month };
-            day = if is_open(day) { Some(its_day) } else { day };
-        }
-
-        let date =
-            Civil { year: year.unwrap_or(0), month: month.unwrap_or(1), day: day.unwrap_or(1) };
-        // Without a year, a day past its month's end runs over into the next month.
-        let is_possible = (1..=12).contains(&date.month) && (1..=31).contains(&date.day);
-        if date.is_valid() || (is_possible && year.is_none()) {
-            Ok(date)
-        } else {
-            Err(out_of_range())
-        }
-    }
-
-    fn hour_as_written(&self) -> i64 {
-        if self.hour == 0 { self.second_of_day / 3600 } else { self.hour }
-    }
-
-    fn time(&self) -> Result<i64> {
-        let mut hour = self.hour_as_written();
-        if self.has_12_hour_clock {
-            hour = hour % 12 + 12 * self.half_of_day;
-        }
-        let minute = if self.minute == 0 { self.second_of_day / 60 % 60 } else { self.minute };
-        let second = if self.second == 0 { self.second_of_day % 60 } else { self.second };
-        let fraction = self.millis * 1000 + self.micros;
-        let parts = [(hour, 24), (minute, 60), (second, 60), (fraction, MICROS_PER_SECOND)];
-        parts.into_iter().try_fold(0, |sum, (part, limit)| {
-            if (0..limit).contains(&part) { Ok(sum * limit + part) } else { Err(out_of_range()) }
-        })
-    }
-
-    fn zone(&self) -> Result<Option<TimeZone>> {
-        if !(0..16).contains(&self.zone_hour) || !(0..60).contains(&self.zone_minute) {
-            bail!(INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range");
-        }
-        let east = self.zone_sign * (self.zone_hour * 3600 + self.zone_minute * 60);
-        Ok((self.zone_sign != 0).then(|| TimeZone::fixed(east as i32)))
-    }
-}
-
-/// The first ISO week of a year is the one with 4 January in it.
-fn first_iso_monday(year: i64) -> i64 {
-    let fourth = Civil { year, month: 1, day: 4 };
-    fourth.days() - (fourth.iso_weekday() - 1)
-}
-
-/// A day past the year's end is in month 13, and one before its start is in January.
-fn month_and_day(year: i64, mut day: i64) -> (i64, i64) {
-    for month in 1..=12 {
-        let length = Civil { year, month, day: 1 }.days_in_month();
-        if day <= length {
-            return (month, day);
-        }
-        day -= length;
-    }
-    (13, day)
 }
