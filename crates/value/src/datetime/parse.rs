@@ -93,13 +93,12 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
         Parts { today: date_of(now).into(), time_first: *ty == Type::Time, ..Parts::default() };
     let mut rest = text.as_str();
     while !rest.is_empty() {
-        rest = parts.take(rest)?.trim_start_matches(|c| c == ',' || wire::is_space(c));
+        rest = parts.take(rest)?.trim_start_matches(is_gap);
+        parts.has_fields = true;
     }
     let time = parts.time_of_day()?;
     if *ty == Type::Time {
-        if !parts.numbers.is_empty() {
-            parts.date()?;
-        }
+        parts.check_for_time()?;
         return time.map(Value::Time).ok_or(Fault::Syntax);
     }
     let days = parts.date()?;
@@ -118,18 +117,26 @@ struct Parts<'a> {
     today: i64,
     /// A bare number is a time rather than a date.
     time_first: bool,
+    /// Some field has been read already.
+    has_fields: bool,
     /// The date's numbers, as written.
     numbers: Vec<&'a str>,
     named_month: Option<i64>,
     named_day: Option<i64>,
     time: Option<i64>,
     is_pm: Option<bool>,
-    is_bc: bool,
+    /// Set if the era is given.
+    is_bc: Option<bool>,
+    has_weekday: bool,
     zone: Option<TimeZone>,
 }
 
 fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), Fault> {
     slot.replace(value).map_or(Ok(()), |_| Err(Fault::Syntax))
+}
+
+fn is_gap(c: char) -> bool {
+    c == ',' || wire::is_space(c)
 }
 
 fn span(text: &str, test: impl Fn(u8) -> bool) -> (&str, &str) {
@@ -155,11 +162,15 @@ fn month(word: &str) -> Option<i64> {
 }
 
 impl<'a> Parts<'a> {
+    fn has_date(&self) -> bool {
+        self.named_day.is_some()
+            || self.numbers.len() + usize::from(self.named_month.is_some()) >= 3
+    }
+
     /// Reads one field, and returns what follows it.
     fn take(&mut self, text: &'a str) -> Result<&'a str, Fault> {
         let (digits, after_digits) = span(text, |c| c.is_ascii_digit());
         let (word, after_word) = span(text, |c| c.is_ascii_alphabetic());
-        let has_date = self.numbers.len() + usize::from(self.named_month.is_some()) >= 3;
         if text.starts_with(['+', '-']) {
             let (offset, rest) = span(text[1..].trim_start(), |c| c.is_ascii_digit() || c == b':');
             let seconds = zone_offset(offset)?;
@@ -168,7 +179,7 @@ impl<'a> Parts<'a> {
                 TimeZone::fixed(if text.starts_with('-') { -seconds } else { seconds }),
             )?;
             Ok(rest)
-        } else if !digits.is_empty() && (after_digits.starts_with(':') || has_date) {
+        } else if !digits.is_empty() && (after_digits.starts_with(':') || self.has_date()) {
             self.take_time(text)
         } else if after_digits.starts_with(['-', '/'])
             || (after_digits.starts_with('.') && !self.time_first)
@@ -187,6 +198,13 @@ impl<'a> Parts<'a> {
                     ];
                     self.year_first()
                 }
+                // Among other numbers, these would be a time or a day of the year.
+                6.. => return Err(Fault::Syntax),
+                3 if matches!(self.numbers[..], [year] if year.len() > 2)
+                    && self.named_month.is_none() =>
+                {
+                    return Err(Fault::Syntax);
+                }
                 _ => self.numbers.push(digits),
             }
             Ok(after_digits)
@@ -203,6 +221,12 @@ impl<'a> Parts<'a> {
     }
 
     fn take_date(&mut self, mut text: &'a str) -> Result<&'a str, Fault> {
+        // Only a zone may come before a date whose parts are joined.
+        let is_late =
+            self.time.is_some() || self.is_pm.is_some() || self.is_bc.is_some() || self.has_weekday;
+        if is_late || (self.time_first && self.has_fields) {
+            return Err(Fault::Syntax);
+        }
         let separator = text.chars().find(|c| "-/.".contains(*c)).ok_or(Fault::Syntax)?;
         for index in 0..3 {
             if index > 0 {
@@ -214,8 +238,18 @@ impl<'a> Parts<'a> {
                 self.numbers.push(part);
             } else {
                 (part, text) = span(text, |c| c.is_ascii_alphabetic());
-                set(&mut self.named_month, month(part).ok_or(Fault::Syntax)?)?;
+                let month = month(part).filter(|_| index < 2);
+                set(&mut self.named_month, month.ok_or(Fault::Syntax)?)?;
             }
+        }
+        // Letters that touch a date with a named month are taken to be part of it.
+        if self.named_month.is_some() && text.starts_with(|c: char| c.is_ascii_alphabetic()) {
+            return Err(Fault::Syntax);
+        }
+        // In a `time`, a date must be followed by a time with colons.
+        let after_hour = span(text.trim_start_matches(is_gap), |c| c.is_ascii_digit()).1;
+        if self.time_first && !after_hour.starts_with(':') {
+            return Err(Fault::Syntax);
         }
         Ok(text)
     }
@@ -251,21 +285,40 @@ impl<'a> Parts<'a> {
     fn take_word(&mut self, text: &'a str) -> Result<&'a str, Fault> {
         let (word, rest) = span(text, |c| c.is_ascii_alphabetic());
         match word {
-            "t" if rest.starts_with(|c: char| c.is_ascii_digit()) => return self.take_time(rest),
-            "at" | "on" | "ad" => {}
-            "bc" => self.is_bc = true,
+            "t" if rest.starts_with(|c: char| c.is_ascii_digit()) => {
+                let is_in_place = if self.time_first { !self.has_date() } else { self.has_date() };
+                return if is_in_place { self.take_time(rest) } else { Err(Fault::Syntax) };
+            }
+            "at" | "on" => {}
+            "ad" | "bc" => set(&mut self.is_bc, word == "bc")?,
             "am" | "pm" => set(&mut self.is_pm, word == "pm")?,
-            "allballs" => set(&mut self.time, 0)?,
+            "allballs" => {
+                set(&mut self.time, 0)?;
+                set(&mut self.zone, TimeZone::UTC)?;
+            }
             "yesterday" => set(&mut self.named_day, self.today - 1)?,
             "today" => set(&mut self.named_day, self.today)?,
             "tomorrow" => set(&mut self.named_day, self.today + 1)?,
-            _ if WEEKDAYS.iter().any(|name| abbreviates(word, name)) => {}
+            _ if WEEKDAYS.iter().any(|name| abbreviates(word, name)) => {
+                if std::mem::replace(&mut self.has_weekday, true) {
+                    return Err(Fault::Syntax);
+                }
+            }
             _ => {
                 if let Some(month) = month(word) {
+                    // After two numbers a month comes too late, unless the first is plainly a year.
+                    if matches!(self.numbers[..], [first, _] if first.len() <= 2) {
+                        return Err(Fault::Syntax);
+                    }
                     return set(&mut self.named_month, month).map(|()| rest);
                 }
                 let (name, rest) =
                     span(text, |c| c.is_ascii_alphanumeric() || b"/_+-:".contains(&c));
+                // Before the month and the day, a name with a slash is taken to be the date.
+                let has_month_and_day = matches!((&self.numbers[..], self.named_month), ([day], Some(_)) if day.len() <= 2);
+                if name.contains('/') && !has_month_and_day && !self.has_date() {
+                    return Err(Fault::Syntax);
+                }
                 let zone = TimeZone::lookup(name).map_err(|error| {
                     match name.contains('/') || error.state == state::FEATURE_NOT_SUPPORTED {
                         true => Fault::Other(error),
@@ -276,6 +329,17 @@ impl<'a> Parts<'a> {
             }
         }
         Ok(rest)
+    }
+
+    /// A `time` may start with a date, which is checked and dropped, but not with words for one.
+    fn check_for_time(&self) -> Result<(), Fault> {
+        if self.has_weekday || self.named_day.is_some() {
+            return Err(Fault::Syntax);
+        }
+        if !self.numbers.is_empty() || self.named_month.is_some() {
+            self.date()?;
+        }
+        Ok(())
     }
 
     fn time_of_day(&self) -> Result<Option<i64>, Fault> {
@@ -289,9 +353,10 @@ impl<'a> Parts<'a> {
     }
 
     fn date(&self) -> Result<i64, Fault> {
+        let is_bc = self.is_bc == Some(true);
         let (written_year, month, day) = match (&self.numbers[..], self.named_month, self.named_day)
         {
-            ([], None, Some(days)) if !self.is_bc => return Ok(days),
+            ([], None, Some(days)) if !is_bc => return Ok(days),
             (&[year, month, day], None, None) if year.len() > 2 => (year, number(month)?, day),
             (&[month, day, year], None, None) => (year, number(month)?, day),
             (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),
@@ -302,11 +367,9 @@ impl<'a> Parts<'a> {
             _ => return Err(Fault::Syntax),
         };
         let year = match number(written_year)? {
-            year if written_year.len() <= 2 && !self.is_bc => {
-                year + if year < 70 { 2000 } else { 1900 }
-            }
+            year if written_year.len() <= 2 && !is_bc => year + if year < 70 { 2000 } else { 1900 },
             0 => return Err(Fault::Range),
-            year if self.is_bc => 1 - year,
+            year if is_bc => 1 - year,
             year => year,
         };
         let date = Civil { year, month, day: number(day)? };

@@ -16,6 +16,7 @@ const STREAMS: u64 = 4;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
 const PATTERNS: usize = 5000;
+const SHUFFLED_DATES: usize = 10_000;
 const TEMPLATES_PER_STREAM: usize = 10_000;
 /// Refusing with 0A000 is allowed, but must not become a way to pass.
 const MAX_REFUSED_PER_THOUSAND: usize = 2;
@@ -99,12 +100,34 @@ async fn templates_read_and_write_what_they_do_in_postgresql() {
     conclude(join_all(streams).await);
 }
 
+/// Most of these are malformed, and then any error will do. None may be guessed at.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_date_in_an_odd_order_is_read_as_in_postgresql_or_not_at_all() {
+    let servers = Servers::start().await;
+    let (mut pair, mut rng) = Pair::open(&servers, 0).await;
+    for _ in 0..SHUFFLED_DATES {
+        let sql = format!("SELECT {}", template::shuffled_literal(&mut rng));
+        let is_settled = match run(&pair.ours, &sql, Format::Text).await {
+            Ok(_) => false,
+            Err(failure) if failure.state == "0A000" => true,
+            Err(_) => run(&pair.theirs, &sql, Format::Text).await.is_err(),
+        };
+        if !is_settled {
+            pair.compare(&sql, true).await;
+        }
+    }
+    assert!(pair.sent > SHUFFLED_DATES / 5, "only {} were read", pair.sent);
+    conclude(vec![pair]);
+}
+
 /// Each is valid in PostgreSQL, so any error but 0A000 is a difference.
 #[tokio::test(flavor = "multi_thread")]
 async fn what_is_not_done_as_in_postgresql_is_refused() {
     let servers = Servers::start().await;
     let (mut pair, _) = Pair::open(&servers, 0).await;
     pair.set_up("CREATE TABLE t (v varchar(9) CHECK (nullif(v, '0') > '5'), w int, x int)").await;
+    pair.set_up("CREATE TABLE k (a text PRIMARY KEY, b text UNIQUE); INSERT INTO k VALUES ('a')")
+        .await;
     for sql in [
         "SELECT date '1999.008'",
         "SELECT date '1999.008-08'",
@@ -122,6 +145,15 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
         "ALTER TABLE t ALTER v TYPE int USING v::int",
         "ALTER TABLE t ALTER w TYPE int8 USING x, ALTER x TYPE int8 USING w",
         "CREATE TABLE u (system_user int)",
+        "CREATE FUNCTION json_value(int) RETURNS int RETURN 1",
+        "SELECT 1 + json_value (1)",
+        "SELECT timestamp '2020-01-01' AT TIME ZONE interval '200 hours'",
+        "SELECT timestamp '1999 008 0405'",
+        "SET plpgsql.variable_conflict = use_column",
+        "INSERT INTO k VALUES (repeat('ab', 2000))",
+        "INSERT INTO k VALUES ('b', repeat('ab', 2000))",
+        "UPDATE k SET a = repeat('cd', 2000) WHERE a = 'a'",
+        "CREATE INDEX ON k (repeat(left(a, 1), 4000))",
     ] {
         pair.theirs.batch_execute(sql).await.expect(sql);
         let refusal = run(&pair.ours, sql, Format::Text).await.expect_err(sql);

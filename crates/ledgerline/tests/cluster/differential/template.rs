@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 use super::literal::pick;
 
@@ -104,6 +105,26 @@ fn show_time(rng: &mut SmallRng) -> String {
     let template =
         template_and_text(rng).0 + pick(rng, r#"|||TZ|tz|OF|FMOF|of|tzh:tzm|\|"a\|FMFM"#);
     format!("to_char({} '{value}', '{template}')", pick(rng, "timestamp|timestamptz"))
+}
+
+/// A date or a time without a template, whose fields come in any order.
+pub fn shuffled_literal(rng: &mut SmallRng) -> String {
+    let date = pick(
+        rng,
+        "2011 18 Dec|05 12 99|5 jan 1999|5 6 jan|2011 123|2011-12-18|18-Dec-2011|Dec-18-2011|\
+        5-6-jan|12/18/2011|20111218|111218|epoch|",
+    );
+    let mut fields: Vec<_> = date.split(' ').collect();
+    for _ in 0..rng.random_range(0..4) {
+        fields.push(pick(
+            rng,
+            "04:05|04:05:06.5|040506|0405|T04:05|pm|bc|ad|+02|UTC|est|Europe/Paris|Mon|at|allballs",
+        ));
+    }
+    if rng.random() {
+        fields.shuffle(rng);
+    }
+    format!("{} '{}'", pick(rng, "date|time|timestamptz"), fields.join(pick(rng, " | | |, ")))
 }
 
 fn number_template(rng: &mut SmallRng) -> String {
