@@ -59,7 +59,7 @@ CREATE VIEW owed AS
 SELECT c.email, sum(cents(i.total)) AS cents
 FROM customers c JOIN invoices i ON i.customer = c.id
 WHERE i.status IN ('open', 'void') GROUP BY c.email;
-CREATE VIEW most_owed AS SELECT * FROM owed ORDER BY cents DESC, email LIMIT 3;
+CREATE VIEW most_owed WITH (security_barrier, security_invoker = on) AS SELECT * FROM owed ORDER BY cents DESC, email LIMIT 3;
 -- A dump must leave this until the primary key is there.
 CREATE VIEW invoiced AS
 SELECT c.id, c.email, count(*) FROM customers c JOIN invoices i ON i.customer = c.id GROUP BY c.id;
