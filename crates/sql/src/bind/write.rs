@@ -154,7 +154,7 @@ impl Binder<'_> {
                 recheck.iter().chain(assignments.iter().flatten().map(|(_, value)| value)),
             );
         }
-        if table.columns.iter().any(|id| read.contains(*id)) {
+        if table.columns.iter().chain(&xmax).any(|id| read.contains(*id)) {
             self.require(&table.relation, Privileges::SELECT)?;
         }
         let target = self.write_target(&table, event, assigned)?;
@@ -169,14 +169,18 @@ impl Binder<'_> {
         condition: &Option<Box<Node>>,
     ) -> Result<(Logical, Vec<Expr>)> {
         let joined = self.from(Logical::Scan(table.clone()), from)?;
-        if let Logical::Join { right, .. } = &joined
-            && table.columns.iter().any(|id| right.free().contains(*id))
-        {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "invalid reference to FROM-clause entry for table \"{}\"",
-                table.alias
-            );
+        // The check for SELECT on the table does not look into these items, so none may read it.
+        let mut rest = &joined;
+        while let Logical::Join { left, right, .. } = rest {
+            let read = right.free();
+            if table.columns.iter().any(|id| read.contains(*id)) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "invalid reference to FROM-clause entry for table \"{}\"",
+                    table.alias
+                );
+            }
+            rest = left;
         }
         let terms = self.condition(Place::hoisting("WHERE"), condition.as_deref())?;
         Ok((subquery::filtered(joined, &terms), terms))
