@@ -126,6 +126,40 @@ async fn another_sessions_temporary_functions_are_out_of_reach() {
 }
 
 #[tokio::test]
+async fn a_new_table_is_not_saved_if_its_own_query_dropped_its_schema_or_a_type() {
+    let (_node, admin, mallory) = node_with_attacker().await;
+    let setup = "CREATE FUNCTION run(sql text) RETURNS int LANGUAGE plpgsql
+        AS 'BEGIN EXECUTE sql; RETURN 1; END'";
+    run(&admin, setup).await;
+    for drop in ["DROP SCHEMA mallory CASCADE", "DROP TYPE mood"] {
+        let attack = format!(
+            "CREATE TYPE mood AS ENUM ('calm');
+            CREATE TABLE t AS SELECT 'calm'::mood, run('{drop}')"
+        );
+        assert_eq!(code(mallory.batch_execute(&attack).await), "55006", "{drop}");
+    }
+}
+
+#[tokio::test]
+async fn what_a_session_leaves_behind_cannot_stop_all_ddl() {
+    let (_node, admin, mallory) = node_with_attacker().await;
+    // Dropping the temporary function takes the primary key, and the rewrite then fails its check.
+    let trap = "CREATE FUNCTION pg_temp.same(a int) RETURNS int IMMUTABLE RETURN a;
+        CREATE TABLE t (
+            a int CHECK (session_user = 'mallory'),
+            id int GENERATED ALWAYS AS (pg_temp.same(a)) STORED PRIMARY KEY
+        );
+        INSERT INTO t VALUES (1)";
+    run(&mallory, trap).await;
+    drop(mallory);
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'mallory'";
+    until(async || text(&admin, sessions).await == "0").await;
+
+    run(&admin, "DROP TABLE mallory.t").await;
+    run(&admin, "DROP SCHEMA mallory; DROP ROLE mallory").await;
+}
+
+#[tokio::test]
 async fn a_replica_checks_the_same_privileges() {
     let (writer, admin, _mallory) = node_with_attacker().await;
     let setup = "CREATE TABLE cards (id int PRIMARY KEY, pin text);

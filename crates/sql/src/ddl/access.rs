@@ -21,12 +21,15 @@ const NOT_A_RELATION: &str = "making this object temporary";
 
 impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
-        self.catalog.put(&mut self.txn, object.into()).await?;
+        let object = object.into();
+        self.refuse_nested_ddl(object.oid())?;
+        self.catalog.put(&mut self.txn, object).await?;
         self.resolve_path();
         Ok(())
     }
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {
+        self.refuse_nested_ddl(oid)?;
         self.catalog.delete(&mut self.txn, oid).await?;
         self.resolve_path();
         Ok(())

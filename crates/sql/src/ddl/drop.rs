@@ -137,6 +137,22 @@ pub(super) async fn quietly(cx: &mut Context, mut doomed: Vec<Item>) -> Result<(
     remove_all(cx, doomed).await
 }
 
+/// Whether dropping these with `CASCADE` would take the primary key of a table that stays.
+pub(super) fn rewrites_a_table(cx: &Context, targets: &[Item]) -> bool {
+    if targets.is_empty() {
+        return false;
+    }
+    let mut doomed = targets.to_vec();
+    add_dependents(&edges(&cx.catalog), &mut doomed);
+    doomed.iter().any(|item| match *item {
+        Item::Index(table, index) => {
+            let key = cx.catalog.relation(table).and_then(|it| it.table()?.primary_key.as_ref());
+            key.is_some_and(|key| key.oid == index) && !doomed.contains(&Item::Relation(table))
+        }
+        _ => false,
+    })
+}
+
 async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     for item in &doomed {
         let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()

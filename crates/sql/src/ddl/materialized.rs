@@ -82,7 +82,6 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
         };
         count = cx.as_owner(old.owner, fill).await?;
     }
-    refuse(cx.draft(oid)? != old, "changing a materialized view while it is refreshed")?;
     table_mut(&mut new)?.materialized.iter_mut().for_each(|it| it.populated = with_data);
     rewrite::drop_trees(cx, &old).await?;
     cx.save(new).await.map(|()| count)

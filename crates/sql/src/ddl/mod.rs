@@ -19,6 +19,7 @@ mod grant;
 pub(crate) mod index;
 mod maintenance;
 mod materialized;
+pub(crate) mod nested;
 mod owner;
 mod rename;
 mod rewrite;
@@ -84,7 +85,12 @@ pub fn execute<'a>(
                     );
                 }
                 begin(cx).await?;
-                if let Some(rows) = change(cx, statement, arguments, &tag).await? {
+                let work = async |cx: &mut Context| change(cx, statement, arguments, &tag).await;
+                let filled = match nested::allows_nested_ddl(statement) {
+                    true => work(cx).await?,
+                    false => cx.without_nested_ddl(work).await?,
+                };
+                if let Some(rows) = filled {
                     return Ok(Tag::Counted("SELECT", rows));
                 }
             }

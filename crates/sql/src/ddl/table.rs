@@ -428,7 +428,7 @@ pub(super) async fn create_as(
     table.columns.iter().try_for_each(|column| check_storable(&column.name, &column.ty))?;
     let count =
         if into.skip_data { None } else { Some(fill(cx, &table, &plan, arguments.values).await?) };
-    cx.require_free(table.schema, &table.name)?;
+    cx.settle_new_table(&mut table)?;
     cx.save(table).await?;
     Ok(count)
 }

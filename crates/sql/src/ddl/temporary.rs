@@ -85,7 +85,13 @@ pub(super) async fn drop_abandoned(cx: &mut Context) -> Result<()> {
         let name = backend.temporary_schema();
         schemas.retain(|schema| schema.name != name);
     }
-    let abandoned = schemas.into_iter().map(|schema| Item::Schema(schema.oid)).collect();
+    let mut abandoned: Vec<_> =
+        schemas.into_iter().map(|schema| Item::Schema(schema.oid)).collect();
+    // A rewrite runs its table's functions. If one failed or never returned, it would stop all DDL
+    // for good, so such a schema stays until the key that depends on it has been dropped.
+    if drop::rewrites_a_table(cx, &abandoned) {
+        abandoned.retain(|schema| !drop::rewrites_a_table(cx, &[*schema]));
+    }
     drop::quietly(cx, abandoned).await
 }
 
@@ -95,7 +101,8 @@ pub(crate) async fn discard(cx: &mut Context) -> Result<()> {
         cx.refresh_catalog().await?;
         if let Some(schema) = cx.path.temporary {
             super::begin(cx).await?;
-            drop::quietly(cx, vec![Item::Schema(schema)]).await?;
+            let doomed = vec![Item::Schema(schema)];
+            cx.without_nested_ddl(async |cx| drop::quietly(cx, doomed).await).await?;
         }
     }
     Ok(())

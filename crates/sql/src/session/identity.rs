@@ -52,6 +52,11 @@ impl Context {
         self.set_definer(None);
     }
 
+    /// Whether this is inside [`Context::as_owner`].
+    pub(crate) fn is_restricted(&self) -> bool {
+        self.session.restricted
+    }
+
     /// Fails inside [`Context::as_owner`]. `action` completes "cannot …".
     pub(crate) fn require_unrestricted(&self, action: &str) -> Result<()> {
         if self.session.restricted {

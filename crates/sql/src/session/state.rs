@@ -52,6 +52,7 @@ pub struct State {
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     pub(crate) call_depth: usize,
+    pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
     pub(crate) spare_buffers: Option<Buffers>,
 }
 
@@ -100,6 +101,7 @@ impl State {
             portals: Portals::default(),
             temporaries: None,
             call_depth: 0,
+            outer_ddl: None,
             spare_buffers: None,
         }
     }
