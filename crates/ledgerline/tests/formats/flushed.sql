@@ -72,7 +72,7 @@ CREATE FUNCTION log_size() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET sear
     RETURN (SELECT count(*) FROM audit_log);
 CREATE PROCEDURE triple(INOUT n integer) LANGUAGE plpgsql AS $$ BEGIN n := n * 3; END $$;
 
-CREATE VIEW books.rich AS SELECT id, email FROM books.accounts WHERE balance >= 10;
+CREATE VIEW books.rich WITH (security_barrier) AS SELECT id, email FROM books.accounts WHERE balance >= 10;
 CREATE MATERIALIZED VIEW frozen AS SELECT count(*) AS accounts FROM books.accounts;
 CREATE SEQUENCE tickets START 1000 INCREMENT -5 MINVALUE 0 MAXVALUE 1000 CYCLE;
 SELECT nextval('tickets');
