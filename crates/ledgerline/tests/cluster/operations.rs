@@ -190,7 +190,12 @@ async fn every_metric_in_the_alert_rules_exists_and_logs_are_quiet() {
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("ledgerline_")) {
-        assert!(scraped.contains(&format!("# TYPE {name} ")), "no node has {name}");
+        // A counter is declared without the suffix that its samples have.
+        let declared = match name.strip_suffix("_total") {
+            Some(counter) => format!("# TYPE {counter} counter"),
+            None => format!("# TYPE {name} "),
+        };
+        assert!(scraped.contains(&declared), "no node has {name}");
     }
 }
 
