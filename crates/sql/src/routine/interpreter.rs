@@ -439,6 +439,7 @@ impl<'a> Frame<'a> {
                         "cannot open a query that returns no rows as a cursor"
                     );
                 }
+                self.stream.keep_tables(cx);
                 Ok(Items::Rows { stream: std::mem::take(&mut self.stream), ahead })
             }
         }
@@ -531,6 +532,7 @@ impl<'a> Frame<'a> {
         for iterating in self.iterations.iter_mut().flatten() {
             if let Items::Rows { stream, .. } = &mut iterating.items {
                 stream.materialize(cx).await?;
+                stream.release_tables();
             }
         }
         Ok(())

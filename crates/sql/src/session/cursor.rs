@@ -36,6 +36,7 @@ impl Session {
         let mut portal = self.cx.session.portals.open(&declare.portalname, statement)?;
         portal.params = std::mem::take(&mut outer.params);
         self.start_plan(&mut portal, 0, true).await?;
+        portal.stream.keep_tables(&mut self.cx);
         portal.columns = portal.stream.columns().map(<[_]>::to_vec);
         portal.progress = Progress::Started;
         portal.cursor = Cursor {

@@ -156,7 +156,10 @@ impl Portals {
     }
 
     pub fn keep_held(&mut self) {
-        self.named.values_mut().for_each(|portal| portal.lasting = true);
+        for portal in self.named.values_mut() {
+            portal.lasting = true;
+            portal.stream.release_tables();
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_value::{Result, Value, error};
 
+use crate::table::InUse;
 use crate::{Command, Context, Outcome, Plan, Portal, ResultColumn, Rows, execute};
 
 /// Bounds a result that must be held whole: a set-returning function's, or a held cursor's.
@@ -20,6 +21,8 @@ pub struct Stream {
     position: usize,
     rest: Option<Portal>,
     count: u64,
+    /// Set for a cursor or a loop, whose tables stay in use after its last row has been read.
+    in_use: Option<InUse>,
 }
 
 pub fn check_held_bytes(bytes: usize) -> Result<()> {
@@ -68,7 +71,18 @@ impl Stream {
             self.rows = Rows::default();
         }
         self.rows.clear();
+        self.release_tables();
         (self.plan, self.position, self.rest, self.count) = (None, 0, None, 0);
+    }
+
+    /// Keeps the session's DDL off the query's tables until the stream is closed.
+    pub fn keep_tables(&mut self, cx: &mut Context) {
+        self.in_use = self.plan.as_ref().map(|plan| plan.hold_tables(cx));
+    }
+
+    /// For a materialized stream that outlives its transaction.
+    pub fn release_tables(&mut self) {
+        self.in_use = None;
     }
 
     /// Ends the statement without reading its other rows, so that its tables are no longer in use.

@@ -20,6 +20,7 @@ use crate::catalog::{Oid, SearchPath};
 use crate::expr::Expr;
 use crate::logical::{Branch, Write};
 use crate::plan::{Company, Node, Planner, WritePlan};
+use crate::table::InUse;
 
 /// The names that a function's body can use beside columns.
 pub trait Variables: Sync {
@@ -128,6 +129,10 @@ impl Plan {
     /// Whether it is a query whose locks or calls depend on how many of its rows are read.
     pub(crate) fn has_effects_on_demand(&self) -> bool {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
+    }
+
+    pub(crate) fn hold_tables(&self, cx: &mut Context) -> InUse {
+        cx.exec.tables_in_use.hold(&self.tables)
     }
 
     /// Whether it was compiled against this catalog, role and search path.

@@ -127,7 +127,7 @@ impl Plan {
             }
         }
         if self.runs_routines {
-            state.in_use = Some(cx.exec.tables_in_use.hold(&self.tables));
+            state.in_use = Some(self.hold_tables(cx));
         }
         match (self.is_current(cx), &self.failure) {
             (true, Some(error)) => Err(error.clone()),
@@ -267,7 +267,7 @@ fn open_portal<'a>(
                 Body::Query(node) => Source::open(node),
                 Body::Write(_) => unreachable!("it is a query"),
             });
-            state.in_use = Some(cx.exec.tables_in_use.hold(&plan.tables));
+            state.in_use = Some(plan.hold_tables(cx));
             Remaining::Computed(operators)
         } else {
             let (mut result, run) = (Spool::new(cx), &mut Run::new(cx, params, &mut state));
