@@ -428,11 +428,13 @@ impl<'a> Frame<'a> {
                 ),
             },
             Source::Query(query) | Source::Cursor { query, .. } => {
-                // As in PostgreSQL, neither a cursor nor a routine that may commit reads ahead.
-                let prefetches = matches!(source, Source::Query(_)) && !self.may_commit;
-                let (first, ahead) =
-                    if prefetches { (FIRST_PREFETCH, LATER_PREFETCH) } else { (0, 1) };
-                self.open(cx, query, first).await?;
+                // As in PostgreSQL, neither a cursor nor a routine that may commit reads ahead,
+                // except that a loop over a query with no effects cannot be caught doing so.
+                let is_loop = matches!(source, Source::Query(_));
+                let prefetches = is_loop && !self.may_commit;
+                self.open(cx, query, if prefetches { FIRST_PREFETCH } else { 0 }).await?;
+                let has_effects = self.stream.plan().is_some_and(|it| it.has_effects_on_demand());
+                let ahead = if prefetches || is_loop && !has_effects { LATER_PREFETCH } else { 1 };
                 if self.stream.columns().is_none() {
                     bail!(
                         INVALID_CURSOR_DEFINITION,
