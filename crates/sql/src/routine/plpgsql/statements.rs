@@ -42,6 +42,9 @@ impl Compiler<'_> {
             Some((slot, used)) if names.len() <= used + 1 => {
                 Ok(Target { field: names.drain(used..).next(), ..Target::whole(slot) })
             }
+            _ if self.cursors.iter().any(|cursor| cursor.name == names[0]) => {
+                Err(SqlError::unsupported("assigning to a cursor variable"))
+            }
             _ => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", names.join(".")),
         }
     }
