@@ -285,6 +285,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// Takes the lock if it is free, so that [`Catalog::lock`] then does not wait.
+    pub(crate) async fn try_lock(txn: &mut Transaction) -> Result<bool> {
+        match txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::No).await {
+            Err(ledgerline_engine::Error::LockNotAvailable) => Ok(false),
+            locked => locked.sql().map(|()| true),
+        }
+    }
+
     /// Takes `count` consecutive oids. They are kept by the next [`Catalog::put`].
     pub(crate) fn allocate(self: &mut Arc<Self>, count: u32) -> Result<Oid> {
         let first = self.header.next_oid;

@@ -1,12 +1,13 @@
 //! `CREATE INDEX CONCURRENTLY`, as a series of transactions that never keep writers out for long.
 //!
 //! The first puts the index in the catalog as not valid, so later writes keep it up and no read uses
-//! it. The second waits for the writers that were under way before that. Then each enters a batch of
-//! rows, and the last marks the index valid. After a failure it stays, not valid, as in PostgreSQL.
+//! it. The second waits for the writers that were under way before that, and empties the index. Then
+//! each enters a batch of rows, and the last marks the index valid. After a failure it stays, not
+//! valid, as in PostgreSQL.
 
 use std::time::Duration;
 
-use ledgerline_engine::{Isolation, LockMode};
+use ledgerline_engine::{Isolation, LockMode, TreeId};
 use ledgerline_value::{Result, bail, state};
 
 use super::access::{table_mut, table_of};
@@ -25,8 +26,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// The current transaction has added the index. The one left open has made it valid.
 pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
-    let tree = cx.catalog.index(oid).map(|(_, index)| index.tree);
-    outwait_writers(cx, table).await?;
+    let tree = start_empty(cx, table, oid).await?;
     let mut after = Vec::new();
     loop {
         next_transaction(cx).await?;
@@ -59,6 +59,33 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     let mut table = Relation::clone(table);
     table_mut(&mut table)?.indexes.iter_mut().for_each(|index| index.valid |= index.oid == oid);
     cx.save(table).await
+}
+
+/// Gives the index a new tree at a moment when nobody is writing the table, and returns that tree.
+/// `None` if the index has been dropped, or filled by a rewrite.
+///
+/// The first tree cannot be trusted. A statement that was planned before the index existed may have
+/// changed a row after a later statement entered it, and so left that entry behind.
+async fn start_empty(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<TreeId>> {
+    let first_tree = cx.catalog.index(oid).map(|(_, index)| index.tree);
+    loop {
+        outwait_writers(cx, table).await?;
+        if Catalog::try_lock(&mut cx.txn).await? {
+            break;
+        }
+        // Writers must not be kept out while this waits for another transaction's DDL to end.
+        next_transaction(cx).await?;
+        Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+    }
+    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+    let unfilled = cx.catalog.index(oid).filter(|(_, index)| Some(index.tree) == first_tree);
+    let Some((table, _)) = unfilled else { return Ok(None) };
+    let (mut table, tree) = (Relation::clone(table), cx.txn.create_tree().await.sql()?);
+    for index in table_mut(&mut table)?.indexes.iter_mut().filter(|index| index.oid == oid) {
+        cx.txn.drop_tree(std::mem::replace(&mut index.tree, tree)).await.sql()?;
+    }
+    cx.save(table).await?;
+    Ok(Some(tree))
 }
 
 /// `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it. The
