@@ -328,6 +328,7 @@ pub(crate) fn run_utility<'a>(
                 )
             }
             NodeEnum::LockStmt(_) => {}
+            NodeEnum::ConstraintsSetStmt(_) => cx.glance_at_catalog().await?,
             _ => cx.refresh_catalog().await?,
         }
         if let NodeEnum::ConstraintsSetStmt(set) = node {

@@ -156,7 +156,8 @@ impl Context {
         let timing = &mut self.exec.deferred.timing;
         timing.retain(|(which, _)| !chosen.contains(which));
         timing.extend(chosen.into_iter().map(|which| (which, deferred)));
-        self.meet_deferred(true).await
+        // With nothing put off, the transaction may not have taken its snapshot yet, and must not.
+        if self.exec.deferred.is_empty() { Ok(()) } else { self.meet_deferred(true).await }
     }
 
     /// Those in the first schema that has any; `None` stands for one that is not deferrable.
