@@ -28,6 +28,9 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         {
             let (noun, name) = (target::keywords(kind).to_lowercase(), parts(object).pop());
             error.message = format!("{noun} \"{}\" does not exist", name.unwrap_or_default());
+            if kind == ObjectType::ObjectIndex {
+                error.state = state::UNDEFINED_OBJECT;
+            }
         }
         let Some(item) = cx.or_skip(statement.missing_ok, found)? else { continue };
         check_droppable(cx, kind, item)?;

@@ -90,17 +90,19 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;
     let mut ty = EnumType::clone(required(&found)?);
     let label = &statement.new_val;
-    if cx.or_skip(statement.skip_if_new_val_exists, check_new_label(&ty, label))?.is_none() {
-        return Ok(());
-    }
+
     let position = |label: &str| {
         let at = ty.labels.iter().position(|known| known.name == label);
         at.ok_or_else(|| {
             error!(INVALID_PARAMETER_VALUE, "\"{label}\" is not an existing enum label")
         })
     };
-    if !statement.old_val.is_empty() {
-        let at = position(&statement.old_val)?;
+    let renamed =
+        (!statement.old_val.is_empty()).then(|| position(&statement.old_val)).transpose()?;
+    if cx.or_skip(statement.skip_if_new_val_exists, check_new_label(&ty, label))?.is_none() {
+        return Ok(());
+    }
+    if let Some(at) = renamed {
         let spelt_out = is_spelt_out(cx, item, &statement.old_val);
         refuse(
             spelt_out,

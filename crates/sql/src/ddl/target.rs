@@ -76,12 +76,7 @@ pub(super) fn class(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> 
     }
     let noun = keywords(kind).to_lowercase();
     let Some(oid) = cx.catalog.find_class(&cx.path, name.schema, name.name)? else {
-        match kind {
-            ObjectType::ObjectIndex => {
-                bail!(UNDEFINED_OBJECT, "index \"{}\" does not exist", name.name)
-            }
-            _ => return cx.find_relation(name).map(|relation| Item::Relation(relation.oid)),
-        }
+        return cx.find_relation(name).map(|relation| Item::Relation(relation.oid));
     };
     let (item, actual) = match (cx.catalog.index(oid), cx.catalog.relation(oid)) {
         (Some((table, _)), _) => (Item::Index(table.oid, oid), ObjectType::ObjectIndex),
