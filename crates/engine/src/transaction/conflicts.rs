@@ -24,6 +24,8 @@ pub(super) struct Fixed {
     reads: Option<Reads>,
     /// Trees that are known to be whole in the snapshot.
     sound_trees: FxHashSet<TreeId>,
+    /// Trees that the transaction filled from rows that are newer than its snapshot.
+    newer_trees: FxHashSet<TreeId>,
 }
 
 #[derive(Default)]
@@ -41,12 +43,29 @@ impl Fixed {
     pub fn new(snapshot: Snapshot, isolation: Isolation) -> Box<Self> {
         let reads = (isolation == Isolation::Serializable).then(|| Reads::since(&snapshot));
         let snapshot = Snapshot { fixed: true, ..snapshot };
-        Box::new(Self { snapshot, reads, sound_trees: FxHashSet::default() })
+        let (sound_trees, newer_trees) = Default::default();
+        Box::new(Self { snapshot, reads, sound_trees, newer_trees })
     }
 
     /// Fails if a commit since the snapshot has written what was read.
     pub fn validate(&mut self) -> Result<()> {
         self.reads.as_mut().filter(|reads| !reads.is_empty()).map_or(Ok(()), Reads::validate)
+    }
+
+    /// Whether anything in the tree was written since the snapshot. `None` if that is forgotten.
+    fn was_tree_written(&self, tree: TreeId) -> Option<bool> {
+        let (mut chunk, mut first) =
+            (self.snapshot.view.chunks.last()?.clone(), self.snapshot.visible);
+        loop {
+            // In this order: a chunk that has a successor grows no more.
+            let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
+            let mut writes = (first..len).flat_map(|index| chunk.commit(index).writes.all());
+            if writes.any(|write| write.tree == tree) {
+                return Some(true);
+            }
+            let Some(next) = next else { return Some(false) };
+            (chunk, first) = (next?, 0);
+        }
     }
 
     /// Whether the key was written since the snapshot. `None` if that is forgotten.
@@ -221,12 +240,35 @@ impl Transaction {
         Err(Error::ConcurrentUpdate)
     }
 
+    /// Says that the new tree `copy` is filled from the latest rows of `source`, which the caller has
+    /// locked against writers. If those are not the snapshot's rows, reading `copy` in the snapshot
+    /// fails from now on, as it would show what the snapshot must not see.
+    pub fn note_copy(&mut self, source: TreeId, copy: TreeId) {
+        let is_own = self.owns(source);
+        let Some(fixed) = &mut self.fixed else { return };
+        if fixed.newer_trees.contains(&source)
+            || !is_own && fixed.was_tree_written(source) != Some(false)
+        {
+            fixed.newer_trees.insert(copy);
+        }
+    }
+
+    #[inline]
+    pub(super) fn check_not_newer(&self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
+        let is_newer = |fixed: &Fixed| fixed.newer_trees.contains(&tree);
+        if snapshot.fixed && self.fixed.as_deref().is_some_and(is_newer) {
+            return Err(Error::ConcurrentUpdate);
+        }
+        Ok(())
+    }
+
     /// The catalog may be newer than the snapshot, and name a tree that was then half built.
     pub(super) async fn check_tree_is_in(
         &mut self,
         snapshot: &Snapshot,
         tree: TreeId,
     ) -> Result<()> {
+        self.check_not_newer(snapshot, tree)?;
         let known = self.fixed.as_ref().is_some_and(|fixed| fixed.sound_trees.contains(&tree));
         if known || tree.is_built_in() || self.catalog_version() == snapshot.catalog_version() {
             return Ok(());

@@ -43,8 +43,11 @@ impl Transaction {
         direction: Direction,
     ) -> Cursor {
         let whole = KeyRange { low: low.map(Key::from_slice), high: high.map(Key::from_slice) };
-        // Rows that were spilled are in commits that the snapshot may not have.
-        let own = self.owns(tree) && self.refresh().is_ok();
+        // Rows that were spilled are in commits that the snapshot may not have. If either test
+        // fails, the cursor keeps the snapshot, and its first read reports why.
+        let own = self.owns(tree)
+            && self.check_not_newer(snapshot, tree).is_ok()
+            && self.refresh().is_ok();
         Cursor {
             snapshot: if own { self.newest(snapshot.stamp) } else { snapshot.clone() },
             tree,

@@ -71,6 +71,7 @@ impl Transaction {
             self.pause().await?;
         }
         let row = RowKey::new(tree, key);
+        self.check_not_newer(snapshot, tree)?;
         if let Some(write) = self.writes.find(row, snapshot.stamp) {
             return Ok(self.writes.row(write).value.map(Blob::from_slice));
         }
@@ -110,6 +111,9 @@ impl Transaction {
     ) -> Result<Option<Blob>> {
         if self.isolation != Isolation::ReadCommitted && self.fixed.is_none() {
             self.statement()?;
+        }
+        if let Some(fixed) = &self.fixed {
+            self.check_not_newer(snapshot.unwrap_or(&fixed.snapshot), tree)?;
         }
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
         if !self.take_lock(row, mode, wait, snapshot).await? {

@@ -4,11 +4,12 @@ use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{LockStmt, ObjectType, ReindexObjectType, ReindexStmt, VacuumStmt};
 
-use super::access::{column_of, table_of};
+use super::access::{column_of, table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, each, flag_option, options, refuse, required, strings};
 use super::{concurrently, rewrite, target};
 use crate::catalog::{Oid, Privileges, Relation, denied};
+use crate::table::build_index;
 use crate::{Context, EngineResult};
 
 pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
@@ -108,7 +109,7 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
     Ok(())
 }
 
-/// The rows are the primary key's index, so this copies the whole table.
+/// The rows are the primary key's index, so for that, or for a table, this copies the whole table.
 pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result<()> {
     let options = options(&statement.params)?;
     refuse(
@@ -130,7 +131,14 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     table_of(&old)?;
     cx.require_unused(&old, "REINDEX")?;
     let mut new = old.clone();
-    new.table_mut().into_iter().flat_map(|t| &mut t.indexes).for_each(|index| index.valid = true);
-    rewrite::rewrite(cx, &old, &mut new, None).await?;
+    let indexes = &mut table_mut(&mut new)?.indexes;
+    if let Some(index) = indexes.iter_mut().find(|it| item == Item::Index(old.oid, it.oid)) {
+        cx.txn.drop_tree(index.tree).await.sql()?;
+        (index.tree, index.valid) = (cx.txn.create_tree().await.sql()?, true);
+        cx.as_owner(old.owner, async |cx| build_index(cx, &old, index).await).await?;
+    } else {
+        indexes.iter_mut().for_each(|index| index.valid = true);
+        rewrite::rewrite(cx, &old, &mut new, None).await?;
+    }
     cx.save(new).await
 }

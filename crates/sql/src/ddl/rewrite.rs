@@ -82,8 +82,11 @@ pub(super) async fn rewrite(
     new: &mut Relation,
     computed: Option<(ColumnId, &Scalar)>,
 ) -> Result<()> {
-    table_of(old)?;
+    let source = table_of(old)?.tree;
     renew_trees(cx, new).await?;
+    for tree in trees(new) {
+        cx.txn.note_copy(source, tree);
+    }
     new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
     table_mut(&mut checked)?.checks.retain(|check| check.validated);
