@@ -7,6 +7,8 @@ use anyhow::{Context, Result, bail};
 /// The columns of both tables, in the order in which every checked statement returns them.
 pub const COLUMNS: &str = "tag, id, k, u, ref, history";
 pub const DEFINITION: &str = "(id int primary key, tag int, k int, u int, ref int, history text)";
+/// Everything in this schema is dropped before each schedule.
+pub const SCHEMA: &str = "schedules";
 /// Has no rights but those that a schedule grants it.
 pub const USER: &str = "schedule_user";
 /// Has every right on both tables.
@@ -145,18 +147,20 @@ pub enum Right {
 pub enum Effect {
     /// Returns rows as they are.
     Reads(Table, Option<Predicate>),
+    OpensCursor,
     /// Returns rows as they were at some earlier time.
     Fetches(Table),
     /// Returns the versions that it made.
     Writes(Table, Option<Predicate>),
     /// Returns the versions that it removed.
-    Deletes(Table, Predicate),
+    Deletes(Table, Option<Predicate>),
     /// Removes every row of these tables.
     Empties(&'static [Table]),
     /// Adds a foreign key that changes or deletes children, which no statement then returns.
     Cascades,
-    /// Copies the latest rows of a table, which its transaction then sees whatever its snapshot.
-    Rewrites(Table),
+
+    /// Changes a column in a way for which PostgreSQL copies the table.
+    Rewrites,
     Grants(Right),
     Revokes(Right),
     /// Changes what a trigger does, at once, in transactions that are under way.
@@ -188,7 +192,7 @@ impl Action {
     }
 
     pub fn is_ddl(&self) -> bool {
-        !self.returns_rows() && self.effect != Effect::Nothing
+        !self.returns_rows() && !matches!(self.effect, Effect::Nothing | Effect::OpensCursor)
     }
 
     /// The table whose rows the action asks for.

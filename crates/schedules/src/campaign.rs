@@ -102,7 +102,7 @@ impl Tally {
         let requests = &verdict.requests;
         self.schedules += 1;
         self.requests += requests.len();
-        self.waited += requests.iter().filter(|it| it.answered > it.sent).count();
+        self.waited += requests.iter().filter(|it| it.waited()).count();
         self.failed += requests.iter().filter(|it| it.answer.error.is_some()).count();
         self.replayed_serially += usize::from(verdict.replayed_serially);
         if compared {

@@ -5,7 +5,7 @@
 //! compared too, and they are what makes savepoints and exception blocks undo things.
 
 use crate::action::{
-    Action, COLUMNS, DEFINITION, Effect, Predicate, Right, STAFF, Table, USER, literal,
+    Action, COLUMNS, DEFINITION, Effect, Predicate, Right, SCHEMA, STAFF, Table, USER, literal,
 };
 use crate::generate::Draw;
 
@@ -24,6 +24,8 @@ pub struct Feature {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Place {
     Anywhere,
+    /// Not in PL/pgSQL.
+    TopLevel,
     /// In a transaction block, and not in PL/pgSQL.
     InTransaction,
     /// As a request of its own, outside any transaction block.
@@ -44,6 +46,9 @@ pub const FEATURES: &[Feature] = &[
     feature(update, 0.7, 6, Place::Anywhere),
     feature(change_key, 0.45, 10, Place::Anywhere),
     feature(delete, 0.55, 4, Place::Anywhere),
+    feature(write_with_join, 0.12, 4, Place::Anywhere),
+    feature(routine, 0.1, 6, Place::Anywhere),
+    feature(prepared_query, 0.1, 6, Place::TopLevel),
     feature(cursor, 0.2, 8, Place::InTransaction),
     feature(lock_table, 0.08, 2, Place::InTransaction),
     feature(set_constraints, 0.08, 2, Place::InTransaction),
@@ -55,6 +60,8 @@ pub const FEATURES: &[Feature] = &[
     feature(rewrite, 0.12, 2, Place::Anywhere),
     feature(empty, 0.12, 2, Place::Anywhere),
     feature(rename, 0.06, 2, Place::Anywhere),
+    feature(sequence, 0.05, 4, Place::Anywhere),
+    feature(enumeration, 0.05, 4, Place::Anywhere),
     feature(view, 0.1, 5, Place::Anywhere),
     feature(temporary_table, 0.15, 5, Place::Anywhere),
     feature(trigger, 0.12, 3, Place::Anywhere),
@@ -186,7 +193,54 @@ fn delete(draw: &mut Draw) -> Action {
     let predicate = if draw.chance(0.7) { draw.one_row() } else { draw.predicate() };
     draw.expect_move(predicate, None);
     let sql = format!("delete from {table}{predicate} returning {COLUMNS}");
-    draw.action(sql, Effect::Deletes(table, predicate))
+    draw.action(sql, Effect::Deletes(table, Some(predicate)))
+}
+
+fn write_with_join(draw: &mut Draw) -> Action {
+    let (table, label, k) = (draw.table(), draw.label(), draw.k());
+    let chosen = format!("(select id as n from p{}) as s", draw.predicate());
+    let (sql, effect) = if draw.chance(0.7) {
+        let set = format!("k = {k}, history = history || '.{label}'");
+        (format!("update {table} set {set} from {chosen}"), Effect::Writes(table, None))
+    } else {
+        (format!("delete from {table} using {chosen}"), Effect::Deletes(table, None))
+    };
+    draw.action(format!("with w as ({sql} where id = n returning {COLUMNS}) table w"), effect)
+}
+
+/// Writes through a function, whose plan the session keeps from one call to the next.
+fn routine(draw: &mut Draw) -> Action {
+    let (table, label) = (draw.table(), draw.label());
+    let name = format!("update_{table}");
+    if draw.remember(&name) {
+        let (id, k) = (draw.id(), draw.k());
+        let sql = format!("select * from {name}({id}, {k}, '.{label}')");
+        return draw.action(sql, Effect::Writes(table, Some(Predicate::Id(id))));
+    }
+    let update = format!(
+        "update {table} set k = $2, history = history || $3 where id = $1 \
+         returning tag, id::int, k::int, u::int, ref::int, history"
+    );
+    let body = match draw.below(2) {
+        0 => format!("sql as $${update}$$"),
+        _ => format!("plpgsql as $$begin return query {update}; end$$"),
+    };
+    let result = "table (o1 int, o2 int, o3 int, o4 int, o5 int, o6 text)";
+    let sql = format!("create function {name}(int, int, text) returns {result} language {body}");
+    draw.action(sql, Effect::Defines)
+}
+
+/// A rollback does not undo `PREPARE`, so a replay without the undone work could not follow it.
+fn prepared_query(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let name = format!("{table}_query_{}", draw.session_name());
+    if draw.remember(&name) {
+        let k = draw.k();
+        let effect = Effect::Reads(table, Some(Predicate::K(k)));
+        return draw.action(format!("execute {name}({k})"), effect).not_replayed();
+    }
+    let sql = format!("prepare {name}(int) as select {COLUMNS} from {table} where k = $1");
+    draw.action(sql, Effect::Nothing).not_replayed()
 }
 
 fn cursor(draw: &mut Draw) -> Action {
@@ -196,7 +250,7 @@ fn cursor(draw: &mut Draw) -> Action {
         let (predicate, order) = (draw.predicate(), draw.one_of(&["id", "id", "k, id", "tag"]));
         let kind = draw.one_of(&["cursor", "cursor", "scroll cursor", "cursor with hold"]);
         let query = format!("select {COLUMNS} from {table}{predicate} order by {order}");
-        return draw.action(format!("declare {name} {kind} for {query}"), Effect::Nothing);
+        return draw.action(format!("declare {name} {kind} for {query}"), Effect::OpensCursor);
     }
     let count = draw.one_of(&["1", "1", "2", "all"]);
     draw.action(format!("fetch {count} from {name}"), Effect::Fetches(table))
@@ -292,11 +346,7 @@ fn column(draw: &mut Draw) -> Action {
         0 => format!("add if not exists {name} int default {}", draw.label()),
         1 => format!("add if not exists {name} text default 'text'"),
         2 => format!("add if not exists {name} int"),
-        3 => {
-            let column = format!("{name} int generated always as (tag + id) stored");
-            let sql = format!("alter table {table} add if not exists {column}");
-            return draw.action(sql, Effect::Rewrites(table));
-        }
+        3 => format!("add if not exists {name} int generated always as (tag + id) stored"),
         4 => return draw.action(format!("select * from {table}"), Effect::Shows),
         _ => format!("drop if exists {name}"),
     };
@@ -311,7 +361,7 @@ fn rewrite(draw: &mut Draw) -> Action {
         let column = draw.one_of(&["id", "k", "u", "ref"]);
         format!("alter {column} type {}", draw.one_of(&["bigint", "smallint", "int"]))
     };
-    draw.action(format!("alter table {table} {change}"), Effect::Rewrites(table))
+    draw.action(format!("alter table {table} {change}"), Effect::Rewrites)
 }
 
 fn empty(draw: &mut Draw) -> Action {
@@ -327,7 +377,10 @@ fn empty(draw: &mut Draw) -> Action {
 /// Each name is given back at once, so that later statements still have something to work on.
 fn rename(draw: &mut Draw) -> Action {
     let table = draw.table();
-    let sql = match draw.below(3) {
+    let sql = match draw.below(4) {
+        3 => format!(
+            "alter table {table} set schema public; alter table public.{table} set schema {SCHEMA}"
+        ),
         0 => format!("alter table {table} rename to other; alter table other rename to {table}"),
         1 => {
             format!("alter table {table} rename k to other; alter table {table} rename other to k")
@@ -335,6 +388,29 @@ fn rename(draw: &mut Draw) -> Action {
         _ => format!("comment on table {table} is 'comment'"),
     };
     draw.action(sql, Effect::Defines).not_replayed()
+}
+
+fn sequence(draw: &mut Draw) -> Action {
+    let (sql, effect) = match (draw.remember("n"), draw.below(6)) {
+        (false, _) | (_, 0) => ("create sequence if not exists n", Effect::Defines),
+        (_, 1) => ("alter sequence n restart", Effect::Defines),
+        (_, 2) => ("drop sequence n", Effect::Defines),
+        _ => ("select nextval('n')", Effect::Shows),
+    };
+    draw.action(sql.into(), effect).not_replayed()
+}
+
+fn enumeration(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let sql = match (draw.remember("e"), draw.below(6)) {
+        (false, _) => "create type e as enum ('one', 'two')".to_owned(),
+        (_, 0) => format!("alter type e add value 'v{}' before 'two'", draw.label()),
+        (_, 1) => "alter type e rename value 'one' to 'first'".to_owned(),
+        (_, 2) => "drop type e cascade".to_owned(),
+        (_, 3) => return draw.action(format!("select * from {table}"), Effect::Shows),
+        _ => format!("alter table {table} add if not exists x e default 'one'"),
+    };
+    draw.action(sql, Effect::Defines)
 }
 
 fn view(draw: &mut Draw) -> Action {

@@ -315,7 +315,12 @@ impl Generator {
     fn action(&mut self, place: Place) -> Action {
         let is_restricted = self.mix.restricted_session == Some(self.draw.session);
         let weight = |feature: &&Feature| {
-            if [place, Place::Anywhere].contains(&feature.place) { feature.weight } else { 0 }
+            let fits = match feature.place {
+                Place::Anywhere => true,
+                Place::TopLevel => place != Place::Anywhere,
+                only => place == only,
+            };
+            if fits { feature.weight } else { 0 }
         };
         let mut draw_one = || {
             let feature = self.mix.features.choose_weighted(&mut self.draw.rng, weight);

@@ -10,11 +10,9 @@ use anyhow::{Context, Result, bail};
 use futures::future::select_all;
 use ledgerline_audit::client::{Connection, ServerError, Target, text_row};
 
-use crate::action::{STAFF, USER};
+use crate::action::{SCHEMA, STAFF, USER};
 use crate::schedule::{CAUGHT, Command, MAX_SESSIONS, Step, session_name, setup};
 
-/// Everything in this schema is dropped before each schedule.
-const SCHEMA: &str = "schedules";
 /// How long to listen for an answer before asking the server who waits. It only saves questions.
 const LISTEN: Duration = Duration::from_millis(1);
 /// Only a hang takes this long, even on a busy machine.
@@ -63,6 +61,12 @@ pub struct Request {
     pub sent: usize,
     pub answered: usize,
     pub answer: Answer,
+}
+
+impl Request {
+    pub fn waited(&self) -> bool {
+        self.answered > self.sent
+    }
 }
 
 struct Session {
@@ -181,7 +185,7 @@ impl Runner {
     /// Ends whatever the sessions are doing, and makes the tables anew.
     pub async fn reset(&mut self) -> Result<()> {
         self.abandon().await?;
-        let forget = "close all; discard temp; reset role; reset default_transaction_isolation";
+        let forget = "close all; deallocate all; discard temp; reset role; reset default_transaction_isolation";
         for session in &mut self.sessions {
             if std::mem::take(&mut session.used) {
                 session.must(forget).await?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::{Verdict, Violation};
-use crate::action::Effect;
+use crate::action::{Action, Effect};
 use crate::history::{History, results_by_action};
 use crate::run::{Answer, Request, Runner};
 use crate::schedule::Level;
@@ -67,45 +67,79 @@ fn allowance(
     theirs: &Answer,
 ) -> Option<&'static str> {
     let request = &requests[at];
-    let transaction = &history.transactions[history.transaction_of[at]];
+    let (sql, level) =
+        (request.step.command.sql(), history.transactions[history.transaction_of[at]].level);
     let we_say = |code| request.answer.states().any(|state| state == code);
     let they_say = |code| theirs.states().any(|state| state == code);
-    if we_say("40P01") || they_say("40P01") {
-        return Some("deadlock");
-    }
-    if we_say("0A000") {
-        return Some("not supported");
-    }
-    if we_say("40001") && transaction.level != Level::ReadCommitted {
-        return Some("our serialization failure");
-    }
-    if they_say("40001") && transaction.level == Level::Serializable {
-        return Some("PostgreSQL's serialization failure");
-    }
-    // Two transactions that create the same object meet in a unique index of PostgreSQL's catalog.
-    let ddl_waited = request.sent < request.answered
-        && request.step.command.actions().iter().any(|action| action.is_ddl());
-    if they_say("XX000") || ddl_waited && they_say("23505") {
-        return Some("PostgreSQL's concurrent change to its catalog");
-    }
-    // PostgreSQL applies the latest definitions to an old snapshot, and shows it a rewritten table
-    // as empty. Ledgerline shows it the tables as they were.
-    let changed_under_snapshot = history.operations.iter().any(|it| {
-        use Effect::*;
-        let other = history.transaction(it);
-        matches!(it.action.effect, Empties(_) | Cascades | Rewrites(_) | Defines)
-            && other.session != transaction.session
-            && other.committed
-            && (transaction.began..=request.answered).contains(&other.ended.last)
+    let waiters_in =
+        |round| requests.iter().filter(|it| it.sent < round && round <= it.answered).count();
+    let so_far = || requests.iter().filter(|it| it.sent <= request.answered);
+
+    let build_failed = so_far()
+        .any(|it| it.answer.error.is_some() && it.step.command.sql().contains(" concurrently "));
+    // PostgreSQL acts on what it found in its catalog before a wait, and within a transaction may
+    // not notice a new function.
+    let met_old_catalog = they_say("XX000")
+        || request.waited()
+            && has_ddl(request)
+            && ["23505", "42710", "22023"].into_iter().any(they_say)
+        || they_say("42883") && others_committed(history, at, request).any(|it| it.is_ddl());
+    // Ledgerline waits at the first DDL of a request, where PostgreSQL may wait at a later action.
+    let waited_elsewhere =
+        so_far().any(|it| it.waited() && has_ddl(it) && it.step.command.actions().len() > 1);
+    // The order of rows decides which of them a waiter has already locked or read.
+    let never_waits = sql.contains(" skip locked") || sql.contains(" nowait");
+    let depends_on_order = never_waits && waiters_in(request.sent) > 0
+        || request.waited() && sql.contains(" key share");
+
+    let allowances = [
+        ("deadlock", we_say("40P01") || they_say("40P01")),
+        ("not supported", we_say("0A000")),
+        ("our serialization failure", we_say("40001") && level != Level::ReadCommitted),
+        ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
+        ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
+        ("rights checked when preparing", we_say("42501") && sql.starts_with("prepare ")),
+        ("an index that failed to build", we_say("23505") && build_failed),
+        ("PostgreSQL's outdated catalog", met_old_catalog),
+        (
+            "DDL after the snapshot",
+            level != Level::ReadCommitted && is_redefined(history, at, request),
+        ),
+        ("two waiters", (0..=request.answered).any(|round| waiters_in(round) > 1)),
+        ("another wait", waited_elsewhere),
+        ("the order of rows", depends_on_order),
+    ];
+    allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))
+}
+
+fn has_ddl(request: &Request) -> bool {
+    request.step.command.actions().iter().any(|action| action.is_ddl())
+}
+
+/// PostgreSQL applies the latest definitions to an old snapshot. It shows it a rewritten table as
+/// empty, or with the latest rows if it did the rewriting itself. Ledgerline shows it the tables as
+/// they were.
+fn is_redefined(history: &History, at: usize, request: &Request) -> bool {
+    use Effect::*;
+    let mut own =
+        history.operations.iter().filter(|it| it.transaction == history.transaction_of[at]);
+    own.any(|it| it.action.effect == Rewrites)
+        || others_committed(history, at, request)
+            .any(|it| matches!(it.effect, Empties(_) | Cascades | Rewrites | Defines))
+}
+
+/// What other transactions committed between the start of a request's transaction and its answer.
+fn others_committed<'a>(
+    history: &'a History,
+    at: usize,
+    request: &Request,
+) -> impl Iterator<Item = &'a Action> {
+    let own = history.transaction_of[at];
+    let rounds = history.transactions[own].began..=request.answered;
+    let committed = history.operations.iter().filter(move |it| {
+        it.transaction != own
+            && history.is_acknowledged(it)
+            && rounds.contains(&history.transaction(it).ended.last)
     });
-    if transaction.level != Level::ReadCommitted && changed_under_snapshot {
-        return Some("DDL after the snapshot");
-    }
-    // Which of two waiters goes first is not defined.
-    let waiting_in =
-        |round| requests.iter().filter(move |it| it.sent < round && round <= it.answered);
-    if (0..=request.answered).any(|round| waiting_in(round).count() > 1) {
-        return Some("two waiters");
-    }
-    None
+    committed.map(|it| it.action)
 }

@@ -20,7 +20,10 @@ fn may_hold(history: &History, user: &Operation, right: Right) -> bool {
     let with = |effect| history.operations.iter().filter(move |it| it.action.effect == effect);
     with(Effect::Grants(right)).any(|grant| {
         let is_revoked = with(Effect::Revokes(right)).any(|revoke| {
-            history.must_see(revoke, grant, revoke.ran) && history.must_see(user, revoke, user.ran)
+            // The restricted role's own `REVOKE` only draws a warning.
+            !history.transaction(revoke).restricted
+                && history.must_see(revoke, grant, revoke.ran)
+                && history.must_see(user, revoke, user.ran)
         });
         history.may_see(user, grant, user.ran) && !is_revoked
     })

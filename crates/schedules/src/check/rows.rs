@@ -44,7 +44,11 @@ pub fn check(history: &History) -> Option<Violation> {
     }
     let cascades = history.operations.iter().any(|it| it.action.effect == Effect::Cascades);
     let checker = Checker { history, versions, cascades };
-    checker.lost_update().or_else(|| history.operations.iter().find_map(|it| checker.operation(it)))
+    let mut operations = history.operations.iter();
+    checker
+        .lost_update()
+        .or_else(|| operations.find_map(|it| checker.operation(it, checker.snapshot(it))))
+        .or_else(|| checker.overwritten_read())
 }
 
 impl<'a> Checker<'a> {
@@ -62,12 +66,31 @@ impl<'a> Checker<'a> {
         })
     }
 
-    fn operation(&self, reader: &Operation) -> Option<Violation> {
+    /// Ledgerline promises more than a serial order: a SERIALIZABLE transaction that writes commits
+    /// only if its reads still hold. That shows a missed conflict without the luck of a whole cycle.
+    fn overwritten_read(&self) -> Option<Violation> {
+        let has_written = |transaction| {
+            let mut writers = self.versions.values().flatten().map(|version| version.writer);
+            writers.any(|it| it.transaction == transaction && it.undone_at.is_none())
+        };
+        let stale = self.history.operations.iter().find_map(|reader| {
+            let transaction = self.history.transaction(reader);
+            let is_validated = transaction.level == Level::Serializable
+                && self.history.is_acknowledged(reader)
+                && has_written(reader.transaction);
+            is_validated.then(|| self.operation(reader, transaction.ended))?
+        })?;
+        let detail = format!("40001, as by the commit it would get {}", stale.detail);
+        Some(Violation::new("overwritten-read-committed", detail))
+    }
+
+    /// Checks the reader's rows against the tables as they were at some time within `when`.
+    fn operation(&self, reader: &Operation, when: Rounds) -> Option<Violation> {
         let (table, predicate) = match reader.action.effect {
             Effect::Reads(table, predicate) | Effect::Writes(table, predicate) => {
                 (table, predicate)
             }
-            Effect::Deletes(table, predicate) => (table, Some(predicate)),
+            Effect::Deletes(table, predicate) => (table, predicate),
             Effect::Fetches(table) => (table, None),
             _ => return None,
         };
@@ -78,11 +101,11 @@ impl<'a> Checker<'a> {
             if reader.rows[..at].iter().any(|other| other.tag == row.tag) {
                 return violation("row-seen-twice", format!("only one {row}"));
             }
-            if let Some(rule) = self.fault_in(reader, table, predicate, row) {
+            if let Some(rule) = self.fault_in(reader, when, table, predicate, row) {
                 return violation(rule, format!("no {row}"));
             }
         }
-        let missed = self.missed_row(reader, table, predicate?)?;
+        let missed = self.missed_row(reader, when, table, predicate?)?;
         violation("row-missed", missed.to_string())
     }
 
@@ -90,6 +113,7 @@ impl<'a> Checker<'a> {
     fn fault_in(
         &self,
         reader: &Operation,
+        when: Rounds,
         table: Table,
         predicate: Option<Predicate>,
         row: &Row,
@@ -112,7 +136,6 @@ impl<'a> Checker<'a> {
         let is_visible = if let Effect::Fetches(_) = reader.action.effect {
             self.history.may_see(reader, source.writer, reader.ran)
         } else {
-            let when = self.snapshot(reader, table);
             self.may_be_current(reader, when, source, versions)
                 && !self.must_be_emptied(reader, when, table, source)
         };
@@ -127,13 +150,14 @@ impl<'a> Checker<'a> {
     fn missed_row(
         &self,
         reader: &Operation,
+        when: Rounds,
         table: Table,
         predicate: Predicate,
     ) -> Option<&'a Row> {
         if self.is_cascaded(table) && predicate.reads_reference() {
             return None;
         }
-        let when = self.snapshot(reader, table);
+
         let rows = self.versions.range((table, i32::MIN)..=(table, i32::MAX));
         rows.into_iter().find_map(|(&(_, tag), versions)| {
             let known =
@@ -142,25 +166,21 @@ impl<'a> Checker<'a> {
                 versions.iter().filter(|it| self.may_be_current(reader, when, it, versions));
             let is_missed = !reader.rows.iter().any(|row| row.tag == tag)
                 && current.all(|it| it.row.is_some_and(|row| predicate.matches(row)))
-                && !self.may_be_removed(reader, table, known);
+                && !self.may_be_removed(reader, when, table, known);
             known.row.filter(|_| is_missed)
         })
     }
 
-    /// When the reader may have looked at a table.
-    fn snapshot(&self, reader: &Operation, table: Table) -> Rounds {
+    /// When the reader may have looked at the tables.
+    fn snapshot(&self, reader: &Operation) -> Rounds {
         let transaction = self.history.transaction(reader);
         if transaction.level == Level::ReadCommitted {
             return reader.ran;
         }
-        let own = || {
-            let earlier = self.history.operations[..=reader.position].iter();
-            earlier.filter(|it| it.transaction == reader.transaction)
-        };
-        let rewrite = own().rfind(|it| it.action.effect == Effect::Rewrites(table));
-        let first_query = own().find(|it| it.action.table().is_some());
-        let last = first_query.into_iter().chain(rewrite).map(|it| it.ran.last).max();
-        Rounds { first: transaction.began, last: last.unwrap_or(reader.ran.last) }
+        let mut own =
+            self.history.operations.iter().filter(|it| it.transaction == reader.transaction);
+        let first_query = own.find(|it| it.action.table().is_some()).unwrap_or(reader);
+        Rounds { first: transaction.began, last: first_query.ran.last }
     }
 
     fn may_be_current(
@@ -194,7 +214,13 @@ impl<'a> Checker<'a> {
     }
 
     /// Whether something that does not return its rows may have removed this one.
-    fn may_be_removed(&self, reader: &Operation, table: Table, version: &Version) -> bool {
+    fn may_be_removed(
+        &self,
+        reader: &Operation,
+        when: Rounds,
+        table: Table,
+        version: &Version,
+    ) -> bool {
         self.history.operations.iter().any(|it| {
             let removes = match it.action.effect {
                 Effect::Empties(tables) => {
@@ -203,7 +229,7 @@ impl<'a> Checker<'a> {
                 Effect::Deletes(Table::Parent, _) => self.is_cascaded(table) && !it.rows.is_empty(),
                 _ => false,
             };
-            removes && self.history.may_see(reader, it, reader.ran)
+            removes && self.history.may_see(reader, it, when)
         })
     }
 

@@ -57,7 +57,8 @@ pub async fn check(runner: &mut Runner, history: &History<'_>) -> Result<Option<
 }
 
 fn units<'a>(history: &'a History) -> Vec<Unit<'a>> {
-    // A rollback does not move a cursor back, so an undone `FETCH` shows in later ones.
+    // A rollback does not move a cursor back, so an undone `FETCH` shows in later ones. The replay
+    // then does without cursors.
     let cursors_moved = history.operations.iter().any(|operation| {
         matches!(operation.action.effect, Effect::Fetches(_)) && !history.is_acknowledged(operation)
     });
@@ -67,7 +68,8 @@ fn units<'a>(history: &'a History) -> Vec<Unit<'a>> {
             it.transaction == at
                 && history.is_acknowledged(it)
                 && it.action.replayed
-                && !(cursors_moved && matches!(it.action.effect, Effect::Fetches(_)))
+                && !(cursors_moved
+                    && matches!(it.action.effect, Effect::OpensCursor | Effect::Fetches(_)))
         });
         let operations: Vec<_> = operations.collect();
         let Some(first) = operations.first() else { continue };
