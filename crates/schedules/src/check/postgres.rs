@@ -77,13 +77,19 @@ fn allowance(
 
     let build_failed = so_far()
         .any(|it| it.answer.error.is_some() && it.step.command.sql().contains(" concurrently "));
-    // PostgreSQL acts on what it found in its catalog before a wait, and within a transaction may
-    // not notice a new function.
+    let meanwhile = |is: fn(&Action) -> bool| others_committed(history, at, request).any(is);
+    // PostgreSQL acts on what it found in its catalog before a wait. Within a transaction it may not
+    // notice a new function, or that a plan which it has kept needs a revoked right.
+    let keeps_plan = sql.contains("execute ") || sql.contains(" from update_");
     let met_old_catalog = they_say("XX000")
         || request.waited()
             && has_ddl(request)
             && ["23505", "42710", "22023"].into_iter().any(they_say)
-        || they_say("42883") && others_committed(history, at, request).any(|it| it.is_ddl());
+        || they_say("42883") && meanwhile(Action::is_ddl)
+        || we_say("42501") && keeps_plan && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)));
+    // A statement keeps the function that it began with, where PostgreSQL may change it midway.
+    let function_changed =
+        request.waited() && meanwhile(|it| it.effect == Effect::ReplacesFunction);
     // Ledgerline waits at the first DDL of a request, where PostgreSQL may wait at a later action.
     let waited_elsewhere =
         so_far().any(|it| it.waited() && has_ddl(it) && it.step.command.actions().len() > 1);
@@ -91,6 +97,11 @@ fn allowance(
     let never_waits = sql.contains(" skip locked") || sql.contains(" nowait");
     let depends_on_order = never_waits && waiters_in(request.sent) > 0
         || request.waited() && sql.contains(" key share");
+
+    // Under a `BEFORE` trigger PostgreSQL locks a key that is assigned, even if it does not change.
+    let has_trigger =
+        history.operations.iter().any(|it| it.action.effect == Effect::ReplacesFunction);
+    let key_locked = never_waits && sql.contains(" key share") && has_trigger;
 
     let allowances = [
         ("deadlock", we_say("40P01") || they_say("40P01")),
@@ -106,7 +117,8 @@ fn allowance(
             level != Level::ReadCommitted && is_redefined(history, at, request),
         ),
         ("two waiters", (0..=request.answered).any(|round| waiters_in(round) > 1)),
-        ("another wait", waited_elsewhere),
+        ("a function replaced during a wait", function_changed),
+        ("another wait", waited_elsewhere || key_locked),
         ("the order of rows", depends_on_order),
     ];
     allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))
