@@ -346,7 +346,11 @@ fn column(draw: &mut Draw) -> Action {
         0 => format!("add if not exists {name} int default {}", draw.label()),
         1 => format!("add if not exists {name} text default 'text'"),
         2 => format!("add if not exists {name} int"),
-        3 => format!("add if not exists {name} int generated always as (tag + id) stored"),
+        3 => {
+            let column = format!("{name} int generated always as (tag + id) stored");
+            let sql = format!("alter table {table} add if not exists {column}");
+            return draw.action(sql, Effect::Rewrites);
+        }
         4 => return draw.action(format!("select * from {table}"), Effect::Shows),
         _ => format!("drop if exists {name}"),
     };

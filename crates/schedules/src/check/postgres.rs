@@ -75,24 +75,28 @@ fn allowance(
         |round| requests.iter().filter(|it| it.sent < round && round <= it.answered).count();
     let so_far = || requests.iter().filter(|it| it.sent <= request.answered);
 
-    let build_failed = so_far()
-        .any(|it| it.answer.error.is_some() && it.step.command.sql().contains(" concurrently "));
     let meanwhile = |is: fn(&Action) -> bool| others_committed(history, at, request).any(is);
+
+    let build_unfinished = so_far().any(|it| {
+        let unfinished = it.answer.error.is_some() || it.answered >= request.answered;
+        unfinished && it.sent < request.sent && it.step.command.sql().contains(" concurrently ")
+    });
     // PostgreSQL acts on what it found in its catalog before a wait. Within a transaction it may not
-    // notice a new function, or that a plan which it has kept needs a revoked right.
+    // notice a new function or a dropped type. With a plan that it has kept, it may not notice a
+    // revoked right, and it takes its snapshot before it waits for the table's rewrite.
     let keeps_plan = sql.contains("execute ") || sql.contains(" from update_");
     let met_old_catalog = they_say("XX000")
-        || request.waited()
-            && has_ddl(request)
-            && ["23505", "42710", "22023"].into_iter().any(they_say)
-        || they_say("42883") && meanwhile(Action::is_ddl)
-        || we_say("42501") && keeps_plan && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)));
+        || request.waited() && has_ddl(request) && (they_say("23505") || they_say("42710"))
+        || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
+        || keeps_plan && we_say("42501") && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)))
+        || keeps_plan && request.waited() && meanwhile(|it| it.effect == Effect::Rewrites);
+    let has_old_orphans = sql.contains("update")
+        && history.operations.iter().any(|it| it.action.sql.ends_with("references p not valid"));
     // A statement keeps the function that it began with, where PostgreSQL may change it midway.
     let function_changed =
         request.waited() && meanwhile(|it| it.effect == Effect::ReplacesFunction);
-    // Ledgerline waits at the first DDL of a request, where PostgreSQL may wait at a later action.
-    let waited_elsewhere =
-        so_far().any(|it| it.waited() && has_ddl(it) && it.step.command.actions().len() > 1);
+    // The two servers may have waited at different actions of one request.
+    let waited_elsewhere = so_far().any(|it| it.waited() && it.step.command.actions().len() > 1);
     // The order of rows decides which of them a waiter has already locked or read.
     let never_waits = sql.contains(" skip locked") || sql.contains(" nowait");
     let depends_on_order = never_waits && waiters_in(request.sent) > 0
@@ -110,7 +114,8 @@ fn allowance(
         ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
         ("rights checked when preparing", we_say("42501") && sql.starts_with("prepare ")),
-        ("an index that failed to build", we_say("23505") && build_failed),
+        ("an index that is not built", we_say("23505") && build_unfinished),
+        ("a foreign key that is not valid", they_say("23503") && has_old_orphans),
         ("PostgreSQL's outdated catalog", met_old_catalog),
         (
             "DDL after the snapshot",
