@@ -131,13 +131,20 @@ async fn a_reply_that_shows_a_row_of_a_leaf_built_ahead_waits_for_its_commit() {
     let writer = volume.writer();
     let tree = tree_with(&writer, &[]).await;
     let mut loader = begin(&writer);
+    // A commit yields while it releases many locks, and would become durable before the stall.
     for row in 0..20_000 {
-        loader.put(tree, format!("{row:05}").as_bytes(), &[b'x'; 100]).await.unwrap();
+        let key = format!("{row:05}");
+        loader.write_unlocked(tree, key.as_bytes(), Some(&[b'x'; 100])).await.unwrap();
     }
     let ordered = loader.commit().await.unwrap();
     volume.set_stalled(true);
+    assert!(ordered.check().is_none(), "the stall came too late");
+    // Once the commit is applied, the reader finds its rows in the leaves alone.
+    let batches = writer.stats().batches;
+    while writer.stats().batches == batches {
+        tokio::task::yield_now().await;
+    }
     let_others_run().await;
-    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
 
     let mut reader = begin(&writer);
     assert!(get(&mut reader, tree, "00500").await.unwrap().is_some());
@@ -164,6 +171,9 @@ async fn a_snapshot_taken_after_a_leaf_was_built_ahead_conflicts_with_its_commit
     committing.await.unwrap();
     put(&writer, tree, "later", "").await;
 
-    let locked = old.lock_row(tree, &key(20), RowLock::Update, Wait::No).await;
-    assert_eq!(locked, Err(Error::ConcurrentUpdate));
+    // Some leaves got a record and were not replaced, so one row would prove nothing.
+    for key in model.keys() {
+        let locked = old.lock_row(tree, key, RowLock::Update, Wait::No).await;
+        assert_eq!(locked.err(), Some(Error::ConcurrentUpdate), "key {key:?}");
+    }
 }
