@@ -235,7 +235,12 @@ impl<'a> Binder<'a> {
     }
 
     fn require(&self, relation: &Relation, needed: Privileges) -> Result<()> {
-        self.reader.map_or(Ok(()), |role| self.cx.catalog.require(role, relation, needed))
+        let Some(role) = self.reader else { return Ok(()) };
+        self.cx.catalog.require(role, relation, needed)?;
+        if needed.contains(Privileges::SELECT) {
+            self.cx.catalog.confirm_rights_apply(role, relation)?;
+        }
+        Ok(())
     }
 
     fn note_lock(&mut self, oid: Oid, mode: LockMode) {

@@ -6,7 +6,12 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, FIRST_USER_OID, Function, Object, Role};
+use ledgerline_value::Result;
+
+use super::{
+    Catalog, FIRST_USER_OID, Function, Object, Oid, Privileges, Relation, RelationKind, Role,
+    altered_concurrently,
+};
 
 /// The two committed catalogs of which an amended one is made.
 #[derive(Clone, Debug)]
@@ -49,6 +54,34 @@ impl Catalog {
     /// The newest catalog, if this one is amended.
     pub(crate) fn superseded_by(&self) -> Option<&Arc<Catalog>> {
         self.sources.as_ref().map(|sources| &sources.newest)
+    }
+
+    /// Fails with 40001 if the newest rights could show `role` more of the snapshot's `relation` than
+    /// they were meant to. Whoever narrows a view or drops a column, and then grants what is left,
+    /// has not granted what was there before.
+    pub(crate) fn confirm_rights_apply(&self, role: Oid, relation: &Relation) -> Result<()> {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
+        let Some(old) = in_snapshot.relation(relation.oid) else { return Ok(()) };
+        if newest.relation(old.oid).is_some_and(|new| shows_the_same(old, new)) {
+            return Ok(());
+        }
+        // A view also reads with its owner's rights, which may have grown as well.
+        let is_view = matches!(old.kind, RelationKind::View(_));
+        let could_read = in_snapshot.privileges(role, &**old).contains(Privileges::SELECT);
+        if could_read && !is_view { Ok(()) } else { Err(altered_concurrently()) }
+    }
+}
+
+/// Whether all that can be read from `old` was left in place by the DDL that made `new` of it.
+fn shows_the_same(old: &Relation, new: &Relation) -> bool {
+    match (&old.kind, &new.kind) {
+        (RelationKind::View(old), RelationKind::View(new)) => {
+            (&old.query.sql, &old.options) == (&new.query.sql, &new.options)
+        }
+        (RelationKind::Table(was), RelationKind::Table(is)) => {
+            was.tree == is.tree && old.live_columns().all(|(id, _)| !new.columns[id].dropped)
+        }
+        _ => true,
     }
 }
 

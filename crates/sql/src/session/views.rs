@@ -26,7 +26,8 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
                 let backends = cx.session.node.backends();
                 backends.iter().filter_map(|backend| activity(cx, backend, &locks)).collect()
             },
-        ),
+        )
+        .live(),
         SystemRelation::new(
             12901,
             "pg_locks",

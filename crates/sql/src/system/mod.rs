@@ -100,7 +100,9 @@ pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<Vec<Vec<Value
     let system = RELATIONS.get(&relation.oid);
     let system = system.ok_or_else(|| SqlError::internal("not a system relation"))?;
     // Like any table, a system catalog shows what the snapshot has. A dump relies on that.
-    let Some(in_snapshot) = cx.catalog.unamended().cloned() else { return system.rows(cx).await };
+    let Some(in_snapshot) = cx.catalog.unamended().filter(|_| !system.is_live).cloned() else {
+        return system.rows(cx).await;
+    };
     let amended = std::mem::replace(&mut cx.catalog, in_snapshot);
     let rows = system.rows(cx).await;
     cx.catalog = amended;

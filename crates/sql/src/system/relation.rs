@@ -34,6 +34,8 @@ pub(crate) struct SystemRelation {
     columns: Vec<(Column, Option<Value>)>,
     source: Source,
     public: bool,
+    /// Whether it shows state that no snapshot fixes, to those who have a right to it.
+    pub(super) is_live: bool,
 }
 
 impl SystemRelation {
@@ -47,7 +49,14 @@ impl SystemRelation {
         rows: fn(&Context) -> Vec<Row>,
     ) -> Self {
         let columns = columns.split(',').map(|column| declare(column.trim())).collect();
-        SystemRelation { oid, name, columns, source: Source::Now(rows), public: true }
+        SystemRelation {
+            oid,
+            name,
+            columns,
+            source: Source::Now(rows),
+            public: true,
+            is_live: false,
+        }
     }
 
     /// For a feature that Ledgerline lacks, of which tools ask all the same.
@@ -67,6 +76,12 @@ impl SystemRelation {
 
     pub fn for_superusers(self) -> Self {
         SystemRelation { public: false, ..self }
+    }
+
+    /// For rows that show the present even to an old snapshot, so that the newest rights must decide
+    /// who sees them.
+    pub fn live(self) -> Self {
+        SystemRelation { is_live: true, ..self }
     }
 
     pub(super) fn describe(&self) -> Relation {

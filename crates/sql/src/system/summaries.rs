@@ -63,7 +63,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool, \
              cache_size int8, last_value int8",
             |cx| Box::pin(sequences(cx)),
-        ),
+        )
+        .live(),
         SystemRelation::reading(
             12146,
             "pg_stat_user_tables",
