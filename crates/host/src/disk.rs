@@ -4,6 +4,7 @@
 //! unsynced writes may be present, absent or torn, and unsynced changes of names undone.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -31,9 +32,20 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at<'a>(&'a self, offset: u64, buffer: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>>;
+    /// Like [`File::read_at`], but from the medium. It neither uses nor fills the kernel's cache.
+    fn read_uncached<'a>(
+        &'a self,
+        offset: u64,
+        buffer: &'a mut [u8],
+    ) -> BoxFuture<'a, io::Result<()>> {
+        self.read_at(offset, buffer)
+    }
     fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
     fn size(&self) -> BoxFuture<'_, io::Result<u64>>;
     fn truncate(&self, size: u64) -> BoxFuture<'_, io::Result<()>>;
+    /// Has the disk start on these written bytes now, so that a later sync has less to wait for.
+    /// It is a hint, and promises nothing.
+    fn write_back(&self, _bytes: Range<u64>) {}
     /// Makes all earlier writes, and the size, durable.
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
 }

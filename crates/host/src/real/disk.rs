@@ -2,13 +2,16 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use rustix::fs::Advice;
 
-use super::uncached::Uncached;
+use super::uncached::{self, Uncached};
 use crate::{Disk, File};
 
 pub struct Folder {
@@ -124,6 +127,21 @@ impl Disk for Folder {
 impl File for fs::File {
     fn read_at<'a>(&'a self, offset: u64, buffer: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(async move { self.read_exact_at(buffer, offset) })
+    }
+
+    fn read_uncached<'a>(
+        &'a self,
+        offset: u64,
+        buffer: &'a mut [u8],
+    ) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move { uncached::read(self, offset, buffer) })
+    }
+
+    fn write_back(&self, bytes: Range<u64>) {
+        // This advice starts the writing of dirty pages without waiting for it, and keeps them.
+        if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
+            rustix::fs::fadvise(self, bytes.start, Some(length), Advice::DontNeed).ok();
+        }
     }
 
     fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {

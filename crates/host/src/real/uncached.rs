@@ -1,10 +1,12 @@
-//! A file whose whole-block writes go around the kernel's cache.
+//! Reads, and a file whose whole-block writes, go around the kernel's cache.
 //!
 //! The cache keeps a file in pieces of up to megabytes, and each small overwrite makes it walk, and
 //! count as written, a whole piece.
 
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -17,8 +19,36 @@ use crate::File;
 
 /// Offsets, lengths and addresses that are multiples of this suit nearly every device.
 const BLOCK: usize = 4096;
-/// Bounds the aligned buffer; a longer write is made in parts.
-const MAX_WRITE: usize = 1 << 20;
+/// Bounds the aligned buffer; a longer read or write is made in parts.
+const MAX_PART: usize = 1 << 20;
+
+/// Fills `buffer` from the medium, or through the cache if the file system has no direct reads.
+pub(super) fn read(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    // The flag belongs to the open file, which other threads read through the cache.
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let direct =
+        OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+    match direct.and_then(|direct| read_direct(&direct, offset, buffer)) {
+        Err(error) if matches!(error.kind(), InvalidInput | NotFound | PermissionDenied) => {
+            file.read_exact_at(buffer, offset)
+        }
+        outcome => outcome,
+    }
+}
+
+fn read_direct(direct: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    let mut blocks = vec![0; buffer.len().min(MAX_PART) + 3 * BLOCK];
+    let start = blocks.as_ptr().addr().wrapping_neg() % BLOCK;
+    for (offset, part) in (offset..).step_by(MAX_PART).zip(buffer.chunks_mut(MAX_PART)) {
+        let skipped = offset as usize % BLOCK;
+        let aligned = &mut blocks[start..][..(skipped + part.len()).next_multiple_of(BLOCK)];
+        if FileExt::read_at(direct, aligned, offset - skipped as u64)? < skipped + part.len() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        part.copy_from_slice(&aligned[skipped..][..part.len()]);
+    }
+    Ok(())
+}
 
 pub(super) struct Uncached {
     cached: Arc<dyn File>,
@@ -37,10 +67,10 @@ impl Uncached {
 
     fn write_direct(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut buffer = self.buffer.lock();
-        let needed = buffer.len().max(bytes.len().min(MAX_WRITE) + BLOCK);
+        let needed = buffer.len().max(bytes.len().min(MAX_PART) + BLOCK);
         buffer.resize(needed, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
-        for (offset, part) in (offset..).step_by(MAX_WRITE).zip(bytes.chunks(MAX_WRITE)) {
+        for (offset, part) in (offset..).step_by(MAX_PART).zip(bytes.chunks(MAX_PART)) {
             let aligned = &mut buffer[start..][..part.len()];
             aligned.copy_from_slice(part);
             self.direct.write_all_at(aligned, offset)?;
@@ -99,6 +129,11 @@ mod tests {
             let mut read = vec![0; expected.len()];
             file.read_at(0, &mut read).await.unwrap();
             assert!(read == expected);
+            read.fill(0);
+            let plain = folder.open("file").await.unwrap();
+            plain.read_uncached(7, &mut read[7..]).await.unwrap();
+            assert!(read[7..] == expected[7..]);
+            assert!(plain.read_uncached(8, &mut read[7..]).await.is_err());
         }
     }
 }
