@@ -25,6 +25,7 @@ const COUNTED_METRICS: &[&str] = &[
     "lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",
+    "storage_mended_blocks",
     "storage_bad_layers",
     "storage_condemned",
     "storage_copies",

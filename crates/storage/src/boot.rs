@@ -22,7 +22,7 @@ use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::store::{Known, Store, WRITE_RETRY};
-use crate::{Config, metrics, quarantine, read, second_opinion};
+use crate::{Config, Limits, metrics, quarantine, read, second_opinion};
 
 const METADATA_RETRY: Duration = Duration::from_millis(100);
 
@@ -291,8 +291,8 @@ impl Process {
         volume: Option<&VolumeState>,
     ) -> Result<(Identity, Loaded), StartError> {
         let Config { name, zone, limits, .. } = self.config.clone();
-        let (journal_bytes, journal_block) = (limits.journal_bytes, limits.journal_block);
-        let identity = Identity { cluster, name, zone, id, journal_bytes, journal_block };
+        let Limits { journal_bytes, journal_block, stripe, .. } = limits;
+        let identity = Identity { cluster, name, zone, id, journal_bytes, journal_block, stripe };
         assert!(identity.is_sane(), "the journal must be a whole number of blocks");
         let mut warned = false;
         while let Err(error) = self.write_empty_files(&identity).await {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::layer::StripeShape;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
@@ -42,7 +44,12 @@ pub struct Limits {
     pub step_bytes: usize,
     /// What a flush or a merge may write, beside what it earns from the node's other work.
     pub least_background_bytes_per_second: u64,
-    pub scrub_bytes_per_second: u64,
+    /// How layer files are cut up for their parity. It is fixed when the disk is formatted.
+    pub stripe: StripeShape,
+    /// A pass of the scrubber is paced to take this long, however much the node holds...
+    pub scrub_period: Duration,
+    /// ...or less, if that would be slower than this.
+    pub least_scrub_bytes_per_second: u64,
     /// The rest between two passes of the scrubber.
     pub scrub_pause: Duration,
     /// Threads that serve page reads.
@@ -67,7 +74,9 @@ impl Default for Limits {
             merge_bytes: 8 * MIB,
             step_bytes: 256 << 10,
             least_background_bytes_per_second: 8 * MIB,
-            scrub_bytes_per_second: 4 * MIB,
+            stripe: StripeShape::default(),
+            scrub_period: Duration::from_secs(24 * 60 * 60),
+            least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(10),
             readers: 4,
         }
@@ -90,7 +99,9 @@ impl Limits {
             merge_bytes: 8 * KIB,
             step_bytes: 4 << 10,
             least_background_bytes_per_second: 512 * KIB,
-            scrub_bytes_per_second: MIB,
+            stripe: StripeShape { extent_bytes: 64, columns: 4, rows: 16 },
+            scrub_period: Duration::from_secs(60),
+            least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(2),
             readers: 1,
         }

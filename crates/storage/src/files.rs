@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::Place;
-use crate::layer::LayerInfo;
+use crate::layer::{LayerInfo, StripeShape};
 
 /// Raise this when files that are already stored would no longer be read, or would mean something
 /// else. It covers the log records and pages inside them (`docs/formats.md`).
@@ -31,6 +31,8 @@ pub struct Identity {
     pub id: NodeId,
     pub journal_bytes: u64,
     pub journal_block: u64,
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub stripe: StripeShape,
 }
 
 /// Which layers each segment has, and where the journal takes over from them.
@@ -61,6 +63,7 @@ impl Identity {
         (64..=1 << 16).contains(&self.journal_block)
             && (self.journal_block..=1 << 31).contains(&self.journal_bytes)
             && self.journal_bytes.is_multiple_of(self.journal_block)
+            && self.stripe.is_sane()
     }
 
     pub fn orders_file(&self, turn: u64) -> String {
@@ -79,16 +82,26 @@ impl Identity {
         format!("{:016x}-layers-{number:08}", self.id.0)
     }
 
+    pub fn parity_file(&self, number: u64) -> String {
+        format!("{:016x}-parity-{number:08}", self.id.0)
+    }
+
+    pub fn scrub_file(&self) -> String {
+        format!("{:016x}-scrub", self.id.0)
+    }
+
+    /// The number of one of this disk's layer files, or of a file that goes with one.
     pub fn layer_file_number(&self, name: &str) -> Option<u64> {
         let (owner, rest) = split_name(name)?;
-        rest.strip_prefix("layers-").filter(|_| owner == self.id)?.parse().ok()
+        let (kind, number) = rest.split_once('-')?;
+        number.parse().ok().filter(|_| owner == self.id && matches!(kind, "layers" | "parity"))
     }
 }
 
 /// The disk that a file belongs to, if it is a storage node's file at all.
 pub fn owner(name: &str) -> Option<NodeId> {
     let (owner, rest) = split_name(name)?;
-    let kinds = ["orders", "manifest", "journal", "layers-"];
+    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "scrub"];
     kinds.iter().any(|kind| rest.starts_with(kind)).then_some(owner)
 }
 

@@ -33,9 +33,11 @@ pub use boot::{StartError, start};
 pub use config::{Config, Limits};
 pub use files::LoadError;
 pub use inspect::{Inspection, SegmentInspection, inspect};
+pub use layer::StripeShape;
 
 /// What a node stores and says to its peers, for the tests that pin those formats.
 pub mod formats {
+    pub use crate::background::scrub::ScrubPlace;
     pub use crate::files::{DISK_VERSION, Identity, Manifest};
     pub use crate::orders::Orders;
     pub use crate::peer::{PeerAnswer, PeerAsk};

@@ -1,4 +1,4 @@
-//! Reads a whole disk into memory, without changing it.
+//! Reads a whole disk into memory, changing nothing but bad blocks that it can mend.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -120,10 +120,7 @@ async fn load_stack(
         let file = match files.entry(number) {
             Entry::Occupied(open) => open.get().clone(),
             Entry::Vacant(slot) => {
-                let name = identity.layer_file(number);
-                let handle = disk.open(&name).await.map_err(|it| LoadError::of_file(&name, it))?;
-                let bytes = handle.size().await?;
-                slot.insert(Arc::new(LayerFile { number, handle, bytes })).clone()
+                slot.insert(LayerFile::open(disk, identity, number).await?).clone()
             }
         };
         layers.push(Arc::new(Layer::load(file, offset, info).await));

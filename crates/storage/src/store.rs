@@ -167,6 +167,7 @@ impl Store {
     /// One that stays is removed at the next start.
     pub async fn remove_layer_file(&self, number: u64) {
         self.disk.remove(&self.identity.layer_file(number)).await.ok();
+        self.disk.remove(&self.identity.parity_file(number)).await.ok();
     }
 
     /// Removes what a flush, merge or copy of an earlier boot left behind. Only at start.
@@ -269,9 +270,13 @@ impl Store {
         last.is_some_and(|last| self.host.now().since(last) < FULL_MEMORY)
     }
 
-    /// Has the segment repaired if one of its layers has been marked as damaged.
+    /// Counts the blocks that have been mended in the segment's files, and has it repaired from a
+    /// peer if one of its layers has been marked as damaged.
     pub fn check_for_damage(&self, segment: &Segment) {
-        if segment.stack().damaged().is_some() {
+        let stack = segment.stack();
+        let mended = stack.layers().iter().map(|layer| layer.file.take_mended()).sum();
+        self.metrics.mended_blocks.inc_by(mended);
+        if stack.damaged().is_some() {
             self.events.offer(Event::Damaged(segment.group), 1, self.limits.queue_bytes).ok();
         }
     }

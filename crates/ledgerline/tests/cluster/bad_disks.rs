@@ -98,7 +98,7 @@ async fn the_scrubber_mends_a_bit_that_flips_under_a_running_node() {
     flip_bit(file, file.metadata().unwrap().len() / 2);
     let load = cluster.pay("--rate 200").await;
 
-    until("the layer is replaced", async || cluster.log(VICTIM).find("has been replaced")).await;
+    until("the block is mended", async || cluster.log(VICTIM).find("block was mended")).await;
     assert_eq!(victims(&cluster, "storage_condemned_total").await, 0.0);
     commits_can_rest_on_the_victim(&cluster, load).await;
     cluster.kill(&[VICTIM]).await;

@@ -119,7 +119,7 @@ fn a_journal_damaged_in_the_middle_is_not_taken_for_a_torn_one() {
 }
 
 #[test]
-fn the_scrubber_mends_a_flipped_bit_from_a_peer_at_no_cost_of_a_vote() {
+fn the_scrubber_mends_a_flipped_bit_at_no_cost_of_a_vote() {
     play(six_nodes, async |stage| {
         let node = stage.named("a1");
         let disk = stage.disk_of(&node);
@@ -129,7 +129,7 @@ fn the_scrubber_mends_a_flipped_bit_from_a_peer_at_no_cost_of_a_vote() {
         for _ in 0..8 {
             node.drive().flip_some_bit(|name| name.contains("layers")).unwrap();
         }
-        stage.until("the scrubber finds it", || stage.counter("storage_bad_layers") > 0).await;
+        stage.until("the scrubber finds it", || stage.counter("storage_mended_blocks") > 0).await;
         stage.heal_and_audit().await;
         assert_eq!(stage.disk_of(&node), disk);
     });

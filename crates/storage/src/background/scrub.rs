@@ -1,51 +1,185 @@
-//! Reads every layer again and again, slowly, so that a bad block is found and replaced while its
-//! peers are still sound.
+//! Reads every layer file from the medium, again and again, so that a bad block is mended while the
+//! rest of its stripe is still sound.
+//!
+//! A pass takes the files that exist when it begins, in the order of their numbers. It is paced to
+//! end within [`crate::Limits::scrub_period`], and its place is saved, so that a node which often
+//! restarts still reaches its last file.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{read_small, replace_small};
+use crate::layer::{Layer, LayerFile, ReadFrom, Unsound};
 use crate::store::Store;
 
 /// Shorter rests are added up, since each costs a wake-up.
 const LEAST_REST: Duration = Duration::from_millis(20);
+/// The place is saved this many times in a period, which bounds the work that a restart repeats.
+const SAVES_PER_PERIOD: u32 = 1440;
+
+/// How far a pass has come. If it is lost, the pass starts again.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScrubPlace {
+    /// The next stripe to check.
+    pub file: u64,
+    pub stripe: u64,
+    /// Files from this number on are left to the next pass. The pass is over once `file` reaches it.
+    pub end_file: u64,
+    /// What the pass had to read when it began, which sets its pace.
+    pub bytes: u64,
+}
+
+struct Scrubber {
+    store: Arc<Store>,
+    place: ScrubPlace,
+    /// When the place was last saved, if it has been since the pass began or resumed.
+    saved: Instant,
+    /// When the next stripe should be read, if the pass is to keep its pace.
+    due: Instant,
+    journal_checked: Instant,
+}
 
 pub async fn run(store: Arc<Store>) {
-    let (host, limits) = (&store.host, &store.limits);
-    let mut owed = Duration::ZERO;
-    let mut pause = |bytes: usize| {
-        store.metrics.scrubbed_bytes.inc_by(bytes as u64);
-        owed += Duration::from_secs_f64(bytes as f64 / limits.scrub_bytes_per_second.max(1) as f64);
-        let rest = (owed >= LEAST_REST).then(|| host.sleep(std::mem::take(&mut owed)));
-        async move {
-            if let Some(rest) = rest {
-                rest.await;
-            }
-        }
-    };
-    while !store.is_stopped() {
-        // A pass can take hours, and must not keep removed segments and files alive.
-        let groups: Vec<_> = store.segments().keys().copied().collect();
-        for group in groups {
-            let Some(segment) = store.segment(group).filter(|_| !store.is_stopped()) else {
-                continue;
-            };
-            for depth in 0.. {
-                let Some(layer) = segment.stack().layers().get(depth).cloned() else { break };
-                if layer.is_damaged() || layer.verify(limits.step_bytes, &mut pause).await.is_err()
-                {
-                    store.check_for_damage(&segment);
-                }
-            }
-        }
-        host.sleep(limits.scrub_pause).await;
-        if journal_is_gone(&store).await && !store.is_stopped() {
-            return host.runtime.halt("the journal has been removed from the data folder");
-        }
+    let place = read_small(&*store.disk, &store.identity.scrub_file()).await.unwrap_or_default();
+    let now = store.host.now();
+    let mut scrubber = Scrubber { store, place, saved: now, due: now, journal_checked: now };
+    while !scrubber.store.is_stopped() {
+        scrubber.pass().await;
+        scrubber.store.host.sleep(scrubber.store.limits.scrub_pause).await;
+        scrubber.check_journal().await;
     }
 }
 
-/// A file that is open can still be written and synced, but nothing in it would be found again.
-async fn journal_is_gone(store: &Store) -> bool {
-    let opened = store.disk.open(&store.identity.journal_file()).await;
-    opened.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+impl Scrubber {
+    /// Finishes the pass that is under way, or else makes a whole one.
+    async fn pass(&mut self) {
+        if self.place.file >= self.place.end_file {
+            let files = self.files();
+            let end_file = files.last_key_value().map_or(0, |(last, _)| last + 1);
+            let bytes = files.values().map(|file| file.bytes).sum();
+            self.place = ScrubPlace { file: 0, stripe: 0, end_file, bytes };
+        }
+        let (began, resumed) = (self.store.host.now(), self.place.file > 0);
+        (self.saved, self.due) = (began, began);
+        // A pass takes hours, and must not keep removed files alive. So each is looked up in turn.
+        while let Some(file) = self.next_file() {
+            if file.number != self.place.file {
+                (self.place.file, self.place.stripe) = (file.number, 0);
+            }
+            self.scrub_file(&file).await;
+            if self.store.is_stopped() {
+                return;
+            }
+            (self.place.file, self.place.stripe) = (file.number + 1, 0);
+        }
+        self.place.file = self.place.end_file;
+        // A pass that was too short to be saved has no place on the disk to be cleared.
+        if resumed || self.saved > began {
+            self.save().await;
+        }
+        self.store.metrics.scrub_passes.inc();
+    }
+
+    fn files(&self) -> BTreeMap<u64, Arc<LayerFile>> {
+        let layers = self.layers();
+        layers.iter().map(|layer| (layer.file.number, layer.file.clone())).collect()
+    }
+
+    fn layers(&self) -> Vec<Arc<Layer>> {
+        let segments = self.store.segments();
+        segments.values().flat_map(|segment| segment.stack().layers().to_vec()).collect()
+    }
+
+    fn layers_in(&self, file: &LayerFile) -> Vec<Arc<Layer>> {
+        self.layers().into_iter().filter(|layer| layer.file.number == file.number).collect()
+    }
+
+    fn next_file(&self) -> Option<Arc<LayerFile>> {
+        let files = self.files();
+        files.range(self.place.file..self.place.end_file).next().map(|(_, file)| file.clone())
+    }
+
+    async fn scrub_file(&mut self, file: &LayerFile) {
+        let store = self.store.clone();
+        let mut layers_verified = false;
+        while self.place.stripe < file.stripes() && !store.is_stopped() {
+            let stripe = file.stripe(self.place.stripe);
+            let outcome = file.check(stripe, ReadFrom::Medium).await;
+            if self.layers_in(file).is_empty() {
+                return;
+            }
+            match outcome {
+                Ok(()) => {}
+                Err(Unsound::Unmendable(ranges)) => {
+                    let mut layers = self.layers_in(file);
+                    layers.retain(|layer| ranges.iter().any(|range| layer.overlaps(range)));
+                    layers.iter().for_each(|layer| layer.mark_damaged());
+                }
+                Err(Unsound::NoRecord) => {
+                    if !std::mem::replace(&mut layers_verified, true) {
+                        self.verify_layers(file).await;
+                    }
+                    // The next pass tries again.
+                    file.restore_record(&*store.disk, &store.identity, stripe).await.ok();
+                }
+            }
+            store.segments().values().for_each(|segment| store.check_for_damage(segment));
+            self.place.stripe += 1;
+            self.pace(stripe.length).await;
+        }
+    }
+
+    /// Without a parity record, only the layers' own checksums can show that a stripe is sound.
+    async fn verify_layers(&self, file: &LayerFile) {
+        for layer in self.layers_in(file) {
+            layer.verify(self.store.limits.step_bytes, |_| async {}).await.ok();
+        }
+    }
+
+    /// Rests for what is left of the time that `bytes` of this pass may take.
+    async fn pace(&mut self, bytes: usize) {
+        let store = self.store.clone();
+        let (host, limits) = (&store.host, &store.limits);
+        store.metrics.scrubbed_bytes.inc_by(bytes as u64);
+        let needed = self.place.bytes as f64 / limits.scrub_period.as_secs_f64();
+        let rate = needed.max(limits.least_scrub_bytes_per_second.max(1) as f64);
+        let now = host.now();
+        self.due = self.due + Duration::from_secs_f64(bytes as f64 / rate);
+        if now.since(self.saved) >= limits.scrub_period / SAVES_PER_PERIOD {
+            self.save().await;
+        }
+        if now.since(self.journal_checked) >= limits.scrub_pause {
+            self.check_journal().await;
+        }
+        if self.due.since(now) >= LEAST_REST {
+            host.runtime.sleep_until(self.due).await;
+        }
+    }
+
+    async fn save(&mut self) {
+        let Store { host, disk, identity, .. } = &*self.store;
+        self.saved = host.now();
+        // On a full disk the old place stands, which only repeats some work.
+        if !self.store.is_stopped() {
+            replace_small(host, &**disk, &identity.scrub_file(), &self.place).await.ok();
+        }
+    }
+
+    /// A journal that is open can still be written and synced after it has been removed, but
+    /// nothing in it would be found again.
+    async fn check_journal(&mut self) {
+        let store = &*self.store;
+        self.journal_checked = store.host.now();
+        let opened = store.disk.open(&store.identity.journal_file()).await;
+        let gone = opened.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
+        if gone && !store.is_stopped() {
+            store.host.runtime.halt("the journal has been removed from the data folder");
+            std::future::pending().await
+        }
+    }
 }

@@ -160,8 +160,15 @@ mod tests {
         let sim = Sim::new(0);
         let (disk, id) = (sim.machine("node").start().disk(), NodeId(1));
         let (name, zone) = Default::default();
-        let identity =
-            Identity { cluster: 0, name, zone, id, journal_bytes: 8 * BLOCK, journal_block: BLOCK };
+        let identity = Identity {
+            cluster: 0,
+            name,
+            zone,
+            id,
+            journal_bytes: 8 * BLOCK,
+            journal_block: BLOCK,
+            stripe: Default::default(),
+        };
         sim.run(async {
             // The second try had grown too large for the end of the ring.
             let last = Place { position: 8, offset: 7 * BLOCK };

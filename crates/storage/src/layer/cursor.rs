@@ -27,6 +27,7 @@ struct Blocks<'a> {
 }
 
 impl Blocks<'_> {
+    /// The next block, whose checksum holds.
     async fn take(&mut self, layer: &Layer) -> Result<(Key, &[u8]), BadBlock> {
         let entry = self.entries[0];
         if entry.end() > self.window_start + self.window.len() as u64 {
@@ -36,7 +37,13 @@ impl Blocks<'_> {
         }
         self.entries = &self.entries[1..];
         let start = (entry.offset() - self.window_start) as usize;
-        Ok((entry.key, &self.window[start..][..entry.length()]))
+        let place = start..start + entry.length();
+        if block::check(entry.key, &self.window[place.clone()]).is_err() {
+            layer.mend(entry.offset(), entry.length()).await;
+            layer.read(self.window_start, self.window.len(), &mut self.window).await?;
+            block::check(entry.key, &self.window[place.clone()]).map_err(|it| layer.bad(it))?;
+        }
+        Ok((entry.key, &self.window[place]))
     }
 
     fn page(&self) -> Option<PageId> {
@@ -67,7 +74,6 @@ impl<'a> Cursor<'a> {
         let layer = self.layer;
         while self.images.page() == Some(page) {
             let (key, stored) = self.images.take(layer).await?;
-            block::check(key, stored).map_err(|error| layer.bad(error))?;
             images.push(SealedImage { key, stored: stored.to_vec() });
         }
         while self.next == Some(page) {

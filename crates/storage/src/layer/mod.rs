@@ -2,22 +2,28 @@
 //!
 //! For each page it has either every record of the range, or an image and every record after that.
 //! So a run of records and a file of folded pages are one format, and each page is folded when
-//! that pays for it. A layer holds only what is durable, so no cut ever touches one (R4).
+//! that pays for it. A record that formats the page counts as an image. A layer holds only what is
+//! durable, so no cut ever touches one (R4).
 
 mod block;
 mod builder;
 mod cursor;
+mod file;
 mod output;
+mod parity;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 pub use block::{Entry, Key};
 pub use builder::{Builder, Draft};
 pub use cursor::Cursor;
+pub use file::{LayerFile, ReadFrom, Unsound};
 use ledgerline_host::File;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub use output::Output;
+pub use parity::StripeShape;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Changes;
@@ -40,13 +46,6 @@ pub struct LayerInfo {
     pub index_checksum: u32,
     /// Bytes of records that would have been folded, had the floor allowed it.
     pub backlog: u64,
-}
-
-/// Holds the layers of one flush, merge or copy. It stays readable after it is removed.
-pub struct LayerFile {
-    pub number: u64,
-    pub handle: Arc<dyn File>,
-    pub bytes: u64,
 }
 
 pub struct Layer {
@@ -105,9 +104,14 @@ impl Layer {
         }
     }
 
-    /// A layer whose index is bad comes back marked as damaged.
+    /// A layer whose index is bad, and cannot be mended, comes back marked as damaged.
     pub async fn load(file: Arc<LayerFile>, offset: u64, info: LayerInfo) -> Self {
-        let index = Index::load(&*file.handle, offset, &info).await;
+        let mut index = Index::load(&*file.handle, offset, &info).await;
+        if index.is_none() {
+            let end = offset.saturating_add(info.bytes);
+            file.mend(end.saturating_sub(info.index_bytes.into())..end).await;
+            index = Index::load(&*file.handle, offset, &info).await;
+        }
         Self::new(file, offset, info, index)
     }
 
@@ -116,9 +120,27 @@ impl Layer {
         self.damaged.load(Relaxed)
     }
 
-    fn bad<E>(&self, _cause: E) -> BadBlock {
+    pub fn mark_damaged(&self) {
         self.damaged.store(true, Relaxed);
+    }
+
+    fn bad<E>(&self, _cause: E) -> BadBlock {
+        self.mark_damaged();
         BadBlock
+    }
+
+    /// Whether the layer has any of these bytes of its file.
+    pub fn overlaps(&self, range: &Range<u64>) -> bool {
+        range.start < self.offset + self.info.bytes && self.offset < range.end
+    }
+
+    /// Rebuilds, if the file's parity can, bytes of the layer that could not be read or failed
+    /// their checksum. The caller then reads them once more, before it calls the layer damaged.
+    async fn mend(&self, offset: u64, length: usize) {
+        if !self.is_damaged() {
+            let start = self.offset + offset;
+            Box::pin(self.file.mend(start..start + length as u64)).await;
+        }
     }
 
     pub fn reads(&self) -> u64 {
@@ -137,11 +159,20 @@ impl Layer {
         buffer: &mut Vec<u8>,
     ) -> Result<(), BadBlock> {
         buffer.resize(length, 0);
+        if self.file.handle.read_at(self.offset + offset, buffer).await.is_ok() {
+            return Ok(());
+        }
+        self.mend(offset, length).await;
         let read = self.file.handle.read_at(self.offset + offset, buffer).await;
         read.map_err(|error| self.bad(error))
     }
 
     async fn open_block(&self, entry: Entry, scratch: &mut Scratch) -> Result<(), BadBlock> {
+        self.read(entry.offset(), entry.length(), &mut scratch.stored).await?;
+        if block::open(entry.key, &scratch.stored, &mut scratch.plain).is_ok() {
+            return Ok(());
+        }
+        self.mend(entry.offset(), entry.length()).await;
         self.read(entry.offset(), entry.length(), &mut scratch.stored).await?;
         block::open(entry.key, &scratch.stored, &mut scratch.plain).map_err(|error| self.bad(error))
     }

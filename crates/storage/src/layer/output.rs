@@ -1,4 +1,5 @@
-//! Writes a layer file in small synced steps, so that the journal's fsync never queues behind much.
+//! Writes a layer file and its parity file in small synced steps, so that the journal's fsync
+//! never queues behind much.
 
 use std::io;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::{Counter, File, Instant};
 
 use super::LayerFile;
+use super::parity::Encoder;
 use crate::Limits;
 use crate::files::synced;
 use crate::store::Store;
@@ -36,10 +38,19 @@ pub struct Output<'s> {
     allowance: Option<Allowance<'s>>,
     number: u64,
     /// Made by the first write.
-    file: Option<Arc<dyn File>>,
+    files: Option<Files>,
+    encoder: Encoder,
     buffer: Vec<u8>,
     written: u64,
     synced: u64,
+    parity_written: u64,
+}
+
+#[derive(Clone)]
+struct Files {
+    layers: Arc<dyn File>,
+    /// Has a stripe's record only once that stripe is synced.
+    parity: Arc<dyn File>,
 }
 
 impl<'s> Output<'s> {
@@ -48,16 +59,19 @@ impl<'s> Output<'s> {
         written_metric: &'s Counter,
         hurried: impl Fn() -> bool + Send + Sync + 's,
     ) -> Self {
+        let number = store.new_file_number();
         Self {
             store,
             written_metric,
             hurried: Box::new(hurried),
             allowance: None,
-            number: store.new_file_number(),
-            file: None,
+            number,
+            files: None,
+            encoder: Encoder::new(store.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
             synced: 0,
+            parity_written: 0,
         }
     }
 
@@ -101,14 +115,13 @@ impl<'s> Output<'s> {
             self.store.host.sleep(ALLOWANCE_TICK).await;
         }
         // Whole steps only, so that no block of the disk is written twice.
-        let file = self.write(self.buffer.len() / step * step).await?;
+        let files = self.write(self.buffer.len() / step * step).await?;
         let hurried = (self.hurried)();
         let steps = if hurried { STEPS_PER_HURRIED_SYNC } else { STEPS_PER_SYNC };
         if self.written - self.synced >= steps * step as u64 {
             let host = &self.store.host;
             let started = host.now();
-            synced(host, file.sync().await).await;
-            self.synced = self.written;
+            self.sync(&files).await?;
             if !hurried {
                 host.sleep(host.now().since(started).min(MAX_REST)).await;
             }
@@ -116,29 +129,59 @@ impl<'s> Output<'s> {
         Ok(())
     }
 
-    async fn write(&mut self, length: usize) -> io::Result<Arc<dyn File>> {
-        let file = match self.file.clone() {
-            Some(file) => file,
-            None => self.store.disk.create(&self.store.identity.layer_file(self.number)).await?,
+    async fn write(&mut self, length: usize) -> io::Result<Files> {
+        let files = match self.files.clone() {
+            Some(files) => files,
+            None => self.create().await?,
         };
-        self.file = Some(file.clone());
-        file.write_at(self.written, &self.buffer[..length]).await?;
+        files.layers.write_at(self.written, &self.buffer[..length]).await?;
+        self.encoder.add(&self.buffer[..length]);
         self.written += length as u64;
         self.written_metric.inc_by(length as u64);
         self.buffer.drain(..length);
-        Ok(file)
+        Ok(files)
     }
 
-    /// Makes the file's contents durable. [`Store::install`] does the same for its name.
+    async fn create(&mut self) -> io::Result<Files> {
+        let Store { disk, identity, .. } = self.store;
+        let layers = disk.create(&identity.layer_file(self.number)).await?;
+        match disk.create(&identity.parity_file(self.number)).await {
+            Ok(parity) => Ok(self.files.insert(Files { layers, parity }).clone()),
+            Err(error) => {
+                self.store.remove_layer_file(self.number).await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
+    async fn sync(&mut self, files: &Files) -> io::Result<()> {
+        synced(&self.store.host, files.layers.sync().await).await;
+        self.synced = self.written;
+        let records = self.encoder.take_records();
+        if !records.is_empty() {
+            files.parity.write_at(self.parity_written, &records).await?;
+            let start = self.parity_written;
+            self.parity_written += records.len() as u64;
+            files.parity.write_back(start..self.parity_written);
+            self.written_metric.inc_by(records.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Makes the files' contents durable. [`Store::install`] does the same for their names.
     pub async fn finish(&mut self) -> io::Result<Arc<LayerFile>> {
-        let handle = self.write(self.buffer.len()).await?;
-        synced(&self.store.host, handle.sync().await).await;
-        Ok(Arc::new(LayerFile { number: self.number, handle, bytes: self.written }))
+        let files = self.write(self.buffer.len()).await?;
+        self.encoder.finish();
+        self.sync(&files).await?;
+        synced(&self.store.host, files.parity.sync().await).await;
+        let layers = (files.layers, self.written);
+        Ok(LayerFile::new(&self.store.identity, self.number, layers, Some(files.parity)))
     }
 
     /// Removes a file that will not be installed.
     pub async fn discard(self) {
-        if self.file.is_some() {
+        if self.files.is_some() {
             self.store.remove_layer_file(self.number).await;
         }
     }

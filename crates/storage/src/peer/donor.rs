@@ -81,7 +81,12 @@ async fn read(store: &Store, pin: &Pin, layer: u32, offset: u64, length: u32) ->
         return None;
     }
     let mut bytes = Vec::new();
-    if layer.read(offset, length as usize, &mut bytes).await.is_err() {
+    let start = layer.offset + offset;
+    let read = match layer.file.read_checked(start..start + u64::from(length), &mut bytes).await {
+        Ok(()) => Ok(()),
+        Err(_) => layer.read(offset, length as usize, &mut bytes).await,
+    };
+    if read.is_err() {
         store.check_for_damage(&*store.segment(pin.group)?);
         return None;
     }

@@ -220,29 +220,6 @@ fn a_failed_fsync_halts_and_what_it_left_in_the_cache_is_saved_before_it_is_ackn
 }
 
 #[test]
-fn the_scrubber_finds_a_flipped_bit_and_a_peer_repairs_it_at_no_cost_of_a_vote() {
-    for seed in 0..8 {
-        simulate(seed, 2, async |fleet| {
-            fleet.churn(200, &[0, 1]).await;
-            fleet.until_flushed(0).await;
-            // A bit may land in a layer that has been merged away.
-            while fleet.metric(0, "storage_bad_layers") == 0 {
-                fleet.machines[0].drive().flip_some_bit(|name| name.contains("layers"));
-                fleet.sim.sleep(Duration::from_secs(3)).await;
-            }
-            fleet
-                .until("a repair", || {}, || (fleet.metric(0, "storage_holes") == 0).then_some(()))
-                .await;
-            let disk = fleet.machines[0].process().unwrap().disk();
-            assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
-            let head = fleet.durable;
-            fleet.check_pages(0, head).await;
-            assert_eq!(fleet.registration(0).await.boot, 1);
-        });
-    }
-}
-
-#[test]
 fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
     simulate(9, 1, async |fleet| {
         fleet.commit(5, &[0]).await;

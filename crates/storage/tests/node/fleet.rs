@@ -14,6 +14,8 @@ pub const META: &str = "meta:1";
 pub struct Fleet {
     pub sim: Sim,
     pub machines: Vec<Machine>,
+    /// For the nodes that are started from now on.
+    pub limits: Limits,
     holder: Holder,
 }
 
@@ -38,8 +40,12 @@ pub fn config(name: &str, address: &str) -> Config {
         listen: address.into(),
         advertise: address.into(),
         http_address: None,
-        limits: Limits { journal_bytes: 128 << 10, ..Limits::tiny() },
+        limits: usual_limits(),
     }
+}
+
+fn usual_limits() -> Limits {
+    Limits { journal_bytes: 128 << 10, ..Limits::tiny() }
 }
 
 pub fn serve_metadata(sim: &Sim, name: &str) {
@@ -48,9 +54,18 @@ pub fn serve_metadata(sim: &Sim, name: &str) {
 }
 
 pub async fn start_as(machine: &Machine, name: &str, meta: &str) -> Result<(), StartError> {
+    start_with(machine, name, meta, usual_limits()).await
+}
+
+async fn start_with(
+    machine: &Machine,
+    name: &str,
+    meta: &str,
+    limits: Limits,
+) -> Result<(), StartError> {
     let process = machine.start();
     let meta = Arc::new(embedded::Client::new(&process.host(), meta));
-    let config = config(name, &format!("{}:1", machine.name()));
+    let config = Config { limits, ..config(name, &format!("{}:1", machine.name())) };
     ledgerline_storage::start(process.host(), process.disk(), meta, config).await
 }
 
@@ -66,7 +81,7 @@ pub fn simulate(seed: u64, nodes: usize, test: impl AsyncFnOnce(&mut Fleet)) {
         let host = sim.machine("holder").start().host();
         let meta = Arc::new(embedded::Client::new(&host, META));
         let holder = Holder::open(host, meta, nodes, sim.rng()).await;
-        test(&mut Fleet { sim: sim.clone(), machines, holder }).await;
+        test(&mut Fleet { sim: sim.clone(), machines, limits: usual_limits(), holder }).await;
     });
     sim.shut_down();
 }
@@ -74,7 +89,9 @@ pub fn simulate(seed: u64, nodes: usize, test: impl AsyncFnOnce(&mut Fleet)) {
 impl Fleet {
     /// Starts the node on whatever its disk holds, and does not admit it.
     pub async fn start(&mut self, node: usize) {
-        start_as(&self.machines[node], &node_name(node), META).await.unwrap();
+        start_with(&self.machines[node], &node_name(node), META, self.limits.clone())
+            .await
+            .unwrap();
         self.meet_again(node).await;
     }
 

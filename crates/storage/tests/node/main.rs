@@ -1,5 +1,6 @@
 //! Storage nodes driven message by message, as a writer would, against a model of the log.
 
+mod bad_blocks;
 mod chaos;
 mod disks;
 mod fencing;

@@ -81,6 +81,7 @@ fn every_small_file_of_a_storage_node_is_pinned() {
     let mut format = Format::open("disk.txt", "DISK_VERSION", storage::DISK_VERSION);
     pin::<storage::Identity>(&mut format, "Identity");
     pin::<storage::Manifest>(&mut format, "Manifest");
+    pin::<storage::ScrubPlace>(&mut format, "ScrubPlace");
     pin::<storage::Orders>(&mut format, "Orders");
     format.finish();
 }

@@ -1,0 +1,141 @@
+//! Bad blocks in layer files: how they are found, and what mending them costs.
+
+use std::time::Duration;
+
+use ledgerline_storage::inspect;
+
+use crate::fleet::{Fleet, simulate};
+
+/// Has the nodes hold a few stripes of layers, and lets their merges end.
+async fn fill(fleet: &mut Fleet, nodes: &[usize]) {
+    fleet.churn(600, nodes).await;
+    for &node in nodes {
+        fleet.until_flushed(node).await;
+    }
+    fleet.sim.sleep(Duration::from_secs(3)).await;
+}
+
+fn contents(fleet: &Fleet, part: &str) -> Vec<Option<Vec<u8>>> {
+    let image = fleet.machines[0].drive().image();
+    fleet.files(0, part).iter().map(|name| image.read(name)).collect()
+}
+
+/// Flips a bit in every `step`th byte of the first `length` of each of node 0's files of a kind.
+fn spoil(fleet: &Fleet, part: &str, length: u64, step: usize) {
+    let drive = fleet.machines[0].drive();
+    for (name, size) in drive.files().into_iter().filter(|(name, _)| name.contains(part)) {
+        (0..size.min(length)).step_by(step).for_each(|offset| drive.flip_bit(&name, offset, 3));
+    }
+}
+
+async fn until_scrubbed(fleet: &Fleet) {
+    // The pass that is under way may already be past the damage.
+    let passes = fleet.metric(0, "storage_scrub_passes") + 2;
+    let done = || (fleet.metric(0, "storage_scrub_passes") >= passes).then_some(());
+    fleet.until("a whole pass of the scrubber", || {}, done).await;
+}
+
+#[test]
+fn the_scrubber_mends_any_flipped_bit_with_no_peer_to_ask() {
+    for seed in 0..8 {
+        simulate(seed, 1, async |fleet| {
+            fill(fleet, &[0]).await;
+            let before = (contents(fleet, "layers"), contents(fleet, "parity"));
+            for part in ["layers", "parity", "layers", "parity"] {
+                fleet.machines[0].drive().flip_some_bit(|name| name.contains(part)).unwrap();
+                until_scrubbed(fleet).await;
+                assert!((contents(fleet, "layers"), contents(fleet, "parity")) == before);
+            }
+            assert_eq!(fleet.metric(0, "storage_bad_layers"), 0);
+        });
+    }
+}
+
+#[test]
+fn reads_merges_and_starts_mend_the_bad_blocks_that_they_meet() {
+    simulate(1, 1, async |fleet| {
+        // One bad extent in each stripe, and in each column in turn.
+        let spoil_every_stripe = |fleet: &Fleet| spoil(fleet, "layers", u64::MAX, 4096 + 64);
+        fill(fleet, &[0]).await;
+        spoil_every_stripe(fleet);
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+        until_scrubbed(fleet).await;
+
+        spoil_every_stripe(fleet);
+        fleet.churn(600, &[0]).await;
+        until_scrubbed(fleet).await;
+        assert_eq!(fleet.metric(0, "storage_bad_layers"), 0);
+
+        fleet.machines[0].power_off();
+        let drive = fleet.machines[0].drive();
+        for (name, size) in drive.files().into_iter().filter(|(name, _)| name.contains("layers")) {
+            drive.flip_bit(&name, size - 1, 0);
+        }
+        fleet.start(0).await;
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+    });
+}
+
+#[test]
+fn a_lost_parity_file_is_made_again() {
+    simulate(2, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        let before = contents(fleet, "parity");
+        let disk = fleet.machines[0].process().unwrap().disk();
+        for name in fleet.files(0, "parity") {
+            disk.remove(&name).await.unwrap();
+        }
+        fleet.machines[0].kill();
+        fleet.start(0).await;
+        until_scrubbed(fleet).await;
+        assert!(contents(fleet, "parity") == before);
+    });
+}
+
+#[test]
+fn damage_that_parity_cannot_mend_is_repaired_by_a_peer_at_no_cost_of_a_vote() {
+    for seed in 0..8 {
+        simulate(seed, 2, async |fleet| {
+            fill(fleet, &[0, 1]).await;
+            if seed % 2 == 0 {
+                spoil(fleet, "layers", u64::MAX, 64);
+            } else {
+                spoil(fleet, "layers", u64::MAX, 1000);
+                spoil(fleet, "parity", u64::MAX, 16);
+            }
+            until_scrubbed(fleet).await;
+            assert!(fleet.metric(0, "storage_bad_layers") > 0);
+            fleet
+                .until("a repair", || {}, || (fleet.metric(0, "storage_holes") == 0).then_some(()))
+                .await;
+            let disk = fleet.machines[0].process().unwrap().disk();
+            assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
+            let head = fleet.durable;
+            fleet.check_pages(0, head).await;
+            assert_eq!(fleet.registration(0).await.boot, 1);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_keeps_restarting_still_scrubs_all_that_it_holds() {
+    simulate(3, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        fleet.machines[0].power_off();
+        let before = contents(fleet, "layers");
+        spoil(fleet, "layers", u64::MAX, 4096 + 64);
+        // At this least rate the period alone sets the pace, so a pass takes 60 s.
+        fleet.limits.least_scrub_bytes_per_second = 1;
+        let mut starts = 0;
+        while contents(fleet, "layers") != before {
+            starts += 1;
+            assert!(starts <= 8, "the pass is not over within its period");
+            fleet.start(0).await;
+            fleet.sim.sleep(Duration::from_secs(10)).await;
+            fleet.machines[0].power_off();
+        }
+        assert!(starts > 1, "the pass was never interrupted");
+    });
+}
