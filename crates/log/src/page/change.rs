@@ -105,6 +105,12 @@ pub fn starts_afresh(change: &[u8]) -> bool {
     change.first().is_some_and(|&byte| usize::from(byte) % (1 << KIND_BITS) == FORMAT)
 }
 
+/// Whether the change leaves the page empty and in no tree, as the writer leaves one that it frees.
+#[inline]
+pub fn frees_page(change: &[u8]) -> bool {
+    change == [FORMAT as u8, 0]
+}
+
 /// For tests of the layers that carry records: a change that adds `payload` as the page's first
 /// cell. If `afresh` it empties the page first; otherwise it is valid for any page with room.
 pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {

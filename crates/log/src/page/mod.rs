@@ -17,7 +17,7 @@ mod tests;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-pub use change::{Change, sample_change, starts_afresh};
+pub use change::{Change, frees_page, sample_change, starts_afresh};
 pub use search::Search;
 
 use crate::{Lsn, Malformed, prefetch};

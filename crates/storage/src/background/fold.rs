@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_log::page::starts_afresh;
+use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, PageId};
 
 use crate::changes::{Changes, Version};
@@ -30,6 +30,7 @@ pub struct Folder<'a, 's> {
     fold_bytes: usize,
     folded: Lsn,
     backlog: u64,
+    freed_pages: u64,
 }
 
 impl<'a, 's> Folder<'a, 's> {
@@ -52,6 +53,7 @@ impl<'a, 's> Folder<'a, 's> {
             fold_bytes,
             folded: replaced.iter().map(|layer| layer.info.folded).max().unwrap_or_default(),
             backlog: 0,
+            freed_pages: 0,
         }
     }
 
@@ -65,16 +67,24 @@ impl<'a, 's> Folder<'a, 's> {
         let fold_bytes = self.store.limits.fold_bytes;
         let newest_upto =
             |lsn| images.iter().filter(|image| image.key.lsn <= lsn).max_by_key(|image| image.key);
-        let base = newest_upto(self.horizon);
+        let mut base = newest_upto(self.horizon);
         let extra = newest_upto(Lsn::MAX).filter(|image| image.key.lsn > self.horizon);
         let after =
             |image: Option<&SealedImage>| image.map_or(0, |it| changes.count_upto(it.key.lsn));
         let (mut kept, foldable, all) =
             (after(base), changes.count_upto(self.horizon), changes.len());
 
+        // A record that formats the page supersedes all before it, once no reader needs that.
+        let fresh = (kept..foldable).rev().find(|&index| starts_afresh(changes.get(index).1));
+        if let Some(index) = fresh.filter(|&index| index > 0 || base.is_some()) {
+            (base, kept, self.folded) = (None, index, self.folded.max(changes.get(index).0));
+        }
+        let still_held = if self.below.is_empty() { foldable } else { kept };
+        self.freed_pages += u64::from((still_held..all).any(|it| frees_page(changes.get(it).1)));
+
         let mut version = None;
         if changes.stored_bytes(kept..foldable) >= self.fold_bytes {
-            version = self.start(page, base, changes, self.horizon).await;
+            version = self.start(page, base, changes, kept, self.horizon).await;
             version = self.add_image(page, version, changes, foldable);
         }
         if let Some(version) = &version {
@@ -88,7 +98,7 @@ impl<'a, 's> Folder<'a, 's> {
         let mut head = None;
         if foldable < all && uncovered >= EXTRA_IMAGE_FACTOR * fold_bytes {
             if extra.is_some() || version.is_none() {
-                version = self.start(page, extra.or(base), changes, Lsn::MAX).await;
+                version = self.start(page, extra.or(base), changes, kept, Lsn::MAX).await;
             }
             head = self.add_image(page, version, changes, all);
         }
@@ -105,21 +115,24 @@ impl<'a, 's> Folder<'a, 's> {
         self.builder.spill().await
     }
 
-    /// A version to which `changes` can be applied, no later than `upto`. If there is none to be
-    /// had the page just keeps its records, so a bad block never stops a flush.
+    /// A version to which `changes` from `first` on can be applied, no later than `upto`. If there
+    /// is none to be had the page just keeps its records, so a bad block never stops a flush.
     async fn start(
         &mut self,
         page: PageId,
         image: Option<&SealedImage>,
         changes: &Changes,
+        first: usize,
         upto: Lsn,
     ) -> Option<Version> {
         if let Some(image) = image {
             let page = image.open(&mut self.rebuilder.scratch).ok()?;
             return Some(Version { page, lsn: image.key.lsn });
         }
-        if starts_afresh(changes.get(0).1) {
-            return Some(Version::unwritten());
+        if starts_afresh(changes.get(first).1) {
+            // It passes for the version just before that record, so that earlier ones are skipped.
+            let lsn = first.checked_sub(1).map_or(Lsn::ZERO, |before| changes.get(before).0);
+            return Some(Version { lsn, ..Version::unwritten() });
         }
         let rebuilt = self.rebuilder.rebuild(self.below, page, upto, None).await;
         rebuilt.ok().map(|(version, _)| version)
@@ -144,6 +157,6 @@ impl<'a, 's> Folder<'a, 's> {
     }
 
     pub fn finish(self, after: Lsn, upto: Lsn) -> Draft {
-        self.builder.finish((after, upto), self.folded, self.backlog)
+        self.builder.finish((after, upto), self.folded, self.backlog, self.freed_pages)
     }
 }

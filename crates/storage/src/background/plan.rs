@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_log::Lsn;
+use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use crate::Limits;
 use crate::segment::Segment;
@@ -18,6 +18,11 @@ const BLOCK_READS_PER_MERGED_BLOCK: u64 = 12;
 /// Where reads pay for rewriting the images anyway, a page is folded with this fraction of the usual
 /// records.
 const FOLD_SHARE_FOR_READS: usize = 8;
+
+/// A segment is rewritten once the pages that it has freed take about this fraction of it.
+const FREED_SHARE: u64 = 4;
+/// About what a full page takes in a layer.
+const STORED_PAGE_BYTES: u64 = PAGE_SIZE as u64 / 2;
 
 pub struct Merge {
     pub segment: Arc<Segment>,
@@ -50,8 +55,9 @@ pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -
         });
         let paid: Vec<_> = layers.iter().map(|it| merge_bytes_for(it.reads(), limits)).collect();
         let for_reads = by_reads(&sizes, &paid);
-        if let Some(from) = [for_shape, for_file, for_floor, for_reads].into_iter().flatten().min()
-        {
+        let for_space = frees_enough(&stack, floor).then_some(0);
+        let reasons = [for_shape, for_file, for_floor, for_reads, for_space];
+        if let Some(from) = reasons.into_iter().flatten().min() {
             let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
             let fold_bytes = limits.fold_bytes / share;
             merges.push(Merge { segment: segment.clone(), stack, from, fold_bytes });
@@ -81,6 +87,16 @@ fn by_size(sizes: &[u64], depth: usize, least_bytes: u64, haste_percent: u64) ->
         (from, taken) = (at, taken + size);
     }
     Some(from)
+}
+
+/// Whether enough of the segment's pages have been freed, below every reader's floor, for rewriting
+/// it to be worth the room that this gives back. The records that free them are too small to cause
+/// a merge by their size.
+fn frees_enough(stack: &Stack, floor: Lsn) -> bool {
+    let infos = || stack.layers().iter().map(|layer| layer.info);
+    let freed: u64 = infos().filter(|info| info.upto <= floor).map(|info| info.freed_pages).sum();
+    let bytes: u64 = infos().map(|info| info.bytes).sum();
+    freed > 0 && freed.saturating_mul(STORED_PAGE_BYTES * FREED_SHARE) >= bytes
 }
 
 /// How many bytes can be merged for the cost of reading so many blocks.

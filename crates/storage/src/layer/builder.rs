@@ -125,7 +125,13 @@ impl<'o, 's> Builder<'o, 's> {
         self.output.spill().await
     }
 
-    pub fn finish(mut self, (after, upto): (Lsn, Lsn), folded: Lsn, backlog: u64) -> Draft {
+    pub fn finish(
+        mut self,
+        (after, upto): (Lsn, Lsn),
+        folded: Lsn,
+        backlog: u64,
+        freed_pages: u64,
+    ) -> Draft {
         if !self.plain.is_empty() {
             self.seal_records();
         }
@@ -139,7 +145,16 @@ impl<'o, 's> Builder<'o, 's> {
         let bytes = self.output.position() - self.start;
         Draft {
             offset: self.start,
-            info: LayerInfo { after, upto, folded, bytes, index_bytes, index_checksum, backlog },
+            info: LayerInfo {
+                after,
+                upto,
+                folded,
+                bytes,
+                index_bytes,
+                index_checksum,
+                backlog,
+                freed_pages,
+            },
             index: Index { images: self.images.into(), records: self.records.into() },
         }
     }

@@ -22,6 +22,7 @@ pub use cursor::Cursor;
 pub use file::{LayerFile, ReadFrom, Unsound};
 use ledgerline_host::File;
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use ledgerline_protocol::codec::is_default;
 pub use output::Output;
 pub use parity::StripeShape;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ pub struct LayerInfo {
     pub index_checksum: u32,
     /// Bytes of records that would have been folded, had the floor allowed it.
     pub backlog: u64,
+    /// Pages that this layer frees, while it or the layers below may still hold their contents.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub freed_pages: u64,
 }
 
 pub struct Layer {
