@@ -2,8 +2,11 @@
 
 use std::path::PathBuf;
 
+use clap::builder::ArgPredicate;
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
+
+use super::history::MAX_RIDES;
 
 /// Keys keep the client's number in their last four digits, as `pay.pgbench` does.
 pub(super) const MAX_CLIENTS: i64 = 10_000;
@@ -23,6 +26,14 @@ pub struct Args {
     /// Load Farepath up to this many riders first [default: those already there, or 1000000]
     #[arg(long, value_parser = value_parser!(i64).range(20..=900_000_000))]
     pub riders: Option<i64>,
+    /// Give each rider this many past payments first, as history.sql does: an even number, for a
+    /// multiple of 50 riders. An interrupted load resumes
+    #[arg(long, value_parser = value_parser!(i64).range(2..=MAX_RIDES))]
+    pub rides: Option<i64>,
+    /// Give payments a random UUID under a unique index, and an index on (rider, paid_at). The
+    /// ledger keeps them
+    #[arg(long)]
+    pub uuid_keys: bool,
     /// How long to measure. With 0, only load
     #[arg(long, short = 'T', default_value_t = 30)]
     pub seconds: u64,
@@ -73,8 +84,9 @@ pub struct Args {
     /// Start at this Unix time, so that several machines' timelines line up
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u64>,
-    /// What to check afterwards
+    /// What to check afterwards. With --rides the default is `recent`
     #[arg(long, value_enum, default_value_t = Check::Ledger)]
+    #[arg(default_value_if("rides", ArgPredicate::IsPresent, "recent"))]
     pub check: Check,
     /// Write the results, with a timeline by the second, to this file, or `-` for standard output
     #[arg(long, value_name = "FILE")]
@@ -103,6 +115,8 @@ pub enum Hot {
 pub enum Check {
     /// This run's payments against those acknowledged, and then all of check.sql
     Ledger,
+    /// The same, but with check-recent.sql, which does not read the history that --rides loads
+    Recent,
     /// Only this run's payments against those acknowledged
     Payments,
 }

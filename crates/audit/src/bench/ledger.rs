@@ -10,6 +10,7 @@ use super::workload::{KEYS_PER_RUN, Payment};
 use crate::client::Error;
 
 const CHECK: &str = include_str!("../../../../workloads/farepath/check.sql");
+const CHECK_RECENT: &str = include_str!("../../../../workloads/farepath/check-recent.sql");
 /// A prime, which folds a key small enough for millions to be summed.
 const KEY_MODULUS: i64 = 1_000_000_007;
 
@@ -35,7 +36,7 @@ pub struct Comparison {
     pub totals: Option<Totals>,
 }
 
-/// The row of `check.sql`.
+/// The row of `check.sql`, or of `check-recent.sql`.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Totals {
     pub payments: u64,
@@ -83,7 +84,16 @@ impl Comparison {
 
 impl Totals {
     pub async fn read(database: &Locator) -> Result<Self, Error> {
-        let [payments, money_made, broken, wrong] = numbers(database.query(CHECK).await?)?;
+        Self::from_rows(database.query(CHECK).await?)
+    }
+
+    /// The totals of the payments made since the history, which is not read.
+    pub(super) async fn read_recent(database: &Locator) -> Result<Self, Error> {
+        Self::from_rows(database.query(CHECK_RECENT).await?)
+    }
+
+    fn from_rows(rows: Vec<Vec<String>>) -> Result<Self, Error> {
+        let [payments, money_made, broken, wrong] = numbers(rows)?;
         Ok(Self {
             payments: payments as u64,
             money_made,

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 
 use futures::{StreamExt, stream};
-use indicatif::{ProgressBar, ProgressStyle};
 
+use super::args::Args;
+use super::history::History;
 use super::locator::Locator;
+use super::progress::Progress;
 use super::workload::{DRIVER_BASE, RIDER_BASE};
 use crate::client::{Connection, Error};
 
@@ -13,8 +15,40 @@ const SCHEMA: &str = include_str!("../../../../workloads/farepath/schema.sql");
 const DEFAULT_RIDERS: i64 = 1_000_000;
 const ROWS_PER_TRANSACTION: i64 = 250_000;
 const STEPS_AT_ONCE: usize = 4;
-const UNDEFINED_TABLE: &str = "42P01";
+pub(super) const UNDEFINED_TABLE: &str = "42P01";
 const UNIQUE_VIOLATION: &str = "23505";
+
+/// The variant with a random key. Its indexes are built after the history, which is much faster
+/// than keeping them up during the load.
+const ADD_UUID_KEY: &str =
+    "ALTER TABLE payments ADD COLUMN IF NOT EXISTS key uuid NOT NULL DEFAULT gen_random_uuid()";
+const UUID_VARIANT_INDEXES: [(&str, &str); 2] = [
+    ("payments_by_key", "CREATE UNIQUE INDEX IF NOT EXISTS payments_by_key ON payments (key)"),
+    (
+        "payments_by_rider",
+        "CREATE INDEX IF NOT EXISTS payments_by_rider ON payments (rider, paid_at)",
+    ),
+];
+
+/// Loads all that the options ask for, and returns how many riders to draw from.
+pub(super) async fn prepare(database: &Locator, args: &Args) -> Result<i64, Error> {
+    let riders = load(database, args.riders, args.quiet).await?;
+    if args.uuid_keys {
+        database.query(ADD_UUID_KEY).await?;
+    }
+    if let Some(rides) = args.rides {
+        History { riders, rides }.load(database, args.quiet).await?;
+    }
+    if args.uuid_keys {
+        for (name, create) in UUID_VARIANT_INDEXES {
+            if !args.quiet {
+                eprintln!("making sure of the index {name}");
+            }
+            database.query(create).await?;
+        }
+    }
+    Ok(riders)
+}
 
 /// Makes sure of `wanted` riders, or of some, and returns how many to draw from.
 pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Result<i64, Error> {
@@ -36,10 +70,7 @@ pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Resul
 
     let drivers = last_id(database, "accounts", DRIVER_BASE, RIDER_BASE).await?;
     let rows = (riders - present + (riders / 10 - drivers).max(0)) as u64;
-    let bar = if quiet { ProgressBar::hidden() } else { ProgressBar::new(rows) };
-    let template = "loading accounts {wide_bar} {human_pos}/{human_len}, {eta} left";
-    bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
-    bar.tick();
+    let progress = Progress::start("accounts", rows, quiet);
     for (kind, base, balance, done, total) in [
         ("driver", DRIVER_BASE, 0, drivers, riders / 10),
         ("rider", RIDER_BASE, 100_000_000, present, riders),
@@ -52,12 +83,9 @@ pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Resul
             );
             (insert, (last - first + 1) as u64)
         });
-        insert_in_order(database, steps.collect(), &bar).await?;
+        insert_in_order(database, steps.collect(), &progress).await?;
     }
-    bar.finish_and_clear();
-    if !quiet {
-        eprintln!("loaded {rows} accounts in {:.1} s", bar.elapsed().as_secs_f64());
-    }
+    progress.finish();
     Ok(riders)
 }
 
@@ -66,7 +94,7 @@ pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Resul
 async fn insert_in_order(
     database: &Locator,
     mut steps: VecDeque<(String, u64)>,
-    bar: &ProgressBar,
+    progress: &Progress,
 ) -> Result<(), Error> {
     let mut writer = database.writer.clone();
     let address = writer.borrow_and_update().map(|host| &database.target.addresses[host]);
@@ -79,7 +107,7 @@ async fn insert_in_order(
         let mut begun = stream::iter(steps.clone()).map(begin).buffered(STEPS_AT_ONCE);
         while let Some(connection) = begun.next().await {
             connection?.query("COMMIT").await?;
-            bar.inc(steps.pop_front().map_or(0, |(_, rows)| rows));
+            progress.advance(steps.pop_front().map_or(0, |(_, rows)| rows));
         }
         Ok::<_, Error>(())
     };
@@ -89,13 +117,13 @@ async fn insert_in_order(
     }
     for (insert, rows) in steps {
         insert_once(database, &insert).await?;
-        bar.inc(rows);
+        progress.advance(rows);
     }
     Ok(())
 }
 
 /// A duplicate means that an earlier attempt at the same transaction did commit.
-async fn insert_once(database: &Locator, sql: &str) -> Result<(), Error> {
+pub(super) async fn insert_once(database: &Locator, sql: &str) -> Result<(), Error> {
     match database.query(sql).await {
         Err(Error::Server(error)) if error.code == UNIQUE_VIOLATION => Ok(()),
         outcome => outcome.map(drop),

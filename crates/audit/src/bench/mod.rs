@@ -3,10 +3,12 @@
 
 mod args;
 mod driver;
+mod history;
 mod lag;
 mod ledger;
 mod load;
 mod locator;
+mod progress;
 mod report;
 mod schedule;
 mod tally;
@@ -67,7 +69,7 @@ pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
     let target =
         Target::parse(args.dsn.as_ref().ok_or_else(no_target)?, args.authority.as_deref())?;
     let database = Locator::start(target);
-    let riders = load(&database, args.riders, args.quiet).await?;
+    let riders = load::prepare(&database, args).await?;
     if args.seconds == 0 {
         return Ok(None);
     }
@@ -91,9 +93,11 @@ pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
         Drivers::connect(args, &database, &mix).await?.measure(args, &mix, live).await?;
     if args.clients > 0 {
         let mut comparison = live.ledger.compare(&database, run).await?;
-        if args.check == Check::Ledger {
-            comparison.totals = Some(Totals::read(&database).await?);
-        }
+        comparison.totals = match args.check {
+            Check::Ledger => Some(Totals::read(&database).await?),
+            Check::Recent => Some(Totals::read_recent(&database).await?),
+            Check::Payments => None,
+        };
         report.ledger = Some(comparison);
     }
     Ok(Some(report))

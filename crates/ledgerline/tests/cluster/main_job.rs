@@ -131,3 +131,33 @@ async fn bench_drives_every_mix_and_fails_when_the_ledger_is_wrong() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stdout).contains("ledger DIFFERS"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bench_loads_the_rows_of_history_sql_once_and_checks_what_came_after() {
+    let (by_script, by_bench) = (Cluster::up("").await, Cluster::up("").await);
+    for file in ["schema.sql", "load.sql", "history.sql"] {
+        let size = ["-v", "riders=500", "-v", "rides=6", "-f"];
+        succeed(by_script.psql().args(size).arg(workload(file))).await;
+    }
+    let aged = "--riders 500 --rides 6 --uuid-keys";
+    by_bench.run(&format!("bench --seconds 0 {aged}")).await;
+    for table in ["accounts", "entries", "(SELECT id, rider, driver, fare, paid_at FROM payments)"]
+    {
+        let sql = format!("SELECT md5(string_agg(t::text, ',' ORDER BY t::text)) FROM {table} t");
+        let digest = async |cluster: &Cluster| succeed(cluster.psql().args(["-c", &sql])).await;
+        assert_eq!(digest(&by_script).await, digest(&by_bench).await, "{table}");
+    }
+
+    let load = by_bench.pay(aged).await;
+    load.until_more(100).await;
+    let report = load.finish().await;
+    let totals = report.ledger.as_ref().unwrap().totals.unwrap();
+    assert_eq!(totals.payments, acknowledged(&report));
+    check(&by_bench, 3000 + totals.payments).await;
+
+    let lose_an_entry = "DELETE FROM entries WHERE account = 1 \
+                         AND payment = (SELECT max(payment) FROM entries WHERE account = 1)";
+    succeed(by_bench.psql().args(["-c", lose_an_entry])).await;
+    let row = succeed(by_bench.psql().arg("-f").arg(workload("check-recent.sql"))).await;
+    assert_eq!(row.trim(), format!("{}|0|1|1", totals.payments));
+}
