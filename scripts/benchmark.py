@@ -7,6 +7,19 @@ one line for each. docs/performance.md was made with this.
     scripts/benchmark.py --replicas 15 --seconds 600 steady
     scripts/benchmark.py --clients 2000 small-cache@4
     scripts/benchmark.py --peer pgbench hot-one hot-none statements one-client
+
+With --rides the ledger is aged. It is loaded with large caches, and then runs with caches of 150 MB
+and with its data files dropped from the kernel's cache each second. These defaults change with it:
+200,000 riders, and 20,000 look-ups a second.
+
+    scripts/benchmark.py --rides 600 --keep /var/tmp/aged --seconds 600 steady
+    scripts/benchmark.py --rides 600 --keep /var/tmp/aged against-cached eightfold misses switchover kill
+    scripts/benchmark.py --rides 600 --uuid-keys steady@40000
+    scripts/benchmark.py --rides 600 --peer --clients 128 flat
+
+After each rate come the costs. For each role: CPU and bytes written to disk for each payment, and
+the largest process. Then the writer's cache misses for each payment; what storage read for each page
+that it served; and the machine's busy cores, with those that its host withheld.
 """
 
 import argparse
@@ -14,19 +27,23 @@ import json
 import os
 import re
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from benchmark_rig import ROOT, Ledgerline, Meter, Peer, disk_reads_per_second, output
+
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
+# After a failover the tail counts as back once it has stayed low for this many seconds.
+CALM_SECONDS = 5
 
 # Options for `ledgerline bench`. A flat-out scenario gets --clients unless it names its own.
 SCENARIOS = {
@@ -53,6 +70,11 @@ SCENARIOS = {
     "beside-index": None,
     "beside-report": None,
     "disk": None,
+    "against-cached": None,
+    "eightfold": None,
+    "misses": None,
+    "switchover": None,
+    "kill": None,
 }
 
 # What runs again and again beside the payments, after what prepares for it.
@@ -66,104 +88,60 @@ SIDE_JOBS = {
 }
 
 
-def output(*command):
-    return subprocess.run([str(word) for word in command], check=True, text=True, stdout=subprocess.PIPE).stdout
-
-
-class Ledgerline:
-    def __init__(self, args, folder):
-        self.binary, self.folder = args.binary, folder
-        self.up = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes,
-                   "--cache-mb", args.cache_mb, *args.up.split()]
-
-    def start(self):
-        output(self.binary, "up", "--dir", self.folder, "--detach", *self.up)
-        return self.status()["dsn"]
-
-    def status(self):
-        return json.loads(output(self.binary, "status", "--dir", self.folder, "--json"))
-
-    def restart(self, cache_mb):
-        self.stop()
-        output(self.binary, "up", "--dir", self.folder, "--detach", "--cache-mb", cache_mb)
-
-    def writer_metric(self, name):
-        writer = next(node for node in self.status()["nodes"] if node["role"] == "writer")
-        text = urllib.request.urlopen(writer["http"] + "metrics").read().decode()
-        return float(re.search(rf"^ledgerline_{name} (\S+)", text, re.M)[1])
-
-    def data_mb(self):
-        """The writer that loaded the data has every page, unless it has run out of room."""
-        if self.writer_metric("cache_misses_total") > 100 or self.writer_metric("cache_unpacks_total"):
-            sys.exit("the data's size is known only while the first writer has all of it cached")
-        return int(self.writer_metric("cache_bytes")) >> 20
-
-    def processes(self):
-        return [(node["role"], node["pid"]) for node in self.status()["nodes"] if node["pid"] and node["role"] != "meta"]
-
-    def stop(self):
-        subprocess.run([self.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
-
-
-class Peer:
-    def __init__(self, args, folder):
-        self.folder, self.port = folder, args.port
-
-    def start(self):
-        return output(ROOT / "scripts/peer.sh", "up", self.folder, self.port).strip()
-
-    def processes(self):
-        return []
-
-    def stop(self):
-        subprocess.run([ROOT / "scripts/peer.sh", "down", self.folder])
-
-
-def usage(processes):
-    """For each role: CPU seconds, bytes written to disk, and the largest resident size in MB."""
-    totals = {}
-    for role, pid in processes:
-        stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        written = int(re.search(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.M)[1])
-        cpu, disk, resident = totals.get(role, (0, 0, 0))
-        totals[role] = (cpu + (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"), disk + written,
-                        max(resident, int(stat[21]) * os.sysconf("SC_PAGE_SIZE") >> 20))
-    return totals
-
-
-def machine_seconds():
-    """Processor time in all: spent working, and withheld by a virtual machine's host."""
-    user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return [ticks / os.sysconf("SC_CLK_TCK") for ticks in (user + nice + system + irq + softirq, stolen)]
-
-
 def measure(target, command, begins, seconds):
-    """Runs a load, and samples the cluster from `begins` for `seconds`."""
-    processes = target.processes()
+    """Runs a load, and returns its output and what the cluster used from `begins` for `seconds`."""
+    nodes = target.nodes()
     load = subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     time.sleep(max(0, begins - time.time()))
-    before, machine_before = usage(processes), machine_seconds()
-    time.sleep(seconds)
-    after = usage(processes)
-    target.cores = [(now - then) / seconds for now, then in zip(machine_seconds(), machine_before)]
+    meter = Meter(target, nodes)
+    time.sleep(max(0, meter.began + seconds - time.time()))
+    costs = meter.stop()
     text, remarks = load.communicate()
     if load.returncode:
-        sys.exit(f"the load failed:\n{remarks[-2000:]}")
-    return text, {role: ((cpu - before[role][0]) / seconds, (disk - before[role][1]) / seconds, resident)
-                  for role, (cpu, disk, resident) in after.items()}
+        sys.exit(f"the load failed:\n{remarks[-2000:]}{text[-500:]}")
+    return text, costs
 
 
-def run_bench(args, target, dsn, name):
-    scenario, _, rate = name.partition("@")
-    options = SCENARIOS[scenario].format(rate=rate or args.rate, lookups=args.lookups).split()
-    options += [] if "--clients" in options else ["--clients", args.clients]
-    start = int(time.time()) + 4
-    command = [args.binary, "bench", "--dsn", dsn, "--quiet", "--json", "-", "--check", "payments",
-               "--start-at", start, "--warmup", WARMUP, "--seconds", args.seconds, *options]
-    text, costs = measure(target, command, start + WARMUP, args.seconds)
+def describe_costs(costs, rate):
+    """The end of a scenario's line, for `rate` operations a second."""
+    costs, rate, parts = dict(costs), max(rate, 1), []
+    machine = costs.pop("machine", None)
+    for role, used in sorted(costs.items(), reverse=True):
+        written = f" {used['written'] / rate:.0f} B" if role == "storage" or used["written"] >= rate else ""
+        parts.append(f"{role} {used['cpu'] * 1e6 / rate:.0f} us {used['resident_mb']} MB{written}")
+    writer, storage = costs.get("writer", Counter()), costs.get("storage", Counter())
+    if writer["misses"] >= 1:
+        parts.append(f"{writer['misses'] / rate:.3f} misses each, {writer['hedges'] / writer['misses']:.0%} hedged")
+    if (pages := storage["pages"]) >= 1:
+        parts.append(f"{pages:.0f} pages/s of {storage['blocks'] / pages:.1f} blocks, {machine['disk_reads'] / pages:.1f} disk reads "
+                     f"and {storage['read'] / pages / 1024:.0f} KB; {storage['layers'] / storage['segments']:.1f} layers a segment")
+    elif machine and writer["misses"] >= 1:
+        parts.append(f"{machine['disk_reads'] / writer['misses']:.1f} disk reads a miss")
+    if machine:
+        parts.append(f"cores busy {machine['busy']:.0f} stolen {machine['stolen']:.1f}")
+    return "".join(f"; {part}" for part in parts)
+
+
+def drive(args, target, name, options, at_start=None):
+    """One run of `ledgerline bench`. Returns its report and the costs. `at_start` is told when the measured seconds begin."""
+    options = options if "--clients" in options else [*options, "--clients", args.clients]
+    # Each login costs PostgreSQL a process, and either server a password hash.
+    logins = sum(int(count) for option, count in zip(options, options[1:]) if str(option).endswith("clients"))
+    start = int(time.time()) + 4 + logins // (250 if args.peer else 1000)
+    command = [args.bench_binary, "bench", "--dsn", target.dsn, "--quiet", "--json", "-", "--check", "payments",
+               "--start-at", start, "--warmup", args.warmup, "--seconds", args.seconds, *options]
+    if at_start:
+        at_start(start + args.warmup)
+    text, costs = measure(target, command, start + args.warmup, args.seconds)
     report = json.loads(text[text.index("{"):])
+    if (late := report["started_unix"] - start) > 0.5:
+        print(f"{name}: the load began {late:.1f} s late, so its costs were sampled that much too early", file=sys.stderr)
     if args.save:
         Path(args.save, f"{name}.json").write_text(json.dumps(report))
+    return report, costs
+
+
+def describe_report(report):
     overall, worst = report["overall"], report["worst_window"]
     line = "{per_second:.0f}/s p50 {p50_ms:.1f} p99 {p99_ms:.1f} p99.9 {p999_ms:.1f} refused {refused}".format(**overall["payments"])
     if worst and len(report["windows"]) > 1:
@@ -172,7 +150,95 @@ def run_bench(args, target, dsn, name):
         line += "; look-ups {per_second:.0f}/s p99 {p99_ms:.1f} refused {refused}".format(**overall["lookups"])
     if overall["lag"]:
         line += "; lag p99 {p99_ms:.1f}".format(**overall["lag"])
-    return line, overall["payments"]["per_second"], costs
+    return line, overall["payments"]["per_second"]
+
+
+def run_bench(args, target, dsn, name):
+    scenario, _, rate = name.partition("@")
+    options = SCENARIOS[scenario].format(rate=rate or args.rate, lookups=args.lookups).split()
+    report, costs = drive(args, target, name, options)
+    return *describe_report(report), costs
+
+
+def run_against_cached(args, target, dsn, name):
+    """Flat out with the whole ledger in the writer's cache, and then with the run's own caches."""
+    target.run_with(args.load_cache_mb, cold=False)
+    read_everything(args, target)
+    line, cached, costs = run_bench(args, target, dsn, "flat@cached")
+    print(f"all cached: {line}{describe_costs(costs, cached)}", flush=True)
+    target.run_with(args.cache_mb, args.cold)
+    line, rate, costs = run_bench(args, target, dsn, "flat")
+    return f"{line}; {rate / cached:.0%} of {cached:.0f}/s", rate, costs
+
+
+def read_everything(args, target):
+    """Brings into the writer's cache each page that a payment may change."""
+    queries = ["SELECT count(*) FROM accounts", "SELECT count(*) FROM entries WHERE account BETWEEN 1000 AND 100000000"]
+    step = -(-args.riders // 16)
+    queries += [f"SELECT count(*) FROM entries WHERE account > {first} AND account <= {first + step}"
+                for first in range(100_000_000, 100_000_000 + args.riders, step)]
+    if args.uuid_keys:
+        queries += [f"SELECT count(*) FROM payments WHERE rider > {first} AND rider <= {first + step}"
+                    for first in range(100_000_000, 100_000_000 + args.riders, step)]
+        queries += [f"SELECT count(*) FROM payments WHERE key BETWEEN '{digit:x}{'0' * 31}' AND '{digit:x}{'f' * 31}'" for digit in range(16)]
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda query: output("psql", target.dsn, "-XAtc", query), queries))
+
+
+def run_eightfold(args, target, dsn, name):
+    """eightfold@N: flat out with N clients, which should saturate it, with twice as many, and with eight times as many."""
+    fewest, rates = int(name.partition("@")[2] or args.clients), {}
+    for clients in (fewest, 2 * fewest, 8 * fewest):
+        report, costs = drive(args, target, f"eightfold@{clients}", ["--clients", clients])
+        line, rates[clients] = describe_report(report)
+    each = ", ".join(f"{rate:.0f}/s with {clients}" for clients, rate in rates.items())
+    return f"{line}; {rates[clients] / max(rates.values()):.0%} of the peak ({each})", rates[clients], costs
+
+
+def run_misses(args, target, dsn, name):
+    """Reads one entry of a random rider, so that nearly every statement misses once. The costs are for each miss."""
+    script = Path(target.folder, "misses.pgbench")
+    script.write_text(f"""\\set rider 100000000 + random(1, {args.riders})
+                          \\set payment random(1, {args.riders * args.rides or 1})
+                          SELECT amount FROM entries WHERE account = :rider AND payment = :payment;""")
+    command = ["pgbench", "-n", "-M", args.protocol, "-c", name.partition("@")[2] or 256, "-j", max(1, os.cpu_count() // 8),
+               "-T", args.seconds + args.warmup + 1, "-f", script, dsn]
+    text, costs = measure(target, command, time.time() + args.warmup, args.seconds)
+    rate, disk = costs["writer"]["misses"], disk_reads_per_second(target)
+    statements = float(re.search(r"tps = ([\d.]+)", text)[1])
+    return f"{rate:.0f} misses/s from {statements:.0f} statements/s; {rate / disk:.0%} of the disk's {disk:.0f} reads/s", rate, costs
+
+
+def run_failover(args, target, dsn, name):
+    """The open loop, with a switchover or the writer's death a third of the way through."""
+    scenario, _, rate = name.partition("@")
+    writer, struck = target.writer(), []
+
+    def fault():
+        struck.append(time.time())
+        if scenario == "switchover":
+            target.command("switchover")
+        else:
+            os.kill(writer["pid"], signal.SIGKILL)
+
+    options = SCENARIOS["steady"].format(rate=rate or args.rate, lookups=args.lookups).replace(" --lag", "").split()
+    report, costs = drive(args, target, name, options, lambda start: threading.Timer(start + args.seconds // 3 + 0.05 - time.time(), fault).start())
+    if target.writer()["name"] == writer["name"]:
+        sys.exit(f"{writer['name']} is still the writer")
+    if scenario == "kill":
+        target.command("start", writer["name"])
+    before = int(struck[0] - report["started_unix"]) - args.warmup
+    if before < 1:
+        sys.exit("the fault came before the load was under way; give it more --seconds")
+    # A second in which nothing was answered has no p99, and is worse than any that has.
+    p99s = [second["payments"]["p99_ms"] if second["payments"]["done"] else float("inf") for second in report["timeline"][args.warmup:]]
+    usual, after = statistics.median(p99s[:before]), p99s[before:]
+    calm = (second for second in range(len(after) - CALM_SECONDS + 1) if max(after[second:second + CALM_SECONDS]) <= 2 * usual)
+    back = next((f"after {second} s" for second in calm), f"not within {len(after) - CALM_SECONDS} s")
+    line, rate = describe_report(report)
+    # The roles changed during the run, so only the machine's figures mean anything.
+    return (f"back to twice the usual p99 of {usual:.1f} {back} (each second: {' '.join(f'{p99:.0f}' for p99 in after[:20])}); {line}",
+            rate, {"machine": costs["machine"]})
 
 
 def run_small_cache(args, target, dsn, name):
@@ -180,12 +246,10 @@ def run_small_cache(args, target, dsn, name):
     _, cached, _ = run_bench(args, target, dsn, "flat")
     data_mb = target.data_mb()
     cache_mb = data_mb // int(name.partition("@")[2] or 4)
-    target.restart(cache_mb)
+    target.run_with(cache_mb, args.cold)
     line, rate, costs = run_bench(args, target, dsn, "flat")
-    commits = target.writer_metric("engine_commits_total")
-    misses, unpacks = (target.writer_metric(f"cache_{kind}_total") / commits for kind in ("misses", "unpacks"))
-    return (f"{line}; {rate / cached:.0%} of {cached:.0f}/s with {cache_mb} MB for {data_mb}; "
-            f"{misses:.2f} misses and {unpacks:.2f} unpacks a payment"), rate, costs
+    unpacks = target.writer_metric("cache_unpacks_total") / target.writer_metric("engine_commits_total")
+    return f"{line}; {rate / cached:.0%} of {cached:.0f}/s with {cache_mb} MB for {data_mb}; {unpacks:.2f} unpacks a payment", rate, costs
 
 
 def run_beside(args, target, dsn, name):
@@ -288,50 +352,104 @@ def run_sysbench(args, target, dsn):
     return f"{rate}/s", rate, costs
 
 
-def main():
+def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS))
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS) + "; with none, only load")
     parser.add_argument("--peer", action="store_true", help="measure PostgreSQL with five standbys")
-    parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--binary", default="target/release/ledgerline", help="runs the cluster")
+    parser.add_argument("--bench-binary", help="loads the data and makes the load; default: --binary")
     parser.add_argument("--protocol", default="prepared", choices=["simple", "extended", "prepared"], help="for pgbench")
     parser.add_argument("--up", default="", help="further options for `ledgerline up`")
     parser.add_argument("--save", metavar="FOLDER", help="keep each scenario's JSON, with its timeline")
-    parser.add_argument("--skip-check", action="store_true", help="leave out check.sql; each run's payments are still compared")
-    numbers = dict(riders=40_000_000, seconds=20, clients=600, rate=60_000, lookups=100_000, replicas=2,
-                   storage_nodes=9, cache_mb=8192, port=5440)
+    parser.add_argument("--keep", metavar="FOLDER", help="keep the stopped cluster here, and use the one that is here already")
+    parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
+    parser.add_argument("--warm-storage", action="store_true", help="with --rides, leave the data files in the kernel's cache")
+    parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
+    parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
+    numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
+                   storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, settle=60, port=5440)
+    aged = dict(riders=200_000, lookups=20_000, cache_mb=150)
+    meanings = dict(rides="past payments for each rider; ", load_cache_mb="with --rides, the caches while loading and for all cached; ",
+                    settle="with --rides, the longest wait for merges after loading, in seconds; ")
     for name, default in numbers.items():
-        parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"default {default}")
+        otherwise = f", or {aged[name]} with --rides" if name in aged else ""
+        parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"{meanings.get(name, '')}default {default}{otherwise}")
+    if parser.parse_args().rides:
+        parser.set_defaults(**aged)
     args = parser.parse_args()
-    for name in args.scenarios:
-        if name.partition("@")[0] not in SCENARIOS:
-            parser.error(f"there is no scenario {name}")
+    for scenario in (name.partition("@")[0] for name in args.scenarios):
+        if scenario not in SCENARIOS:
+            parser.error(f"there is no scenario {scenario}")
+        if args.peer and scenario in ("switchover", "kill", "small-cache", "disk"):
+            parser.error(f"{scenario} is not for the peer")
+    args.bench_binary = args.bench_binary or args.binary
+    args.cold = args.rides > 0 and not args.warm_storage
+    return args
 
-    parent = tempfile.mkdtemp(prefix="ledgerline-benchmark-")
-    os.chmod(parent, 0o755)
-    target = (Peer if args.peer else Ledgerline)(args, f"{parent}/cluster")
+
+def load(args, target):
+    """Starts the target and loads it, unless a kept folder holds this very ledger."""
+    options = ["--riders", args.riders] + ["--rides", args.rides] * (args.rides > 0) + ["--uuid-keys"] * args.uuid_keys
+    note, ledger = target.folder.with_name("loaded"), " ".join(map(str, options))
+    if note.exists():
+        if note.read_text() != ledger:
+            sys.exit(f"{args.keep} was loaded with {note.read_text()}")
+        return
+    target.run_with(args.load_cache_mb if args.rides else args.cache_mb, cold=False)
+    meter = Meter(target, target.nodes())
+    output(args.bench_binary, "bench", "--dsn", target.dsn, "--seconds", 0, *options, *["--quiet"] * (not args.rides))
+    seconds, rows = time.time() - meter.began, args.riders * 11 // 10 + 4 * args.riders * args.rides
+    line = f"load: {rows} rows in {seconds:.0f} s, {rows / seconds:.0f}/s; for each 1,000:{describe_costs(meter.stop(), rows / seconds / 1000)[1:]}"
+    if args.rides:
+        began = time.time()
+        target.settle(args.settle)
+        line += f"; settled for {time.time() - began:.0f} s"
+    print(line, flush=True)
+    note.write_text(ledger)
+
+
+def run_scenario(args, target, name):
+    scenario = name.partition("@")[0]
+    if scenario != "against-cached":
+        target.run_with(args.cache_mb, args.cold)
+    tools = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}
+    runs = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted, "against-cached": run_against_cached,
+            "eightfold": run_eightfold, "misses": run_misses, "switchover": run_failover, "kill": run_failover}
+    if name in tools:
+        line, rate, costs = tools[name](args, target, target.dsn)
+    else:
+        run = runs.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
+        line, rate, costs = run(args, target, target.dsn, name)
+    print(f"{name}: {line}{describe_costs(costs, rate)}", flush=True)
+
+
+def check(args, target):
+    """Whether the ledger adds up. The kernel may cache the files again, as this is not measured."""
+    target.run_with(target.cache_mb, cold=False)
+    began, script = time.time(), "check-recent.sql" if args.rides and not args.full_check else "check.sql"
+    count, *faults = output("psql", target.dsn, "-XAt", "-f", FAREPATH / script).strip().split("|")
+    print(f"{script}: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")
+    return faults == ["0", "0", "0"]
+
+
+def main():
+    args = parse_arguments()
+    parent = Path(args.keep or tempfile.mkdtemp(prefix="ledgerline-benchmark-")).resolve()
+    parent.mkdir(parents=True, exist_ok=True)
+    parent.chmod(0o755)
+    target = (Peer if args.peer else Ledgerline)(args, parent / "cluster")
+    # Being told to stop must not leave a cluster running.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:
-        dsn, began = target.start(), time.time()
-        output(args.binary, "bench", "--dsn", dsn, "--quiet", "--riders", args.riders, "--seconds", 0, "--check", "payments")
-        print(f"load: {args.riders} riders in {time.time() - began:.0f} s", flush=True)
+        load(args, target)
         for name in args.scenarios:
-            tool = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}.get(name)
-            scenario = name.partition("@")[0]
-            run = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted}.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
-            line, rate, costs = tool(args, target, dsn) if tool else run(args, target, dsn, name)
-            for role, (cpu, disk, resident) in sorted(costs.items(), reverse=True):
-                line += f"; {role} {cpu * 1e6 / max(rate, 1):.0f} us {resident} MB"
-                line += f" {disk / max(rate, 1):.0f} B" if role == "storage" else ""
-            if cores := vars(target).pop("cores", None):
-                line += "; cores busy {:.0f} stolen {:.1f}".format(*cores)
-            print(f"{name}: {line}", flush=True)
-        if not args.skip_check:
-            began = time.time()
-            count, *faults = output("psql", dsn, "-XAt", "-f", FAREPATH / "check.sql").strip().split("|")
-            print(f"check.sql: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")
-            sys.exit(faults != ["0", "0", "0"])
+            run_scenario(args, target, name)
+        if args.scenarios and not args.skip_check and not check(args, target):
+            sys.exit(1)
     finally:
         target.stop()
-        shutil.rmtree(parent, ignore_errors=True)
+        if not args.keep:
+            shutil.rmtree(parent, ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -5,21 +5,23 @@
 #   scripts/peer.sh up DIR [PORT]    creates or restarts it on PORT..PORT+5, and prints its DSN
 #   scripts/peer.sh down DIR
 #
-# CACHE_MB sets the primary's shared_buffers (default 8192). Standbys get a quarter of that.
+# CACHE_MB sets the primary's shared_buffers (default 8192), and STANDBY_CACHE_MB each standby's
+# (default a quarter of that). They take effect whenever the servers start.
 set -euo pipefail
 
-[[ $# -ge 2 && $1 =~ ^(up|down)$ ]] || { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
+[[ $# -ge 2 && $1 =~ ^(up|down)$ ]] || { sed -n '2,9s/^# \?//p' "$0" >&2; exit 2; }
 dir=$(realpath -m "$2") port=${3:-5500} cache=${CACHE_MB:-8192}
+standby_cache=${STANDBY_CACHE_MB:-$((cache / 4))}
 bin=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1)
 [[ -x $bin/initdb ]] || { echo "PostgreSQL is not installed: run scripts/setup.sh test" >&2; exit 1; }
 
 # PostgreSQL refuses to run as root.
 pg() { if ((EUID == 0)); then (cd / && runuser -u postgres -- "$bin/$1" "${@:2}"); else "$bin/$1" "${@:2}"; fi; }
-start() { pg pg_ctl -D "$1" status >/dev/null || pg pg_ctl -D "$1" -l "$1.log" -s -w -t 600 start; }
+start() { pg pg_ctl -D "$1" status >/dev/null || pg pg_ctl -D "$1" -l "$1.log" -o "-c shared_buffers=$2MB" -s -w -t 600 start; }
 
 if [[ $1 == down ]]; then
     for node in "$dir"/primary "$dir"/standby?; do
-        if [[ -f $node/postmaster.pid ]]; then pg pg_ctl -D "$node" -s -m immediate stop || true; fi
+        if [[ -f $node/postmaster.pid ]]; then pg pg_ctl -D "$node" -s -m fast -t 600 stop || true; fi
     done
     exit
 fi
@@ -38,7 +40,6 @@ synchronous_standby_names = 'ANY 3 (*)'
 synchronous_commit = on
 # Everything below favours PostgreSQL without giving up durability: the data stays in memory, and
 # checkpoints, with the full-page images that follow them, stay out of a run.
-shared_buffers = ${cache}MB
 work_mem = 256MB
 maintenance_work_mem = 1GB
 wal_buffers = 64MB
@@ -52,7 +53,7 @@ CONF
 fi
 export PGPASSWORD PGUSER=farepath PGHOST=127.0.0.1
 PGPASSWORD=$(<"$dir/password")
-start "$dir/primary"
+start "$dir/primary" "$cache"
 port=$(sed -n 4p "$dir/primary/postmaster.pid")
 
 hosts=127.0.0.1:$port
@@ -60,9 +61,9 @@ for n in 1 2 3 4 5; do
     standby=$dir/standby$n
     if [[ ! -d $standby ]]; then
         pg pg_basebackup -p "$port" -D "$standby" -R -c fast
-        printf 'port = %s\nshared_buffers = %sMB\n' $((port + n)) $((cache / 4)) >>"$standby/postgresql.conf"
+        printf 'port = %s\n' $((port + n)) >>"$standby/postgresql.conf"
     fi
-    start "$standby"
+    start "$standby" "$standby_cache"
     hosts+=,127.0.0.1:$((port + n))
 done
 until [[ $(pg psql -XAt -p "$port" postgres -c "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'") == 5 ]]; do

@@ -1,0 +1,218 @@
+"""What scripts/benchmark.py measures, and with what: a Ledgerline cluster or the PostgreSQL peer,
+the counters of their processes, and the eviction of their files from the kernel's cache."""
+
+import json
+import mmap
+import os
+import random
+import re
+import subprocess
+import threading
+import time
+import urllib.request
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+TICKS = os.sysconf("SC_CLK_TCK")
+
+
+def output(*command, **options):
+    return subprocess.run([str(word) for word in command], check=True, text=True, stdout=subprocess.PIPE, **options).stdout
+
+
+class Target:
+    """A database under test. `cache_mb` is None while it is not running."""
+
+    def __init__(self, args, folder):
+        self.args, self.folder, self.cache_mb, self.dsn = args, Path(folder), None, None
+        self.evicting = threading.Event()
+        threading.Thread(target=self.evict_each_second, daemon=True).start()
+
+    def run_with(self, cache_mb, cold):
+        """Runs with caches of this size. If `cold`, the data files are kept out of the kernel's cache."""
+        if cache_mb != self.cache_mb:
+            if self.cache_mb:
+                self.stop()
+            self.dsn, self.cache_mb = self.start(cache_mb), cache_mb
+        if cold:
+            self.evict()
+            self.evicting.set()
+        else:
+            self.evicting.clear()
+
+    def evict_each_second(self):
+        while self.evicting.wait():
+            began = time.time()
+            self.evict()
+            time.sleep(max(0, began + 1 - time.time()))
+
+    def evict(self):
+        for path in self.data_files():
+            try:
+                with open(path, "rb", buffering=0) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            except FileNotFoundError:
+                pass  # A merge has just removed it.
+
+
+class Ledgerline(Target):
+    def command(self, *words):
+        return output(self.args.binary, *words, "--dir", self.folder)
+
+    def start(self, cache_mb):
+        args = self.args
+        shape = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes, *args.up.split()]
+        self.command("up", "--detach", "--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else shape))
+        return self.status()["dsn"]
+
+    def stop(self):
+        subprocess.run([self.args.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
+
+    def status(self):
+        return json.loads(self.command("status", "--json"))
+
+    def writer(self):
+        return next(node for node in self.status()["nodes"] if node["role"] == "writer")
+
+    def writer_metric(self, name):
+        return metrics(self.writer())[name]
+
+    def data_mb(self):
+        """The writer that loaded the data has every page, unless it has run out of room."""
+        if self.writer_metric("cache_misses_total") > 100 or self.writer_metric("cache_unpacks_total"):
+            raise SystemExit("the data's size is known only while the first writer has all of it cached")
+        return int(self.writer_metric("cache_bytes")) >> 20
+
+    def data_files(self):
+        return list(self.folder.glob("data/*/*-layers-*"))
+
+    def nodes(self):
+        return [node for node in self.status()["nodes"] if node["pid"] and node["role"] != "meta"]
+
+    def counters(self, node):
+        found = metrics(node)
+        return process_counters([node["pid"]]) + Counter(
+            misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
+            pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
+            layers=found["storage_layers"], segments=found["storage_segments"])
+
+    def settle(self, limit):
+        """Waits until storage has finished the flushes and merges that a load left it, or for `limit` seconds."""
+        stores = [node for node in self.nodes() if node["role"] == "storage"]
+        deadline, before = time.time() + limit, 0
+        while time.time() < deadline:
+            written = sum(metrics(node)["storage_written_bytes_total"] for node in stores)
+            if written - before < 1 << 20:
+                return
+            before = written
+            time.sleep(2)
+
+
+class Peer(Target):
+    def start(self, cache_mb):
+        # Short of memory, each standby gets what one of our replicas gets.
+        standby_mb = cache_mb if cache_mb < 1024 else cache_mb // 4
+        sizes = dict(os.environ, CACHE_MB=str(cache_mb), STANDBY_CACHE_MB=str(standby_mb))
+        return output(ROOT / "scripts/peer.sh", "up", self.folder, self.args.port, env=sizes).strip()
+
+    def stop(self):
+        subprocess.run([ROOT / "scripts/peer.sh", "down", self.folder])
+
+    def data_files(self):
+        return list(self.folder.glob("*/base/*/*"))
+
+    def nodes(self):
+        return [dict(name=file.parent.name, role="writer" if file.parent.name == "primary" else "standby", pid=int(file.read_text().split()[0]))
+                for file in self.folder.glob("*/postmaster.pid")]
+
+    def counters(self, node):
+        children = subprocess.run(["pgrep", "-P", str(node["pid"])], text=True, stdout=subprocess.PIPE).stdout.split()
+        found = process_counters([node["pid"], *children])
+        if node["role"] == "writer":
+            found["misses"] = int(output("psql", self.dsn, "-XAtc", "SELECT sum(blks_read) FROM pg_stat_database"))
+        return found
+
+    def settle(self, limit):
+        """Sets the hint bits and gathers statistics now, so that autovacuum does not do it during a run."""
+        output("psql", self.dsn, "-Xq", "-c", "VACUUM ANALYZE", "-c", "CHECKPOINT")
+
+
+def metrics(node):
+    """A node's metrics, each summed over its labels. One that it lacks reads as 0."""
+    found = Counter()
+    text = urllib.request.urlopen(node["http"] + "metrics", timeout=10).read().decode()
+    for name, value in re.findall(r"^ledgerline_(\w+)(?:\{.*\})? (\S+)", text, re.M):
+        found[name] += float(value)
+    return found
+
+
+def process_counters(pids):
+    """CPU seconds and bytes read from and written to disk, with those of children that have ended."""
+    found = Counter()
+    for pid in pids:
+        try:
+            stat = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+            io = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+        except OSError:
+            continue
+        found.update(cpu=sum(map(int, stat[11:15])) / TICKS, read=int(io["read_bytes"]), written=int(io["write_bytes"]))
+        found["resident_mb"] = max(found["resident_mb"], int(stat[21]) * mmap.PAGESIZE >> 20)
+    return found
+
+
+def machine_counters(folder):
+    """Processor seconds spent working and withheld by a virtual machine's host, and the reads of the folder's disk."""
+    user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    device = os.stat(folder).st_dev
+    disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
+    reads = sum(int(disk[3]) for disk in disks if (int(disk[0]), int(disk[1])) == (os.major(device), os.minor(device)))
+    return Counter(busy=(user + nice + system + irq + softirq) / TICKS, stolen=stolen / TICKS, disk_reads=reads)
+
+
+class Meter:
+    """Counts what the target uses, from its making until `stop`."""
+
+    GAUGES = ("resident_mb", "layers", "segments")
+
+    def __init__(self, target, nodes):
+        self.target, self.nodes = target, nodes
+        self.began, self.before = time.time(), self.sample()
+
+    def sample(self):
+        found = {"machine": machine_counters(self.target.folder)}
+        for node in self.nodes:
+            try:
+                found[node["name"]] = self.target.counters(node)
+            except OSError:
+                pass  # The scenario has killed it.
+        return found
+
+    def stop(self):
+        """For each role, and for the machine: each counter's rate a second, and each gauge's highest final value."""
+        seconds, after = time.time() - self.began, self.sample()
+        roles = {node["name"]: node["role"] for node in self.nodes}
+        costs = {}
+        for name in after.keys() & self.before.keys():
+            total = costs.setdefault(roles.get(name, name), Counter())
+            for key, value in after[name].items():
+                total[key] = max(total[key], value) if key in self.GAUGES else total[key] + (value - self.before[name][key]) / seconds
+        return costs
+
+
+def read_at_random(paths, seconds):
+    files = [(os.open(path, os.O_RDONLY | os.O_DIRECT), os.path.getsize(path) // 8192) for path in paths]
+    buffer, deadline, reads = mmap.mmap(-1, 8192), time.time() + seconds, 0
+    while time.time() < deadline:
+        file, blocks = random.choice(files)
+        os.preadv(file, [buffer], random.randrange(blocks) * 8192)
+        reads += 1
+    return reads
+
+
+def disk_reads_per_second(target, readers=128, seconds=3):
+    """The disk's own rate of random 8 KB reads, on the target's largest files and around the kernel's cache."""
+    paths = sorted(target.data_files(), key=os.path.getsize)[-64:]
+    with ProcessPoolExecutor(readers) as pool:
+        return sum(pool.map(read_at_random, [paths] * readers, [seconds] * readers)) / seconds
