@@ -45,14 +45,15 @@ and no PostgreSQL. None of the cases is scripted.
 | REPEATABLE READ shows a row that never existed | 9,958 |
 
 The fourth appeared after a table was rewritten or truncated. The same fault after `DROP INDEX`, which is how it was
-first reported, did not come up in those 30,000.
+first reported, did not come up in 125,000 schedules. It needs one index, one query and one write to line up, so
+the mix is weak there, and a written schedule guards it.
 
 ## What it found that nobody knew
 
 - **`CREATE INDEX CONCURRENTLY` and `REINDEX CONCURRENTLY` could leave a wrong entry in a valid index,** so a query
   returned a row twice. A statement that was planned before the index existed waited for a row, a later statement
   entered that row in the index, and the older one then changed the row without removing the entry. It took three
-  sessions, and came up once in 38,000 schedules. The usual cure is a phase in which writers only remove entries.
+  sessions, and came up once in 60,000 schedules. The usual cure is a phase in which writers only remove entries.
   We give the index a new tree instead, at the moment when the build has outwaited all writers, which needs no new
   state in the catalog.
 - **A transaction above READ COMMITTED lost its snapshot by building something.** After its own `REINDEX`, change of
@@ -61,8 +62,25 @@ first reported, did not come up in those 30,000.
 - `SET CONSTRAINTS` took the transaction's snapshot, which PostgreSQL leaves to the first query.
 - `REINDEX INDEX` copied the whole table, and marked every other index of it valid too.
 - Two wrong SQLSTATEs, for a missing index and for a missing enum label.
-- Three differences that give an error at another time, and never a wrong row. They are now in `docs/sql.md`: `55006`
-  for a table in use, rights that are checked when a statement is prepared, and a unique index that failed to build.
+- Five differences of timing, which give no wrong row and which we listed in `docs/sql.md` and did not mend: `55006`
+  for a table in use, rights that are checked when a statement is prepared, a unique index that is not built yet,
+  old orphans under a `NOT VALID` foreign key, and a trigger's function that is replaced during a wait.
+
+## After the mends
+
+Seeds 60,000 to 119,999 gave ten reports. One was a mistake in the serial replay, and nine were differences of timing
+or PostgreSQL's own outdated caches, for which `check/postgres.rs` now has allowances. The next 60,685 seeds gave
+none. All of them were compared with PostgreSQL, which agreed on 85% of their 1.7 million requests before an allowed
+difference ended each comparison.
+
+| Twelve lanes, on 32 cores shared with other work | Schedules a second |
+|---|---|
+| Every schedule compared with PostgreSQL, in two runs | 184 and 245 |
+| Invariants alone, on the old code | 475 |
+
+As a test of the checker we gave it PostgreSQL itself to judge. It reported 49 of 2,500 schedules. We read the first
+for each rule: two were table rewrites that a snapshot sees wrongly, one was an internal error after a race between
+DDL, and one broke only the rule that is stricter than PostgreSQL's promise.
 
 ## Wrong guesses
 
