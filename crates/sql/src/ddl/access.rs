@@ -23,16 +23,19 @@ impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
         let object = object.into();
         self.refuse_nested_ddl(object.oid())?;
-        self.catalog.put(&mut self.txn, object).await?;
+        // Another reference to the catalog would have it copied whole for each object.
+        self.env.names = None;
+        let saved = self.catalog.put(&mut self.txn, object).await;
         self.resolve_path();
-        Ok(())
+        saved
     }
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {
         self.refuse_nested_ddl(oid)?;
-        self.catalog.delete(&mut self.txn, oid).await?;
+        self.env.names = None;
+        let erased = self.catalog.delete(&mut self.txn, oid).await;
         self.resolve_path();
-        Ok(())
+        erased
     }
 
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {

@@ -1,8 +1,11 @@
 //! `DROP` and `TRUNCATE`.
 
+use std::collections::BTreeSet;
+
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
@@ -96,29 +99,48 @@ fn owns_schema_of(cx: &Context, item: Item) -> bool {
     schema.is_some_and(|schema| catalog.acts_as(cx.path.role, schema.owner))
 }
 
+/// The item, and then whatever it is a part of. It goes if any of them does.
+fn wholes_of(item: Item) -> impl Iterator<Item = Item> {
+    let table = item.relation().map(Item::Relation).filter(|table| *table != item);
+    let column = match item {
+        Item::Default(oid, id) => Some(Item::Column(oid, id)),
+        _ => None,
+    };
+    [Some(item), table, column].into_iter().flatten()
+}
+
 /// Whether `item` is among `doomed`, or is a part of something that is.
-fn goes(doomed: &[Item], item: Item) -> bool {
-    doomed.contains(&item)
-        || item.relation().is_some_and(|oid| doomed.contains(&Item::Relation(oid)))
-        || matches!(item, Item::Default(oid, id) if doomed.contains(&Item::Column(oid, id)))
+fn goes(doomed: &FxHashSet<Item>, item: Item) -> bool {
+    wholes_of(item).any(|whole| doomed.contains(&whole))
 }
 
 /// Adds all that depends on `doomed`, and returns the links that it takes `CASCADE` to follow.
 /// Automatic links go first, so that what would go anyway is not held against the statement.
 fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
-    let mut cascaded = Vec::new();
-    loop {
-        let broken = |link| {
-            edges.iter().find(|edge| {
-                edge.link == link && goes(doomed, edge.on) && !goes(doomed, edge.dependent)
-            })
-        };
-        let Some(edge) = broken(Link::Automatic).or_else(|| broken(Link::Normal)) else {
-            return cascaded;
-        };
-        doomed.push(edge.dependent);
-        cascaded.extend((edge.link == Link::Normal).then_some(*edge));
+    let mut broken_by: FxHashMap<Item, Vec<usize>> = FxHashMap::default();
+    for (index, edge) in edges.iter().enumerate() {
+        wholes_of(edge.on).for_each(|whole| broken_by.entry(whole).or_default().push(index));
     }
+    // The links whose object goes, in the order in which they are followed.
+    let mut broken = BTreeSet::new();
+    let mut links_on = |item: Item| {
+        let links = broken_by.remove(&item).unwrap_or_default().into_iter();
+        links.map(|index| (edges[index].link == Link::Normal, index))
+    };
+    let mut gone: FxHashSet<Item> = doomed.iter().copied().collect();
+    doomed.iter().for_each(|item| broken.extend(links_on(*item)));
+
+    let mut cascaded = Vec::new();
+    while let Some((needs_cascade, index)) = broken.pop_first() {
+        let edge = edges[index];
+        if !goes(&gone, edge.dependent) {
+            gone.insert(edge.dependent);
+            doomed.push(edge.dependent);
+            broken.extend(links_on(edge.dependent));
+            cascaded.extend(needs_cascade.then_some(edge));
+        }
+    }
+    cascaded
 }
 
 /// Drops items that the current role has the right to drop, with what depends on them.
@@ -157,7 +179,9 @@ pub(super) fn rewrites_a_table(cx: &Context, targets: &[Item]) -> bool {
 }
 
 async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
+    let gone: FxHashSet<Item> = doomed.iter().copied().collect();
     for item in &doomed {
+        cx.breathe().await?;
         let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()
         else {
             continue;
@@ -168,7 +192,7 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
         }
         // A parent's writers read the child to enforce the key, with plans that name its trees.
         for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
-            if goes(&doomed, Item::ForeignKey(relation.oid, key.oid)) {
+            if goes(&gone, Item::ForeignKey(relation.oid, key.oid)) {
                 cx.lock_object(key.parent, LockMode::AccessExclusive).await?;
             }
         }
@@ -187,7 +211,8 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     });
     for item in &doomed {
         let whole = item.relation().map(Item::Relation);
-        if whole.is_none_or(|whole| whole == *item || !doomed.contains(&whole)) {
+        if whole.is_none_or(|whole| whole == *item || !gone.contains(&whole)) {
+            cx.breathe().await?;
             remove(cx, *item).await?;
         }
     }
