@@ -42,7 +42,7 @@ pub fn writer() -> Arc<Engine> {
 }
 
 pub async fn log_in(engine: Arc<Engine>) -> Session {
-    let mut session = Session::new(&Node::new(engine, 1), None).unwrap();
+    let mut session = Session::new(&Node::new(engine, 1), None);
     session.verifier(USER).await.unwrap();
     session.log_in(USER, DATABASE, &[]).await.unwrap();
     session

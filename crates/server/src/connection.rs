@@ -84,12 +84,13 @@ async fn converse(
             is_skipping: false,
         };
         let mut requests = pin!(connection.run());
+        let mut interrupts = backend.interrupt_watch();
         poll_fn(|task| {
             backend.watch(task.waker());
             if backend.take_doubt() && socket.lock().has_ended(task) {
                 backend.interrupt(Interrupt::Terminate);
             }
-            let polled = requests.as_mut().poll(task);
+            let polled = interrupts.during(|| requests.as_mut().poll(task));
             socket.lock().send(task);
             polled
         })

@@ -5,6 +5,7 @@
 mod client;
 mod config;
 mod connection;
+mod event_loop;
 mod listener;
 mod login;
 mod loops;
@@ -16,6 +17,7 @@ mod requests;
 mod seating;
 mod socket;
 mod stats;
+mod watchdog;
 
 use std::io;
 use std::net::SocketAddr;
@@ -62,9 +64,10 @@ impl Server {
         let listener = listener::bind(config.listen)?;
         let address = listener.local_addr()?;
         let door = login::Door::new(config.tls.as_ref());
-        let (threads, loops) = loops::start(config.threads.max(1))?;
+        let node = Node::new(engine, config.max_connections);
+        let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
-            node: Node::new(engine, config.max_connections),
+            node,
             pressure: overload::Pressure::new(config.threads),
             config,
             loops,

@@ -45,7 +45,7 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
         };
         let place = lobby.enter(peer.ip());
         let (seat, shared) = (shared.loops.seating.seat_for_login(), shared.clone());
-        seat.handle.clone().spawn(async move {
+        seat.events.clone().spawn(async move {
             let tuned = stream
                 .set_nodelay(true)
                 .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));

@@ -157,6 +157,13 @@ fn cancel(shared: &Shared, mut fields: Fields) -> Option<()> {
     Some(())
 }
 
+fn refuse_if_closing(shared: &Shared) -> Result<()> {
+    if shared.is_closing.load(Ordering::SeqCst) {
+        bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
+    }
+    Ok(())
+}
+
 fn lost(error: io::Error) -> SqlError {
     error!(CONNECTION_FAILURE, "the connection was lost: {error}")
 }
@@ -227,10 +234,8 @@ impl Visitor {
             return Err(error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
                 .with_hint("Connect with sslmode=require, or stricter."));
         }
-        let mut session = Session::new(&shared.node, Some(peer))?;
-        if shared.is_closing.load(Ordering::SeqCst) {
-            bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
-        }
+        let mut session = Session::new(&shared.node, Some(peer));
+        refuse_if_closing(shared)?;
         shared.bootstrap().await;
         let secret = shared.door.secret(&startup.user, session.verifier(&startup.user).await?);
         if !self.authenticate(shared.door.scram.clone(), secret).await? {
@@ -240,6 +245,8 @@ impl Visitor {
         }
         self.replies.authentication(0, &[]);
         session.log_in(&startup.user, &startup.database, &startup.settings).await?;
+        // A shutdown ends the sessions that it can see, and it could not see this one until now.
+        refuse_if_closing(shared)?;
         let backend = session.backend();
         self.replies.message(b'K', |body| {
             body.extend([backend.pid as u32, backend.secret].map(u32::to_be_bytes).concat())

@@ -9,18 +9,25 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use ledgerline_sql::STACK_BYTES;
+use ledgerline_sql::session::Node;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::naps::Naps;
+use crate::event_loop::EventLoop;
 use crate::seating::{Seat, Seating};
 use crate::stats::Counters;
+use crate::watchdog::{self, Alarm};
 
 /// A request that has had this much of its loop's time moves to the slow lane. It takes several
 /// turns, since one long turn may only mean that the thread was preempted.
 const LONG_REQUEST: Duration = Duration::from_millis(1);
 
 /// Ends the threads when dropped.
-pub struct Threads(Vec<Runtime>);
+#[derive(Default)]
+pub struct Threads {
+    loops: Vec<Arc<EventLoop>>,
+    alarm: Arc<Alarm>,
+    chores: Option<Runtime>,
+}
 
 pub struct Loops {
     pub seating: Arc<Seating>,
@@ -32,50 +39,41 @@ pub struct Loops {
 /// Threads that steal no work from each other: a request that yields would otherwise go on, nearly
 /// every time, on a core whose caches know nothing of it.
 #[derive(Clone)]
-pub struct SlowLane(Arc<[Handle]>);
+pub struct SlowLane(Arc<[Arc<EventLoop>]>);
 
 impl SlowLane {
-    fn emptiest(&self) -> Handle {
-        let emptiest = self.0.iter().min_by_key(|thread| thread.metrics().num_alive_tasks());
-        emptiest.expect("there is at least one thread").clone()
+    fn emptiest(&self) -> Arc<EventLoop> {
+        let emptiest = self.0.iter().min_by_key(|event_loop| event_loop.task_count());
+        emptiest.expect("there is at least one loop").clone()
     }
 }
 
 pub struct Loop {
-    pub handle: Handle,
+    pub events: Arc<EventLoop>,
     pub counters: Counters,
-    pub naps: Arc<Naps>,
 }
 
 /// Counts a connection's finished requests, for whoever polls it.
 #[derive(Default)]
 pub struct Odometer(AtomicU32);
 
-pub fn start(count: usize) -> io::Result<(Threads, Loops)> {
-    let mut threads = Threads(Vec::new());
-    // Unlike the single-threaded runtime, this one takes no system call to wake while it is busy.
-    let mut spawn = |name: &str, naps: Option<&Arc<Naps>>| -> io::Result<Handle> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
-        if let Some([start, park, unpark]) = naps.map(|naps| [naps; 3].map(Arc::clone)) {
-            builder.on_thread_start(move || start.start());
-            builder.on_thread_park(move || park.take()).on_thread_unpark(move || unpark.wake());
+pub fn start(count: usize, node: Arc<Node>) -> io::Result<(Threads, Loops)> {
+    let mut threads = Threads::default();
+    for name in ["sql", "sql-slow"] {
+        for _ in 0..count {
+            threads.loops.push(EventLoop::start(name, threads.alarm.clone())?);
         }
-        let runtime = builder.build()?;
-        let handle = runtime.handle().clone();
-        threads.0.push(runtime);
-        Ok(handle)
-    };
-    let chores = spawn("sql-door", None)?;
-    let slow_lane =
-        SlowLane((0..count).map(|_| spawn("sql-slow", None)).collect::<io::Result<_>>()?);
-    let mut each = Vec::new();
-    for _ in 0..count {
-        let naps = Arc::default();
-        let handle = spawn("sql", Some(&naps))?;
-        each.push(Loop { handle, counters: Counters::default(), naps });
     }
-    let seating = Seating::new(each);
+    watchdog::start(threads.loops.clone(), threads.alarm.clone(), node)?;
+    let (fast, slow) = threads.loops.split_at(count);
+    let with_counters =
+        |events: &Arc<EventLoop>| Loop { events: events.clone(), counters: Counters::default() };
+    let seating = Seating::new(fast.iter().map(with_counters).collect());
+    let slow_lane = SlowLane(slow.into());
+
+    let mut door = Builder::new_multi_thread();
+    door.worker_threads(1).thread_name("sql-door").thread_stack_size(STACK_BYTES).enable_all();
+    let chores = threads.chores.insert(door.build()?).handle().clone();
     chores.spawn(seating.clone().govern());
     Ok((threads, Loops { seating, slow_lane, chores }))
 }
@@ -98,11 +96,11 @@ impl Sitter {
     /// Runs the connection on its seat's loop, but lends it to the slow lane for the rest of any
     /// long request. Its socket stays with the loop, which goes on passing it readiness.
     pub fn sit(mut self) {
-        self.seat.handle.clone().spawn(async move {
+        self.seat.events.clone().spawn(async move {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.sit(),
-                Leave::Slow => _ = self.slow_lane.emptiest().spawn(self.finish_request()),
+                Leave::Slow => self.slow_lane.emptiest().spawn(self.finish_request()),
             }
         });
     }
@@ -151,6 +149,10 @@ impl Odometer {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+        if let Some(chores) = self.chores.take() {
+            chores.shutdown_background();
+        }
+        self.loops.iter().for_each(|event_loop| event_loop.close());
+        self.alarm.close();
     }
 }

@@ -7,9 +7,10 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 const LONGEST: Duration = Duration::from_micros(600);
 /// A sleep is no more exact than this.
@@ -32,8 +33,10 @@ thread_local! {
 pub struct Naps {
     /// From one wake-up to the next, at least.
     micros: AtomicU32,
-    /// The kernel's account of the thread, if it keeps one.
-    account: OnceLock<File>,
+    /// `None` where the kernel keeps no account of a thread's time.
+    thread: Mutex<Option<ThreadAccount>>,
+    /// The time that the loop has been awake, which stands in for that account.
+    awake_micros: AtomicU64,
     /// Since the last review: the connections that ran, and their requests.
     visitors: AtomicU32,
     requests: AtomicU32,
@@ -48,22 +51,37 @@ pub struct Account {
     pub waited: Duration,
 }
 
+/// The kernel's account of the thread that now runs a loop.
+struct ThreadAccount {
+    file: File,
+    /// What the file said when it was last read.
+    last: Account,
+    /// The loop's time on all the threads that it has had.
+    total: Account,
+}
+
 impl Naps {
-    /// On the loop's thread, as are the next two.
-    pub fn start(&self) {
-        File::open("/proc/thread-self/schedstat").map(|file| self.account.set(file)).ok();
+    /// Call on a thread as it takes the loop over. The next two are called on that thread too.
+    pub fn adopt_thread(&self) {
+        WOKE.set(Instant::now());
+        let Ok(file) = File::open("/proc/thread-self/schedstat") else { return };
+        let mut thread = self.thread.lock();
+        let total = thread.as_ref().map(|thread| thread.total).unwrap_or_default();
+        *thread = read_account(&file).map(|last| ThreadAccount { file, last, total });
     }
 
     pub fn wake(&self) {
-        if self.micros.load(Relaxed) > 0 {
-            WOKE.set(Instant::now());
-        }
+        WOKE.set(Instant::now());
     }
 
-    pub fn take(&self) {
+    /// Call after each round of polls. Only a loop with nothing left to run takes a nap.
+    pub fn end_round(&self, is_idle: bool) {
+        let awake = WOKE.get().elapsed();
+        self.awake_micros.fetch_add(awake.as_micros() as u64, Relaxed);
         let period = Duration::from_micros(self.micros.load(Relaxed).into());
-        if period > SHORTEST
-            && let Some(left) = (period - SHORTEST).checked_sub(WOKE.get().elapsed())
+        if is_idle
+            && period > SHORTEST
+            && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {
             std::thread::sleep(left);
         }
@@ -83,12 +101,18 @@ impl Naps {
         }
     }
 
-    pub fn account(&self) -> Option<Account> {
-        let mut text = [0; 64];
-        let length = self.account.get()?.read_at(&mut text, 0).ok()?;
-        let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(str::parse);
-        let mut next = || times.next()?.ok().map(Duration::from_nanos);
-        Some(Account { ran: next()?, waited: next()? })
+    pub fn account(&self) -> Account {
+        let mut thread = self.thread.lock();
+        let Some(ThreadAccount { file, last, total }) = &mut *thread else {
+            let ran = Duration::from_micros(self.awake_micros.load(Relaxed));
+            return Account { ran, ..Account::default() };
+        };
+        if let Some(now) = read_account(file) {
+            total.ran += now.ran.saturating_sub(last.ran);
+            total.waited += now.waited.saturating_sub(last.waited);
+            *last = now;
+        }
+        *total
     }
 
     /// Grants as much of `wanted` as the clients of the last `interval` can bear.
@@ -100,6 +124,14 @@ impl Naps {
         };
         self.micros.store(wanted.min(bearable).as_micros() as u32, Relaxed);
     }
+}
+
+fn read_account(file: &File) -> Option<Account> {
+    let mut text = [0; 64];
+    let length = file.read_at(&mut text, 0).ok()?;
+    let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(str::parse);
+    let mut next = || times.next()?.ok().map(Duration::from_nanos);
+    Some(Account { ran: next()?, waited: next()? })
 }
 
 /// How long naps should be next, given what the loops have just had of the machine.

@@ -83,7 +83,7 @@ impl Seating {
                 (after.ran.saturating_sub(before.ran), after.waited.saturating_sub(before.waited));
 
             nap = naps::adjust(nap, Account { ran, waited });
-            self.loops.iter().for_each(|it| it.naps.review(nap, interval));
+            self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
             self.review.fetch_add(1, Relaxed);
             let [ran, waited] = [ran, waited].map(|time| time.div_duration_f64(interval));
             let width = governor.review(ran, waited);
@@ -96,9 +96,7 @@ impl Seating {
 
 fn account_of(loops: &[Loop]) -> Account {
     loops.iter().fold(Account::default(), |sum, it| {
-        let busy = || it.handle.metrics().worker_total_busy_duration(0);
-        let own =
-            it.naps.account().unwrap_or_else(|| Account { ran: busy(), ..Account::default() });
+        let own = it.events.naps.account();
         Account { ran: sum.ran + own.ran, waited: sum.waited + own.waited }
     })
 }
@@ -152,9 +150,9 @@ impl Seat {
         let review = self.seating.review.load(Relaxed);
         if self.review.load(Relaxed) != review {
             self.review.store(review, Relaxed);
-            self.naps.note_visitor();
+            self.events.naps.note_visitor();
         }
-        self.naps.note_request(left_transaction_open);
+        self.events.naps.note_request(left_transaction_open);
     }
 }
 
@@ -196,7 +194,7 @@ impl SeatedStream {
         if std::mem::replace(&mut self.watcher, index) != index
             && let Some(stream) = self.stream.take()
         {
-            let _inside = self.seat.handle.enter();
+            let _inside = self.seat.events.handle().enter();
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())

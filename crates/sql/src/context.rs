@@ -156,11 +156,10 @@ impl Context {
         /// Some 100 µs.
         const TURN_ROWS: usize = 4096;
         self.exec.work += rows;
-        if self.exec.work < TURN_ROWS {
-            return Ok(());
+        if self.exec.work >= TURN_ROWS {
+            self.exec.work = 0;
+            tokio::task::yield_now().await;
         }
-        self.exec.work = 0;
-        tokio::task::yield_now().await;
         self.session.check_interrupt()
     }
 }

@@ -21,6 +21,9 @@ use std::panic::{AssertUnwindSafe, PanicHookInfo, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
 
+use ledgerline_value::Result as SqlResult;
+use ledgerline_value::interrupt::interruptible;
+
 /// What Rust's runtime gives for a panic of the main thread.
 const EXIT_CODE: i32 = 101;
 
@@ -98,11 +101,12 @@ pub fn contain<F: Future>(
 }
 
 /// Runs a computation that never enters the engine. A library's panic does not say who called the
-/// library, so only here is it known to be the statement's own.
+/// library, so only here is it known to be the statement's own. A cancel may end it at any of its
+/// checkpoints.
 #[inline(always)]
-pub(crate) fn pure<T>(compute: impl FnOnce() -> T) -> T {
+pub(crate) fn pure<T>(compute: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
     let outer = IS_PURE.replace(true);
-    let result = compute();
+    let result = interruptible(compute);
     IS_PURE.set(outer);
     result
 }

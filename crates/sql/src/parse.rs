@@ -4,18 +4,23 @@ mod multiple_assignment;
 
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ops::Range;
+use std::sync::Arc;
 
+use ledgerline_value::interrupt::in_background;
 use ledgerline_value::{Result, SqlError, state};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ParseResult, Token};
 use prost::Message;
 
+use crate::STACK_BYTES;
 use crate::panics::pure;
 
 /// Every pass over a parse tree recurses, down to its `Drop`. A level of SQL nesting is two or
 /// three messages, so this admits some 500 nested operators and keeps hostile SQL off the stack.
 const MAX_MESSAGE_DEPTH: usize = 1000;
-/// A tree takes up to 500 bytes for a token, and making one cannot be cancelled.
+/// The parser cannot be interrupted, so a text of this length is parsed on another thread.
+const BACKGROUND_BYTES: usize = 64 << 10;
+/// A tree takes up to 500 bytes for a token.
 const MAX_TOKENS: usize = 2_000_000;
 /// Counting tokens takes memory too. Of any two in a row, one has such a mark in or before it.
 const MAX_MARKS: usize = 8_000_000;
@@ -45,6 +50,14 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 }
 
 pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
+    if sql.len() < BACKGROUND_BYTES {
+        return parse_here(sql, mode);
+    }
+    let sql = Arc::<str>::from(sql);
+    pure(|| in_background(STACK_BYTES, move || parse_here(&sql, mode)))
+}
+
+fn parse_here(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
     check_tokens(sql)?;
     check_numbers(sql)?;
     multiple_assignment::check_copies(sql)?;

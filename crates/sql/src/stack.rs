@@ -21,8 +21,10 @@ thread_local! {
 }
 
 /// Runs one level of a recursive pass, on a new segment if this one has too little room left.
+/// Every pass of the binder and the planner comes through here, so this is where they meet a cancel.
 #[inline]
 pub(crate) fn with_stack<T>(pass: impl FnOnce() -> T) -> T {
+    ledgerline_value::interrupt::checkpoint();
     if stacker::remaining_stack().is_some_and(|bytes| bytes >= HEADROOM_BYTES) {
         pass()
     } else {

@@ -28,9 +28,15 @@ async fn panic_in(place: &str) -> Result<Value> {
     // The request has been suspended and polled again by the time that it fails.
     tokio::task::yield_now().await;
     match place {
-        "a pure library call" => pure(library),
+        "a pure library call" => pure(|| {
+            library();
+            Ok(())
+        })?,
         "another library call" => library(),
-        "the engine" => pure(ledgerline_engine::testing::break_invariant),
+        "the engine" => pure(|| {
+            ledgerline_engine::testing::break_invariant();
+            Ok(())
+        })?,
         "shared state" => {
             let shared = Mutex::new(());
             let _held = shared.lock();

@@ -12,6 +12,7 @@ mod error;
 mod extent;
 mod holdings;
 mod inet;
+pub mod interrupt;
 pub mod json;
 pub mod key;
 mod numeric;

@@ -4,6 +4,7 @@ mod bad_input;
 mod extended;
 mod held_replies;
 mod interrupts;
+mod isolation;
 mod literals;
 mod login;
 mod long_lists;

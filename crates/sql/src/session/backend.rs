@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
+use std::time::Instant;
 
 use futures::task::AtomicWaker;
 use ledgerline_engine::{Client, Engine};
+use ledgerline_value::interrupt::Watch;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
 use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
@@ -32,7 +34,11 @@ pub struct Backend {
     pub started: i64,
     pub client: Client,
     pub(super) activity: Mutex<Activity>,
-    interrupt: AtomicU8,
+    /// An [`Interrupt`], or 0.
+    interrupt: Arc<AtomicU8>,
+    /// When the running statement times out. A timeout is raised only under this lock, so that it
+    /// cannot strike a later statement.
+    pub(super) deadline: Mutex<Option<Instant>>,
     /// From the start of a commit that writes until a clearance has taken it over.
     pub(super) committing: AtomicBool,
     /// Its request has run long, and it should look whether its client is still there.
@@ -86,6 +92,12 @@ impl Node {
         self.backends.lock().len()
     }
 
+    /// For statements that do not yield, and so do not look at the clock themselves.
+    pub fn time_out_overdue_statements(&self) {
+        let now = Instant::now();
+        self.backends().iter().for_each(|backend| backend.time_out_if_due(now));
+    }
+
     /// Whether the volume has a catalog that this node can read.
     pub async fn has_catalog(&self) -> bool {
         let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
@@ -93,31 +105,36 @@ impl Node {
             && txn.rollback().wait().await.is_ok()
     }
 
-    pub(super) fn admit(&self, address: Option<SocketAddr>) -> Result<Arc<Backend>> {
+    /// Gives a session that has proved its role one of the `max_connections`, and shows it to others.
+    pub(super) fn admit(&self, backend: &Arc<Backend>) -> Result<()> {
         let mut backends = self.backends.lock();
         if backends.len() >= self.max_connections {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
         }
+        backends.insert(backend.pid, backend.clone());
+        Ok(())
+    }
+
+    pub(super) fn new_backend(&self, address: Option<SocketAddr>) -> Arc<Backend> {
         let pid = loop {
             let pid = self.next_pid.fetch_add(1, Ordering::Relaxed) & i32::MAX;
-            if pid != 0 && !backends.contains_key(&pid) {
+            if pid != 0 && self.backend(pid).is_none() {
                 break pid;
             }
         };
-        let backend = Arc::new(Backend {
+        Arc::new(Backend {
             pid,
             secret: rand::random(),
             address,
             started: datetime::now(),
             client: self.engine.connect(pid),
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
-            interrupt: AtomicU8::new(0),
+            interrupt: Arc::default(),
+            deadline: Mutex::default(),
             committing: AtomicBool::new(false),
             doubts_client: AtomicBool::new(false),
             waker: AtomicWaker::new(),
-        });
-        backends.insert(pid, backend.clone());
-        Ok(backend)
+        })
     }
 
     pub(super) fn forget(&self, pid: i32) {
@@ -131,6 +148,18 @@ impl Backend {
         self.client.cancel();
         self.interrupt.fetch_max(why as u8, Ordering::SeqCst);
         self.waker.wake();
+    }
+
+    pub(super) fn time_out_if_due(&self, now: Instant) {
+        let mut deadline = self.deadline.lock();
+        if deadline.take_if(|at| *at <= now).is_some() {
+            self.interrupt(Interrupt::Timeout);
+        }
+    }
+
+    /// Whoever polls the session does so through this, so that an interrupt reaches computations.
+    pub fn interrupt_watch(&self) -> Watch {
+        Watch::new(self.interrupt.clone())
     }
 
     #[inline]

@@ -19,11 +19,11 @@ pub(super) struct Reported {
 }
 
 impl Session {
-    /// It can do nothing until [`Session::log_in`].
-    pub fn new(node: &Arc<Node>, address: Option<SocketAddr>) -> Result<Session> {
-        let backend = node.admit(address)?;
+    /// It can do nothing, and takes no connection slot, until [`Session::log_in`].
+    pub fn new(node: &Arc<Node>, address: Option<SocketAddr>) -> Session {
+        let backend = node.new_backend(address);
         let txn = backend.client.begin(Isolation::ReadCommitted);
-        Ok(Session {
+        Session {
             cx: Context::new(txn, State::new(node.clone(), backend)),
             block: Block::None,
             savepoints: Vec::new(),
@@ -34,7 +34,7 @@ impl Session {
             is_active: false,
             began_on_writer: false,
             reported: Reported::default(),
-        })
+        }
     }
 
     /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
@@ -71,6 +71,7 @@ impl Session {
             bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
         }
         catalog.require(role.oid, &**catalog.database(), Privileges::CONNECT)?;
+        cx.session.node.admit(&cx.session.backend)?;
 
         cx.begin();
         self.began_on_writer = !cx.is_standby();

@@ -258,7 +258,7 @@ impl Drop for Session {
 
 /// Drops the temporary objects of sessions that have ended. If it fails, the next DDL does so.
 async fn tidy(node: Arc<Node>) -> ledgerline_value::Result<()> {
-    let cx = &mut Session::new(&node, None)?.cx;
+    let cx = &mut Session::new(&node, None).cx;
     cx.begin();
     crate::ddl::begin(cx).await?;
     cx.commit().await

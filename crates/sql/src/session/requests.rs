@@ -32,8 +32,9 @@ impl Session {
         self.cx.session.prepared.remove("");
         if let Some(statement) = Statement::cached(text, &[]) {
             self.enter(&statement.text, statement.node.as_deref())?;
+            let deadline = Deadline::of(&self.cx);
             let statement = self.renew(statement).await?;
-            return self.run_simple(statement, true, out).await;
+            return self.run_simple(statement, true, deadline, out).await;
         }
         Box::pin(self.compile_and_run(text.into(), out)).await
     }
@@ -50,12 +51,14 @@ impl Session {
             };
             self.cx.session.in_block |= count > 1;
             done += 1;
-            self.run_simple(statement, done == count, out).await?;
+            self.run_simple(statement, done == count, Deadline::of(&self.cx), out).await?;
             if done == count {
                 return Ok(());
             }
         }
 
+        // Parsing is charged to the first statement.
+        let mut first_deadline = Some(Deadline::of(&self.cx));
         let statements = parse(&text)?;
         let count = statements.len();
         if count == 0 {
@@ -67,10 +70,11 @@ impl Session {
         for (index, parsed) in statements.into_iter().enumerate().skip(done) {
             self.enter(&text, Some(&parsed.node))?;
             self.cx.session.in_block |= count > 1;
+            let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&self.cx));
             let statement = self.compile(text.clone(), count == 1, Some(parsed.node), &[]).await?;
             statement.share_if_seen_before();
             occurrences.get(index).inspect(|occurrence| occurrence.learn(&self.cx, &statement));
-            self.run_simple(statement, index + 1 == count, out).await?;
+            self.run_simple(statement, index + 1 == count, deadline, out).await?;
         }
         Ok(())
     }
@@ -92,6 +96,7 @@ impl Session {
         &mut self,
         statement: Arc<Statement>,
         last: bool,
+        deadline: Deadline,
         out: &mut impl Output,
     ) -> Result<()> {
         if !statement.param_types.is_empty() {
@@ -100,7 +105,6 @@ impl Session {
         let mut portal = self.cx.session.portals.open("", statement.clone())?;
         portal.params.extend_from_slice(&statement.literals);
         portal.formats.0.clear();
-        let deadline = Deadline::of(&self.cx);
         let tag = deadline.bound(pin!(self.run(&mut portal, usize::MAX, true, out))).await;
         portal.close();
         self.cx.session.portals.put("", portal);
@@ -117,6 +121,7 @@ impl Session {
     /// A type of 0 is to be inferred.
     pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
         self.start_request();
+        let _deadline = Deadline::of(&self.cx);
         if name.is_empty() {
             self.cx.session.prepared.remove(name);
         }
@@ -260,6 +265,7 @@ impl Session {
         param_formats: &Formats,
         formats: Formats,
     ) -> Result<()> {
+        let _deadline = Deadline::of(&self.cx);
         let statement = self.enter_prepared(name).await?;
         let (given, wanted) = (params.len(), statement.param_types.len());
         if !param_formats.suits(given) {

@@ -8,17 +8,19 @@ use std::task::Poll;
 use ledgerline_value::Result;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::{Backend, Interrupt};
+use super::Backend;
 use crate::Context;
 
-/// Costs nothing without a timeout, and takes a timer only if the statement has to wait.
+/// A session has one at a time. It costs nothing without a timeout, and takes a timer only if the statement has to wait.
 pub(super) struct Deadline(Option<(Instant, Arc<Backend>)>);
 
 impl Deadline {
     #[inline]
     pub fn of(cx: &Context) -> Deadline {
-        let limit = cx.session.settings.statement_timeout;
-        Deadline(limit.map(|limit| (Instant::now() + limit, cx.session.backend.clone())))
+        let Some(limit) = cx.session.settings.statement_timeout else { return Deadline(None) };
+        let (at, backend) = (Instant::now() + limit, cx.session.backend.clone());
+        *backend.deadline.lock() = Some(at.into_std());
+        Deadline(Some((at, backend)))
     }
 
     /// The work is told to stop and never dropped, since it may be a commit.
@@ -34,11 +36,28 @@ impl Deadline {
                         .poll(task)
                         .is_ready())
             {
-                backend.interrupt(Interrupt::Timeout);
+                backend.time_out_if_due(at.into_std());
                 self.0 = None;
+            }
+            if polled.is_ready() {
+                self.disarm();
             }
             polled
         })
+    }
+
+    #[inline]
+    fn disarm(&mut self) {
+        if let Some((_, backend)) = self.0.take() {
+            *backend.deadline.lock() = None;
+        }
+    }
+}
+
+impl Drop for Deadline {
+    #[inline]
+    fn drop(&mut self) {
+        self.disarm();
     }
 }
 

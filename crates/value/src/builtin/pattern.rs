@@ -6,11 +6,12 @@ use super::array::collect;
 use super::regex::{Flags, Match, Regex, compile};
 use super::series::rows;
 use super::{Args, Registry};
+use crate::interrupt::checkpoint;
 use crate::value::check_size;
 use crate::{Result, Value, bail, error};
 
-/// A match cannot be cancelled, and may take as many steps as the product of the two lengths.
-const MAX_LIKE_STEPS: usize = 4 * crate::MAX_VALUE_BYTES;
+/// A match may take as many steps as the product of the two lengths.
+const LIKE_STEPS_PER_CHECKPOINT: u64 = 4096;
 
 pub(super) fn register(r: &mut Registry) {
     for ty in ["text", "name", "bpchar"] {
@@ -65,7 +66,12 @@ pub(super) fn register(r: &mut Registry) {
 fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
     let (mut text, mut pattern) = (args.str(0)?.chars(), args.str(1)?.chars());
     let mut retry = None;
-    for _ in 0..MAX_LIKE_STEPS {
+    let mut steps = 0;
+    loop {
+        steps += 1;
+        if steps % LIKE_STEPS_PER_CHECKPOINT == 0 {
+            checkpoint();
+        }
         let matched = match pattern.next() {
             Some('%') if pattern.as_str().is_empty() => return Ok(true),
             Some('%') => {
@@ -94,7 +100,6 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
             (text, pattern) = (from.clone(), after_percent.clone());
         }
     }
-    bail!(PROGRAM_LIMIT_EXCEEDED, "this LIKE pattern takes too long to match")
 }
 
 fn escape_char(text: &str) -> Result<Option<char>> {

@@ -7,15 +7,21 @@ use std::iter::Peekable;
 use std::ops::Range;
 use std::rc::Rc;
 use std::str::Chars;
+use std::sync::Arc;
 
 use regex_automata::util::syntax;
 use regex_automata::{Input, MatchKind, meta};
 
 use super::regex_choice::{self, Chooser, Greed, Part, Repeat, Token};
+use crate::interrupt::{checkpoint, in_background};
 use crate::{Result, SqlError, bail, error};
 
 const CACHED_PER_THREAD: usize = 32;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
+const BYTES_PER_STATE: usize = 64;
+/// A search cannot be interrupted, so one that may take this many steps runs on another thread.
+const BACKGROUND_STEPS: usize = 16 << 20;
+const SEARCH_STACK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Flags {
@@ -72,7 +78,8 @@ fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
     let mut translator = Translator { input, out, tokens, flags };
     translator.run()?;
     let leftmost = engine(&translator.out, flags, MatchKind::LeftmostFirst)?;
-    Ok(Regex { leftmost, flags, whole: regex_choice::parse(translator.tokens) })
+    let size = leftmost.memory_usage() / BYTES_PER_STATE;
+    Ok(Regex { leftmost, size, flags, whole: regex_choice::parse(translator.tokens) })
 }
 
 pub(super) fn engine(translated: &str, flags: Flags, kind: MatchKind) -> Result<meta::Regex> {
@@ -85,6 +92,8 @@ pub(super) fn engine(translated: &str, flags: Flags, kind: MatchKind) -> Result<
 pub(super) struct Regex {
     /// Says whether there is a match, and where the first one starts.
     leftmost: meta::Regex,
+    /// Roughly its number of states, which at worst are all visited for each byte.
+    size: usize,
     flags: Flags,
     /// With its number of groups.
     whole: Result<(Part, usize)>,
@@ -98,7 +107,20 @@ pub(super) struct Match<'a> {
 
 impl Regex {
     pub fn is_match(&self, text: &str) -> bool {
-        self.leftmost.is_match(text)
+        if text.len().saturating_mul(self.size) < BACKGROUND_STEPS {
+            return self.leftmost.is_match(text);
+        }
+        let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
+        in_background(SEARCH_STACK_BYTES, move || regex.is_match(&*text))
+    }
+
+    /// Where the first match starts.
+    fn first_start(&self, text: &str) -> Option<usize> {
+        if text.len().saturating_mul(self.size) < BACKGROUND_STEPS {
+            return self.leftmost.find(text).map(|found| found.start());
+        }
+        let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
+        in_background(SEARCH_STACK_BYTES, move || regex.find(&*text).map(|found| found.start()))
     }
 
     /// One after another. An empty match may come just after another.
@@ -109,7 +131,12 @@ impl Regex {
     ) -> impl Iterator<Item = Result<Match<'a>>> {
         let (mut from, mut chooser) = (Some(0), Chooser::new(text, self.flags));
         std::iter::from_fn(move || {
-            let start = self.leftmost.find(Input::new(text).range(from.take()?..))?.start();
+            checkpoint();
+            // Later searches stay on this thread, since there may be one for each character.
+            let start = match from.take()? {
+                0 => self.first_start(text)?,
+                from => self.leftmost.find(Input::new(text).range(from..))?.start(),
+            };
             let mut choose = || {
                 let (whole, count) = self.whole.as_ref().map_err(SqlError::clone)?;
                 let range = start..chooser.end(whole, start)?.ok_or_else(invalid)?;

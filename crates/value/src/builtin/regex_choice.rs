@@ -306,6 +306,7 @@ impl<'a> Chooser<'a> {
 
     /// The end of the longest match that starts where `span` does, and lies within it.
     fn longest(&mut self, part: &Part, span: Range<usize>) -> Result<Option<usize>> {
+        crate::interrupt::checkpoint();
         let regex = match part.longest.get() {
             Some(regex) => regex,
             None => {

@@ -111,6 +111,7 @@ impl Jsonb {
     }
 
     fn covers(&self, other: &Jsonb) -> bool {
+        crate::interrupt::checkpoint();
         match (self, other) {
             (Jsonb::Object(_), Jsonb::Object(wanted)) => wanted
                 .iter()

@@ -123,6 +123,7 @@ impl<'a> Reader<'a> {
         }
         if !self.eat(close) {
             loop {
+                crate::interrupt::checkpoint();
                 let mut key = "";
                 if is_object {
                     key = self.string()?;

@@ -17,6 +17,8 @@ pub(super) struct Large {
 }
 
 pub(super) fn power_of_ten(exponent: i32) -> BigInt {
+    // Nearly every operation on large numbers comes through here.
+    crate::interrupt::checkpoint();
     BigInt::from(10).pow(exponent.unsigned_abs())
 }
 

@@ -7,6 +7,7 @@ use num_bigint::BigInt;
 use super::large::power_of_ten;
 use super::{Large, MAX_CHOSEN_SCALE, Numeric, overflow};
 use crate::builtin::{check_logarithm, check_power, check_root};
+use crate::interrupt::checkpoint;
 use crate::{Result, SqlError};
 
 /// These functions take time cubic in their digits and cannot be cancelled.
@@ -25,11 +26,15 @@ impl Large {
     fn ln(&self, scale: i32) -> Large {
         let scale = scale.max(0) + self.scale + SPARE_DIGITS;
         let one = power_of_ten(scale);
-        let near_one = (0..REDUCTIONS).fold(self.units_at(scale), |x, _| (x * &one).sqrt());
+        let near_one = (0..REDUCTIONS).fold(self.units_at(scale), |x, _| {
+            checkpoint();
+            (x * &one).sqrt()
+        });
         let mut power = (&near_one - &one) * &one / (&near_one + &one);
         let square = &power * &power / &one;
         let (mut sum, mut odd) = (BigInt::ZERO, 1);
         while power != BigInt::ZERO {
+            checkpoint();
             sum += &power / odd;
             (power, odd) = (power * &square / &one, odd + 2);
         }
@@ -43,6 +48,7 @@ impl Large {
         let near_zero = self.units_at(scale) >> REDUCTIONS;
         let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 1);
         while term != BigInt::ZERO {
+            checkpoint();
             sum += &term;
             (term, index) = (term * &near_zero / &one / index, index + 1);
         }

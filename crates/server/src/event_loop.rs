@@ -1,0 +1,325 @@
+//! An event loop that is not tied to one thread.
+//!
+//! A task may compute for a minute without yielding, and no thread can be interrupted safely. So
+//! the loop's queue, sockets and timers belong to no thread, and none of them is locked while a task
+//! is polled. If a poll lasts too long, the watchdog gives the loop to another thread. The first
+//! finishes its poll in its own time, and then waits as a spare.
+//!
+//! Tokio's schedulers cannot be taken from a thread in this way. Tokio therefore only watches the
+//! sockets and timers, between polls, and the queue is ours.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use ledgerline_sql::STACK_BYTES;
+use parking_lot::{Condvar, Mutex};
+use slab::Slab;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::naps::Naps;
+use crate::watchdog::Alarm;
+
+/// A loop that always has tasks to run still looks at its sockets and timers after this many.
+const POLLS_BETWEEN_EVENTS: usize = 61;
+/// A task that another has just woken, as by granting it a lock, runs next. After this many in a
+/// row it goes to the back, so that two tasks cannot keep the loop between them.
+const MAX_QUEUE_JUMPS: u8 = 3;
+/// A spare thread keeps its compiled statements, so it is worth keeping for a while.
+const SPARE_LIFETIME: Duration = Duration::from_secs(10);
+
+thread_local! {
+    /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
+    static POLLING: Cell<(usize, u8)> = const { Cell::new((0, 0)) };
+    /// Set while this thread is inside its reactor's wait for events.
+    static IS_PARKED: Cell<bool> = const { Cell::new(false) };
+    /// What to wake as that wait ends. Waking it sooner would cost a system call, since the reactor
+    /// takes itself to be asleep while it hands out events.
+    static WAKE_ON_UNPARK: Cell<Option<Waker>> = const { Cell::new(None) };
+}
+
+pub struct EventLoop {
+    name: &'static str,
+    /// `None` only while it is dropped.
+    reactor: Option<Runtime>,
+    queue: Mutex<Queue>,
+    /// Rises as each poll starts and as it ends, so it is odd during one. Whoever makes it even
+    /// again, the polling thread or the watchdog, decides who runs the loop from then on.
+    turn: AtomicU64,
+    spares: Mutex<Spares>,
+    vacancy: Condvar,
+    /// Threads that have lost the loop and are still in their poll.
+    overrunning: AtomicUsize,
+    /// A waker for each task that has not ended, by which closing reaches them all.
+    tasks: Mutex<Slab<Option<Waker>>>,
+    alarm: Arc<Alarm>,
+    pub naps: Naps,
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<Runnable>,
+    /// These wait until the sockets have been looked at, so that new requests go ahead of them.
+    yielded: Vec<Runnable>,
+    /// Set while the loop waits for events with nothing to run.
+    sleeper: Option<Waker>,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct Spares {
+    /// Threads that will take the loop if it is vacant, including those that are still starting.
+    count: usize,
+    is_vacant: bool,
+    is_closed: bool,
+}
+
+/// Takes a task off its loop's list when the task is dropped.
+struct Registration(Arc<EventLoop>, usize);
+
+impl EventLoop {
+    pub fn start(name: &'static str, alarm: Arc<Alarm>) -> io::Result<Arc<EventLoop>> {
+        let mut reactor = Builder::new_current_thread();
+        reactor.thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
+        reactor.on_thread_park(|| IS_PARKED.set(true)).on_thread_unpark(|| {
+            IS_PARKED.set(false);
+            if let Some(sleeper) = WAKE_ON_UNPARK.take() {
+                sleeper.wake();
+            }
+        });
+        let event_loop = Arc::new(EventLoop {
+            name,
+            reactor: Some(reactor.build()?),
+            queue: Mutex::default(),
+            turn: AtomicU64::new(0),
+            spares: Mutex::new(Spares { is_vacant: true, ..Spares::default() }),
+            vacancy: Condvar::new(),
+            overrunning: AtomicUsize::new(0),
+            tasks: Mutex::default(),
+            alarm,
+            naps: Naps::default(),
+        });
+        event_loop.add_spare(&mut event_loop.spares.lock())?;
+        Ok(event_loop)
+    }
+
+    /// For registering sockets.
+    pub fn handle(&self) -> &Handle {
+        self.reactor().handle()
+    }
+
+    pub fn task_count(&self) -> usize {
+        self.tasks.lock().len()
+    }
+
+    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+        let key = self.tasks.lock().insert(None);
+        let registration = Registration(self.clone(), key);
+        let registered = async move {
+            let _registration = registration;
+            future.await;
+        };
+        let event_loop = self.clone();
+        let schedule =
+            move |task, info: ScheduleInfo| event_loop.schedule(task, info.woken_while_running);
+        let (task, outcome) = async_task::spawn(registered, WithInfo(schedule));
+        outcome.detach();
+        self.tasks.lock()[key] = Some(task.waker());
+        task.schedule();
+    }
+
+    /// Drops every task, and ends the threads.
+    pub fn close(&self) {
+        self.spares.lock().is_closed = true;
+        self.vacancy.notify_all();
+        let wakers: Vec<_> = self.tasks.lock().iter().filter_map(|(_, it)| it.clone()).collect();
+        let sleeper = {
+            let mut queue = self.queue.lock();
+            queue.is_closed = true;
+            queue.sleeper.take()
+        };
+        for waker in wakers.into_iter().chain(sleeper) {
+            waker.wake();
+        }
+        self.drop_queued_tasks();
+    }
+
+    /// The number of the present turn, which is odd while a task is being polled.
+    pub fn turn(&self) -> u64 {
+        self.turn.load(SeqCst)
+    }
+
+    /// Whether some thread is in a poll that has cost it the loop.
+    pub fn is_overrun(&self) -> bool {
+        self.overrunning.load(SeqCst) > 0
+    }
+
+    /// Gives the loop to another thread, if the poll of that turn is still going on.
+    pub fn hand_over(self: &Arc<Self>, turn: u64) -> io::Result<()> {
+        let mut spares = self.spares.lock();
+        if spares.count == 0 {
+            self.add_spare(&mut spares)?;
+        }
+        self.overrunning.fetch_add(1, SeqCst);
+        if self.turn.compare_exchange(turn, turn + 1, SeqCst, Relaxed).is_ok() {
+            spares.is_vacant = true;
+            self.vacancy.notify_one();
+        } else {
+            self.overrunning.fetch_sub(1, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn reactor(&self) -> &Runtime {
+        self.reactor.as_ref().expect("the reactor lives as long as its loop")
+    }
+
+    fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+
+    fn schedule(&self, task: Runnable, has_yielded: bool) {
+        let (polling, jumps) = POLLING.get();
+        let mut queue = self.queue.lock();
+        if has_yielded {
+            queue.yielded.push(task);
+        } else if polling == self.address() && jumps > 0 {
+            POLLING.set((0, jumps - 1));
+            queue.ready.push_front(task);
+        } else {
+            queue.ready.push_back(task);
+        }
+        let sleeper = queue.sleeper.take();
+        drop(queue);
+        let Some(sleeper) = sleeper else { return };
+        // Events may wake several loops, as a slow task's socket stays with its first. One can wait.
+        let due_now =
+            if IS_PARKED.get() { WAKE_ON_UNPARK.replace(Some(sleeper)) } else { Some(sleeper) };
+        if let Some(sleeper) = due_now {
+            sleeper.wake();
+        }
+    }
+
+    fn add_spare(self: &Arc<Self>, spares: &mut Spares) -> io::Result<()> {
+        let event_loop = self.clone();
+        let thread = std::thread::Builder::new().name(self.name.into()).stack_size(STACK_BYTES);
+        thread.spawn(move || {
+            let _inside = event_loop.handle().enter();
+            while event_loop.wait_for_vacancy() {
+                event_loop.run();
+                event_loop.spares.lock().count += 1;
+            }
+        })?;
+        spares.count += 1;
+        Ok(())
+    }
+
+    /// True once this spare thread has the loop, and false if it should end.
+    fn wait_for_vacancy(&self) -> bool {
+        let mut spares = self.spares.lock();
+        let is_idle = |spares: &mut Spares| !spares.is_vacant && !spares.is_closed;
+        self.vacancy.wait_while_for(&mut spares, is_idle, SPARE_LIFETIME);
+        spares.count -= 1;
+        if spares.is_closed {
+            drop(spares);
+            self.drop_queued_tasks();
+            return false;
+        }
+        std::mem::take(&mut spares.is_vacant)
+    }
+
+    /// Returns when the loop is closed, or has been given to another thread.
+    fn run(&self) {
+        self.naps.adopt_thread();
+        while self.wait_for_events() {
+            let mut jumps = MAX_QUEUE_JUMPS;
+            for _ in 0..POLLS_BETWEEN_EVENTS {
+                let Some(task) = self.queue.lock().ready.pop_front() else { break };
+                if !self.poll(task, &mut jumps) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Says whether this thread still has the loop.
+    fn poll(&self, task: Runnable, jumps: &mut u8) -> bool {
+        let turn = self.turn.fetch_add(1, SeqCst) + 1;
+        self.alarm.wake_watchdog();
+        POLLING.set((self.address(), *jumps));
+        task.run();
+        let (_, left) = POLLING.take();
+        *jumps = if left < *jumps { left } else { MAX_QUEUE_JUMPS };
+        let is_ours = self.turn.compare_exchange(turn, turn + 1, SeqCst, Acquire).is_ok();
+        if !is_ours {
+            self.overrunning.fetch_sub(1, SeqCst);
+        }
+        is_ours
+    }
+
+    /// Lets sockets and timers wake their tasks, and sleeps while there is none to run. False once
+    /// the loop is closed.
+    fn wait_for_events(&self) -> bool {
+        let is_idle = self.queue.lock().is_idle();
+        self.naps.end_round(is_idle);
+        let mut has_looked = false;
+        let is_open = self.reactor().block_on(poll_fn(|task| {
+            let mut queue = self.queue.lock();
+            let Queue { ready, yielded, is_closed, .. } = &mut *queue;
+            if std::mem::replace(&mut has_looked, true) {
+                ready.extend(yielded.drain(..));
+                if !ready.is_empty() || *is_closed {
+                    return Poll::Ready(!*is_closed);
+                }
+            }
+            if queue.is_idle() {
+                queue.sleeper = Some(task.waker().clone());
+            } else {
+                // The reactor then looks for events without waiting for any.
+                task.waker().wake_by_ref();
+            }
+            Poll::Pending
+        }));
+        self.naps.wake();
+        is_open
+    }
+
+    /// Dropping a task may wake others, so the queue is not locked meanwhile.
+    fn drop_queued_tasks(&self) {
+        let next = || {
+            let mut queue = self.queue.lock();
+            queue.ready.pop_front().or_else(|| queue.yielded.pop())
+        };
+        while let Some(task) = next() {
+            drop(task);
+        }
+    }
+}
+
+impl Queue {
+    fn is_idle(&self) -> bool {
+        self.ready.is_empty() && self.yielded.is_empty() && !self.is_closed
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        // The waker may be the task's last, so it is dropped after the lock.
+        let _waker = self.0.tasks.lock().remove(self.1);
+    }
+}
+
+impl Drop for EventLoop {
+    fn drop(&mut self) {
+        if let Some(reactor) = self.reactor.take() {
+            reactor.shutdown_background();
+        }
+    }
+}

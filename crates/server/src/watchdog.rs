@@ -1,0 +1,89 @@
+//! The thread that takes an event loop away from a task that will not yield.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use ledgerline_sql::session::Node;
+
+use crate::event_loop::EventLoop;
+
+/// A poll that is seen at two ticks in a row loses its loop, so others wait one to two of these.
+const TICK: Duration = Duration::from_millis(2);
+/// A statement that does not yield cannot watch its own timeout. It is looked at once in this many.
+const TICKS_BETWEEN_TIMEOUTS: u64 = 5;
+
+/// Lets the watchdog sleep while the server is idle.
+#[derive(Default)]
+pub struct Alarm {
+    is_asleep: AtomicBool,
+    is_closed: AtomicBool,
+    watchdog: OnceLock<Thread>,
+}
+
+impl Alarm {
+    /// Call after starting a turn. The watchdog looks at the turns after it says that it sleeps, so
+    /// one of the two sees the other.
+    #[inline]
+    pub fn wake_watchdog(&self) {
+        if self.is_asleep.load(SeqCst)
+            && self.is_asleep.swap(false, SeqCst)
+            && let Some(watchdog) = self.watchdog.get()
+        {
+            watchdog.unpark();
+        }
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+        if let Some(watchdog) = self.watchdog.get() {
+            watchdog.unpark();
+        }
+    }
+}
+
+pub fn start(loops: Vec<Arc<EventLoop>>, alarm: Arc<Alarm>, node: Arc<Node>) -> io::Result<()> {
+    let watchdog = move || {
+        alarm.watchdog.get_or_init(thread::current);
+        watch(&loops, &alarm, &node);
+    };
+    thread::Builder::new().name("sql-watchdog".into()).spawn(watchdog).map(drop)
+}
+
+fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node) {
+    let mut seen = vec![0; loops.len()];
+    for tick in 0.. {
+        if alarm.is_closed.load(SeqCst) {
+            return;
+        }
+        let mut is_idle = true;
+        for (event_loop, seen) in loops.iter().zip(&mut seen) {
+            let turn = event_loop.turn();
+            if std::mem::replace(seen, turn) != turn {
+                is_idle = false;
+            } else if turn % 2 == 1 {
+                is_idle = false;
+                // If there is no thread to be had, the next tick tries again.
+                if let Err(error) = event_loop.hand_over(turn) {
+                    tracing::debug!(%error, "could not start a thread for a stuck event loop");
+                }
+            }
+        }
+        if loops.iter().any(|it| it.is_overrun()) {
+            if tick % TICKS_BETWEEN_TIMEOUTS == 0 {
+                node.time_out_overdue_statements();
+            }
+        } else if is_idle {
+            alarm.is_asleep.store(true, SeqCst);
+            if loops.iter().zip(&seen).all(|(it, seen)| it.turn() == *seen) {
+                thread::park();
+            }
+            alarm.is_asleep.store(false, SeqCst);
+            continue;
+        }
+        thread::sleep(TICK);
+    }
+}
