@@ -41,6 +41,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} is full, or will be within four hours" }
 
+      - alert: OldSnapshot
+        expr: ledgerline_oldest_snapshot_log_bytes > ledgerline_snapshot_log_limit_bytes / 4
+        for: 30s
+        labels: { severity: ticket }
+        annotations: { summary: "An old snapshot keeps storage from folding {{ $value | humanize1024 }}B of log" }
+
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
         for: 30s

@@ -69,6 +69,16 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
       - { <<: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 2 }] }
 
+  - name: a snapshot is reported well before it is ended
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_oldest_snapshot_log_bytes{instance="db-1"}', values: "0+100x9" }
+      - { series: 'ledgerline_snapshot_log_limit_bytes{instance="db-1"}', values: "1600x9" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="OldSnapshot"}', value: 1 }] }
+
   - name: a replica that is behind a working writer, or has never reached it
     interval: 1m
     input_series:

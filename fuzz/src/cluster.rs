@@ -96,6 +96,7 @@ impl Cluster {
             creation: Creation { groups: 2, group_bytes: 1 << 30, storage_nodes: STORAGE.len() },
             fan_out: self.fan_out,
             last_resort: false,
+            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
             repair: RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() },
         };
         let volume = Volume::new(host.clone(), meta, config);

@@ -101,6 +101,9 @@ pub enum Notice {
         sent: Instant,
         durable: Lsn,
         stalled_for: Duration,
+        /// Snapshots below this have been ended, and the replica's floor should leave them out.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        horizon: Lsn,
     },
     Map(Box<Map>),
     /// The holder of `epoch` has stopped and given its lease up, and asks this replica to follow it.
@@ -297,14 +300,19 @@ impl Feed {
     }
 
     /// The answers that a confirmation of `round` allows (R10).
-    pub fn handle_confirmed(&mut self, round: u64, stalled_for: Duration) -> Vec<(u64, Notice)> {
+    pub fn handle_confirmed(
+        &mut self,
+        round: u64,
+        stalled_for: Duration,
+        horizon: Lsn,
+    ) -> Vec<(u64, Notice)> {
         let mut answers = Vec::new();
         for (&reader, subscriber) in &mut self.subscribers {
             let confirmed = subscriber.probes.partition_point(|&(before, _)| before < round);
             if let Some(sent) = subscriber.probes.drain(..confirmed).map(|(_, sent)| sent).max() {
                 answers.push((
                     reader,
-                    Notice::Fresh { reader, sent, durable: self.head, stalled_for },
+                    Notice::Fresh { reader, sent, durable: self.head, stalled_for, horizon },
                 ));
             }
         }
@@ -318,6 +326,12 @@ impl Feed {
             return Lsn::ZERO;
         }
         self.subscribers.values().map(|subscriber| subscriber.floor).min().unwrap_or(self.head)
+    }
+
+    /// The replica that holds the lowest floor, with that floor.
+    pub fn oldest_reader(&self) -> Option<(Lsn, String)> {
+        let oldest = self.subscribers.values().min_by_key(|subscriber| subscriber.floor)?;
+        Some((oldest.floor, oldest.name.clone()))
     }
 
     pub fn is_subscribed(&self, reader: u64) -> bool {

@@ -22,6 +22,7 @@ pub mod rebuild;
 pub mod recovery;
 pub mod relay;
 pub mod repair;
+pub mod retention;
 pub mod rollback;
 pub mod roster;
 pub mod shipping;

@@ -41,6 +41,21 @@ pub struct NodeStatus {
     /// While this is set, the node neither writes to the metadata store nor claims an epoch (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub old_metadata: Option<OldMetadata>,
+    /// On the writer, for all the database nodes.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub oldest_snapshot: Option<OldestSnapshot>,
+}
+
+/// The snapshot that keeps storage from folding the most log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldestSnapshot {
+    /// The database node that has it.
+    pub node: String,
+    pub age: Duration,
+    /// For one copy.
+    pub log_bytes: u64,
+    /// It is ended when it holds more than this.
+    pub limit_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

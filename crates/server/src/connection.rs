@@ -145,9 +145,6 @@ impl Connection<'_> {
     }
 
     async fn next_frame(&mut self) -> Result<Option<Frame>> {
-        let backend = self.session.backend();
-        let terminated =
-            || if backend.is_terminated() { backend.check_interrupt() } else { Ok(()) };
         if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
             self.client.requests_this_turn = 0;
             self.client.backlog.grew(std::time::Instant::now());
@@ -156,7 +153,11 @@ impl Connection<'_> {
         let (idle_limit, mut idle) = (self.session.idle_limit(), None);
         let in_transaction = self.session.in_transaction();
         poll_fn(|task| {
-            terminated()?;
+            let backend = self.session.backend();
+            if backend.is_terminated() {
+                backend.check_interrupt()?;
+            }
+            self.session.rest();
             if !self.client.has_room() {
                 return Poll::Pending;
             }

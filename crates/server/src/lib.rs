@@ -81,7 +81,7 @@ impl Server {
             tokio::net::TcpListener::from_std(listener)?
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
-        chores.spawn(shared.clone().look_for_lost_clients());
+        chores.spawn(shared.clone().remind_old_sessions());
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
     }
@@ -125,13 +125,13 @@ impl Shared {
     }
 
     /// A busy connection does not read its socket, so it would run, and keep its locks, for a
-    /// client that has gone.
-    async fn look_for_lost_clients(self: Arc<Self>) {
+    /// client that has gone. And an idle one does not run, so it would hold storage's floor down.
+    async fn remind_old_sessions(self: Arc<Self>) {
         const INTERVAL: Duration = Duration::from_secs(1);
         loop {
             let earlier = ledgerline_value::datetime::now();
             tokio::time::sleep(INTERVAL).await;
-            self.node.backends().iter().for_each(|it| it.doubt_client_if_active_since(earlier));
+            self.node.backends().iter().for_each(|it| it.remind_if_older_than(earlier));
         }
     }
 

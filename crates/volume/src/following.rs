@@ -167,7 +167,10 @@ impl Follower<'_> {
                 let changed = self.replica.changes_until(to.clone()).await;
                 self.replica.skip(to, changed.as_deref());
             }
-            Notice::Fresh { reader, sent, durable, stalled_for } if reader == self.reader => {
+            Notice::Fresh { reader, sent, durable, stalled_for, horizon }
+                if reader == self.reader =>
+            {
+                self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
                 suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
             }

@@ -20,8 +20,9 @@ use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
 use ledgerline_protocol::message::Reply;
+use ledgerline_protocol::retention::{Held, Retention};
 use ledgerline_protocol::rollback::Revision;
-use ledgerline_protocol::status::Role;
+use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
 use ledgerline_protocol::{Geometry, codec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -112,6 +113,7 @@ struct Holding<'a> {
     publisher: Option<Publisher>,
     /// The read point of each batch in flight, and when it was appended.
     in_flight: VecDeque<(ReadPoint, Instant)>,
+    retention: Retention,
     lease_end: Instant,
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
     unconfirmed_for: Duration,
@@ -152,6 +154,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         pace: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
+        retention: Retention::new(config.snapshot_log_bytes),
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
         handing_over: false,
@@ -264,9 +267,10 @@ impl Holding<'_> {
 
     fn tick(&mut self, now: Instant) -> Flow {
         if let Some(publisher) = &self.publisher {
-            let replicas = publisher.audience.lock().floor;
-            self.holder
-                .set_floor(self.node.points.floor().map_or(replicas, |own| own.min(replicas)));
+            let (replicas, horizon) = (publisher.audience.lock().floor, self.retention.horizon());
+            self.node.points.end_below(horizon);
+            let wanted = self.node.points.floor().map_or(replicas, |own| own.min(replicas));
+            self.holder.set_floor(wanted.max(horizon));
         }
         self.holder.tick(now);
         self.watch_for_isolation();
@@ -344,7 +348,9 @@ impl Holding<'_> {
     fn handle_durable(&mut self, batch: &Batch) -> ReadPoint {
         let (point, appended) = self.in_flight.pop_front().expect("a durable batch was in flight");
         assert_eq!(point.lsn(), batch.header.lsn);
-        self.gauges.waits.observe(self.node.host.now().since(appended));
+        let now = self.node.host.now();
+        self.gauges.waits.observe(now.since(appended));
+        self.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
         }
@@ -419,12 +425,25 @@ impl Holding<'_> {
             self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());
         let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
         self.gauges.report(epoch, &fleet, &replicas);
+        self.retention
+            .handle_disks(fleet.storage.iter().any(|node| node.state == StorageState::DiskFull));
+        let oldest_snapshot = self.oldest_snapshot(now);
+        self.gauges.report_snapshot(oldest_snapshot.as_ref());
         for news in self.news.since_last(now, &fleet) {
             tracing::info!("{news}");
         }
         let status = &mut self.node.bulletin.lock().status;
         status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };
         (status.epoch, status.fleet, status.replicas) = (epoch, Some(fleet), replicas);
+        status.oldest_snapshot = oldest_snapshot;
+    }
+
+    fn oldest_snapshot(&self, now: Instant) -> Option<OldestSnapshot> {
+        let on_replica = self.publisher.as_ref()?.audience.lock().oldest_reader.clone();
+        let own = self.node.points.floor().map(|floor| (floor, self.node.config.name.clone()));
+        let (floor, node) = own.into_iter().chain(on_replica).min()?;
+        let Held { log_bytes, age } = self.retention.held_by(now, floor);
+        Some(OldestSnapshot { node, age, log_bytes, limit_bytes: self.retention.limit_bytes() })
     }
 
     /// Keeps the alarm up even if the nodes that raised it have been stopped.
@@ -449,5 +468,6 @@ impl Holding<'_> {
         let Bulletin { status, cut_off, .. } = &mut *self.node.bulletin.lock();
         *cut_off = false;
         (status.role, status.fleet, status.replicas) = (Role::Replica, None, Vec::new());
+        status.oldest_snapshot = None;
     }
 }

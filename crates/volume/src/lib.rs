@@ -46,6 +46,8 @@ pub struct Config {
     pub creation: Creation,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
+    /// While this node is the writer, a snapshot that holds back more log than this is ended.
+    pub snapshot_log_bytes: u64,
 }
 
 /// How to make the volume if the metadata store has none.

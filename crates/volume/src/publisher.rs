@@ -48,6 +48,8 @@ pub enum Input {
 #[derive(Clone, Default)]
 pub struct Audience {
     pub floor: Lsn,
+    /// The replica that holds the lowest floor, with that floor.
+    pub oldest_reader: Option<(Lsn, String)>,
     /// Best successor first.
     pub replicas: Vec<(u64, ReplicaStatus)>,
 }
@@ -131,7 +133,8 @@ impl Task {
                 self.feed.handle_probe(now, probe, latest_round);
             }
             Input::Confirmed { round, stalled_for } => {
-                for (reader, answer) in self.feed.handle_confirmed(round, stalled_for) {
+                let horizon = self.node.points.horizon();
+                for (reader, answer) in self.feed.handle_confirmed(round, stalled_for, horizon) {
                     self.tell(reader, &answer);
                 }
             }
@@ -168,7 +171,10 @@ impl Task {
     fn review(&mut self, now: Instant) {
         let floor = self.feed.floor(now);
         self.links.retain(|&reader, _| self.feed.is_subscribed(reader));
-        *self.audience.lock() =
-            Audience { floor, replicas: self.feed.replicas(now, FOLLOWING_WITHIN) };
+        *self.audience.lock() = Audience {
+            floor,
+            oldest_reader: self.feed.oldest_reader(),
+            replicas: self.feed.replicas(now, FOLLOWING_WITHIN),
+        };
     }
 }

@@ -174,6 +174,13 @@ impl Transaction {
         self.view.catalog_version
     }
 
+    /// Lets go of the state that its last statement saw, which keeps storage from folding any later
+    /// log (R6). Call now and then while it is idle. Snapshots that are still open keep theirs.
+    pub fn release_old_view(&mut self) {
+        // If this fails, so does the next statement.
+        _ = self.refresh();
+    }
+
     /// Held to the end of the transaction. Works on replicas too.
     #[inline]
     pub async fn lock(&mut self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {

@@ -80,6 +80,9 @@ impl Cluster {
         if self.groups.is_some_and(|groups| !(1..=MAX_GROUPS).contains(&groups)) {
             return at("groups", format!("groups must be from 1 to {MAX_GROUPS}; 400 suits 4 TB"));
         }
+        if self.snapshot_log_mb == Some(0) {
+            return at("snapshot_log_mb", "snapshot_log_mb must be at least 1".to_owned());
+        }
         if self.cache_mb.is_some_and(|megabytes| megabytes < MIN_CACHE_MB) {
             return at("cache_mb", format!("cache_mb must be at least {MIN_CACHE_MB}"));
         }

@@ -137,6 +137,9 @@ pub struct Tuning {
     /// How long a storage node's disk may stay slow before the node is drained [default: 120]
     #[arg(long, value_name = "SECONDS")]
     slow_grace_s: Option<u32>,
+    /// How much log an old snapshot may hold back before it is ended [default: 16384]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    snapshot_log_mb: Option<u32>,
     /// How the writer reaches storage nodes [default: auto]
     #[arg(long, value_enum)]
     fan_out: Option<FanOut>,
@@ -150,6 +153,7 @@ impl Tuning {
         cluster.threads = self.threads.or(cluster.threads);
         cluster.repair_grace_s = self.repair_grace_s.or(cluster.repair_grace_s);
         cluster.slow_grace_s = self.slow_grace_s.or(cluster.slow_grace_s);
+        cluster.snapshot_log_mb = self.snapshot_log_mb.or(cluster.snapshot_log_mb);
         cluster.fan_out = self.fan_out.or(cluster.fan_out);
     }
 }

@@ -52,6 +52,8 @@ pub struct Cluster {
     pub repair_grace_s: Option<u32>,
     /// How long a storage node's disk may stay slow before the node is drained.
     pub slow_grace_s: Option<u32>,
+    /// How much log an old snapshot may keep storage from folding, before it is ended.
+    pub snapshot_log_mb: Option<u32>,
     pub fan_out: Option<FanOut>,
     /// Each storage node's journal, fixed when its disk is first used.
     pub journal_mb: Option<u64>,

@@ -11,6 +11,7 @@ use axum::routing::get;
 use ledgerline_engine::Engine;
 use ledgerline_host::{Host, Metrics};
 use ledgerline_protocol::layout::COPIES;
+use ledgerline_protocol::retention;
 use ledgerline_server::{self as server, Server, Superuser};
 use ledgerline_volume::status::Role;
 use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
@@ -215,5 +216,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
             Some(FanOut::Relays) => volume::FanOut::Relays,
         },
         repair,
+        snapshot_log_bytes: (cluster.snapshot_log_mb)
+            .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),
     }
 }

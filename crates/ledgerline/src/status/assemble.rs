@@ -72,6 +72,8 @@ pub(super) fn status(
         .chain(registrations.map(|entry| entry.old_metadata))
         .find_map(|old| old);
     status.problems = diagnose::problems(&status, blockage, old_metadata, records.as_ref());
+    let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
+    status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }

@@ -2,16 +2,21 @@
 //! a line, so that a lost zone is one problem and not three hundred.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ledgerline_protocol::layout::{COPIES, WRITE_QUORUM};
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
-use ledgerline_volume::status::Blockage;
+use ledgerline_volume::status::{Blockage, OldestSnapshot};
 
 use super::observer::Records;
 use super::render::count;
 use super::{NodeRole, NodeView, Problem, Status, Trouble};
 
 const NAMED_NODES: usize = 5;
+/// Under load even a fresh snapshot has some log after it, which is no news.
+const YOUNGEST_SNAPSHOT_SHOWN: Duration = Duration::from_secs(5);
+/// A snapshot is shown once it holds back this much log, or a quarter of its limit if that is less.
+const SHOWN_SNAPSHOT_BYTES: u64 = 256 << 20;
 
 pub(super) fn problems(
     status: &Status,
@@ -65,6 +70,20 @@ pub(super) fn problems(
         problems.push(problem(format!("{state}: {}.", name_them(status, &nodes)), remedy));
     }
     problems
+}
+
+pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {
+    let OldestSnapshot { node, age, log_bytes, limit_bytes } = snapshot;
+    if *age < YOUNGEST_SNAPSHOT_SHOWN || *log_bytes < SHOWN_SNAPSHOT_BYTES.min(limit_bytes / 4) {
+        return None;
+    }
+    let (seconds, held_mb, limit_mb) = (age.as_secs(), log_bytes >> 20, limit_bytes >> 20);
+    Some(problem(
+        format!(
+            "A snapshot on {node}, {seconds} s old, holds back {held_mb} MB of log on every copy."
+        ),
+        format!("It is ended at {limit_mb} MB. `pg_stat_activity` on {node} shows whose it is."),
+    ))
 }
 
 fn problem(what: impl Into<String>, remedy: impl Into<String>) -> Problem {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Cluster, Signal, complaint, http, metric, query, until, workload};
+use crate::harness::{Cluster, Signal, Status, complaint, http, metric, query, until, workload};
 
 const COUNT: &str = "SELECT count(*) FROM payments";
 /// Past the second after which a replica refuses.
@@ -96,9 +96,7 @@ async fn a_stopped_replica_holds_back_neither_commits_nor_garbage_collection() {
 
     cluster.signal(&replica.name, Signal::STOP);
     load.until_more(2000).await;
-    let point = async |name: &str| cluster.inspect("store-a1").await?[name].as_u64();
-    let durable = until("the disk can be read", async || point("durable").await).await;
-    until("the floor passes it", async || point("floor").await.filter(|&it| it > durable)).await;
+    until_the_floor_passes(&cluster).await;
     cluster.signal(&replica.name, Signal::CONT);
     cluster.until_healthy().await;
 
@@ -110,6 +108,67 @@ async fn a_stopped_replica_holds_back_neither_commits_nor_garbage_collection() {
     read(&report, "ROLLBACK").await;
     assert!(audit(&report).await > paid);
     load.finish().await;
+}
+
+/// Waits until storage's floor has passed what is durable now.
+async fn until_the_floor_passes(cluster: &Cluster) {
+    let point = async |name: &str| cluster.inspect("store-a1").await?[name].as_u64();
+    let durable = until("the disk can be read", async || point("durable").await).await;
+    until("the floor passes it", async || point("floor").await.filter(|&it| it > durable)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_read_committed_transaction_holds_back_no_garbage_collection() {
+    let cluster = Cluster::up(FORGETFUL).await;
+    let load = cluster.pay("--riders 100000 --rate 3000").await;
+    let status = cluster.until_healthy().await;
+    let idlers = [cluster.writer().await, cluster.session(status.with_role("replica")[0]).await];
+    for idler in &idlers {
+        read(idler, "BEGIN").await;
+        audit(idler).await;
+    }
+    until_the_floor_passes(&cluster).await;
+    for idler in &idlers {
+        audit(idler).await;
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_snapshot_is_shown_and_then_ended_and_never_sees_a_newer_page() {
+    let cluster = Cluster::up(&format!("{FORGETFUL} --snapshot-log-mb 8")).await;
+    let writer = cluster.writer().await;
+    read(&writer, "CREATE TABLE t (id int PRIMARY KEY, v int, pad text)").await;
+    read(&writer, "INSERT INTO t SELECT i, 0, repeat('x', 200) FROM generate_series(1, 50000) i")
+        .await;
+    let status = cluster.until_healthy().await;
+    let replica = status.with_role("replica")[0];
+    let reports = [cluster.session(replica).await, cluster.writer().await];
+    until("the replica has the rows", async || {
+        query(&reports[0], "SELECT count(*) FROM t").await.ok().filter(|rows| rows == "50000")
+    })
+    .await;
+    let rewrite = "UPDATE t SET v = v + 1, pad = repeat(md5(random()::text), 6)";
+    for report in &reports {
+        read(report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        assert_eq!(read(report, "SELECT max(v) FROM t").await, "0");
+    }
+
+    for first in (0..20_000).step_by(1000) {
+        read(&writer, &format!("{rewrite} WHERE id BETWEEN {first} AND {first} + 999")).await;
+    }
+    let is_shown = |status: &Status| status.complaints().contains("holds back");
+    cluster.until_status("the snapshot is shown", is_shown).await;
+    assert!(metric(status.writer(), "oldest_snapshot_log_bytes").await >= f64::from(2 << 20));
+
+    for report in &reports {
+        let error = until("the snapshot is ended", async || {
+            read(&writer, rewrite).await;
+            query(report, "SELECT max(v) FROM t").await.map(|newest| assert_eq!(newest, "0")).err()
+        });
+        assert_eq!(error.await.code(), Some(&SqlState::SNAPSHOT_TOO_OLD));
+    }
+    cluster.until_healthy().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

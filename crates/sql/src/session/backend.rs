@@ -43,6 +43,8 @@ pub struct Backend {
     pub(super) committing: AtomicBool,
     /// Its request has run long, and it should look whether its client is still there.
     doubts_client: AtomicBool,
+    /// Its transaction has been open for a while, and should let go of its view if it is idle.
+    has_old_transaction: AtomicBool,
     /// Woken on an interrupt, for waits that the engine does not know of.
     pub(super) waker: AtomicWaker,
 }
@@ -133,6 +135,7 @@ impl Node {
             deadline: Mutex::default(),
             committing: AtomicBool::new(false),
             doubts_client: AtomicBool::new(false),
+            has_old_transaction: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         })
     }
@@ -197,13 +200,24 @@ impl Backend {
         self.interrupt.load(Ordering::SeqCst) >= Interrupt::Terminate as u8
     }
 
-    /// Wakes the session to look for its client, if its statement started before `time`.
-    pub fn doubt_client_if_active_since(&self, time: i64) {
+    /// Wakes a session whose statement or transaction started before `time`. The first looks for
+    /// its client, and the second lets go of what an idle transaction does not need.
+    pub fn remind_if_older_than(&self, time: i64) {
         let activity = self.activity.lock();
         if activity.state == "active" && activity.query_started < Some(time) {
             self.doubts_client.store(true, Ordering::Relaxed);
             self.waker.wake();
         }
+        if activity.transaction_started.is_some_and(|started| started < time) {
+            self.has_old_transaction.store(true, Ordering::Relaxed);
+            self.waker.wake();
+        }
+    }
+
+    #[inline]
+    pub(super) fn take_old_transaction(&self) -> bool {
+        self.has_old_transaction.load(Ordering::Relaxed)
+            && self.has_old_transaction.swap(false, Ordering::Relaxed)
     }
 
     #[inline]

@@ -103,6 +103,14 @@ impl Session {
         }
     }
 
+    /// Call each time that the connection finds itself waiting for its client.
+    #[inline]
+    pub fn rest(&mut self) {
+        if self.cx.session.backend.take_old_transaction() && self.cx.session.in_transaction {
+            self.cx.txn.release_old_view();
+        }
+    }
+
     /// What ends the connection once it has been silent for that long.
     pub fn idle_error(in_transaction: bool) -> SqlError {
         let (state, which) = match in_transaction {

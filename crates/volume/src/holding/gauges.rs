@@ -4,7 +4,7 @@ use ledgerline_host::{Counter, Gauge, Histogram, Metrics};
 use ledgerline_log::Epoch;
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::layout::COPIES;
-use ledgerline_protocol::status::{FleetStatus, ReplicaStatus};
+use ledgerline_protocol::status::{FleetStatus, OldestSnapshot, ReplicaStatus};
 
 pub struct Gauges {
     batches: Counter,
@@ -18,6 +18,9 @@ pub struct Gauges {
     newcomers: Gauge,
     blocked_groups: Gauge,
     replica_lag: Gauge,
+    snapshot_age: Gauge,
+    snapshot_log: Gauge,
+    snapshot_log_limit: Gauge,
     pub loss_reports: Gauge,
 }
 
@@ -47,6 +50,14 @@ impl Gauges {
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
             replica_lag: metrics
                 .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
+            snapshot_age: metrics.gauge(
+                "oldest_snapshot_seconds",
+                "The age of the snapshot that holds back most log",
+            ),
+            snapshot_log: metrics
+                .gauge("oldest_snapshot_log_bytes", "The log that it holds back, for one copy"),
+            snapshot_log_limit: metrics
+                .gauge("snapshot_log_limit_bytes", "A snapshot that holds back more is ended"),
             loss_reports: metrics.gauge(
                 "loss_reports",
                 "Storage nodes' reports of lost commits, until acknowledged",
@@ -76,7 +87,14 @@ impl Gauges {
         self.newcomers.set(fleet.storage.iter().map(|node| i64::from(node.newcomers)).sum());
     }
 
+    pub fn report_snapshot(&self, oldest: Option<&OldestSnapshot>) {
+        self.snapshot_age.set(oldest.map_or(0, |it| it.age.as_secs() as i64));
+        self.snapshot_log.set(oldest.map_or(0, |it| it.log_bytes as i64));
+        self.snapshot_log_limit.set(oldest.map_or(0, |it| it.limit_bytes as i64));
+    }
+
     pub fn clear(&self) {
+        self.report_snapshot(None);
         let own = [
             &self.epoch,
             &self.newcomers,
