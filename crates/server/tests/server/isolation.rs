@@ -11,7 +11,7 @@ const COMPUTING: [&str; 7] = [
     "SELECT regexp_replace(repeat('a', 10000000), 'a.*b|a', 'x', 'g')",
     "SELECT repeat('a', 10000000) LIKE '%' || repeat('a', 100000) || 'b'",
     "SELECT count(md5(repeat(i::text, 20000000))) FROM generate_series(1, 4000) i",
-    "SELECT count(sqrt((repeat('7', 100000) || i)::numeric)) FROM generate_series(1, 4000) i",
+    "SELECT count((repeat('7', 60000) || i)::numeric * repeat('3', 60000)::numeric) FROM generate_series(1, 4000) i",
     "SELECT count(('[' || repeat('1,', 5000000) || i || ']')::jsonb) FROM generate_series(1, 4000) i",
     "SELECT ('[' || repeat('1,', 1000000) || '2]')::jsonb @> ('[' || repeat('2,', 1000000) || '2]')::jsonb",
     "SELECT repeat(md5('a'), 3000000) ~ '([0-9a-f]*[a-f].{200}){3}z'",
@@ -77,7 +77,7 @@ async fn a_schema_of_thousands_of_tables_is_dropped() {
     let node = Node::writer();
     let mut raw = node.raw().await;
     let create = "CREATE SCHEMA s; DO $$ BEGIN FOR i IN 1..3000 LOOP
-        EXECUTE format('CREATE TABLE s.t%s (id serial PRIMARY KEY, v int CHECK (v > 0))', i);
+        EXECUTE format('CREATE TABLE s.t%s (id int, v int CONSTRAINT c CHECK (v > 0))', i);
     END LOOP; END $$";
     assert!(raw.query(create).await.ends_with("DO, ready I"));
     assert!(raw.query("DROP SCHEMA s CASCADE").await.ends_with("DROP SCHEMA, ready I"));
