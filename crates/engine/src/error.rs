@@ -70,6 +70,7 @@ impl From<ReadError> for Error {
         match error {
             ReadError::TooOld => Self::SnapshotTooOld,
             ReadError::Unavailable(group) => Self::Unavailable { group: group.0 },
+            ReadError::Abandoned => Self::Cancelled,
         }
     }
 }

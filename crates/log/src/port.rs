@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_host::{BoxFuture, Host, Instant};
 
 use crate::{GroupId, Lsn, Page, PageId, Record};
 
@@ -50,12 +50,37 @@ pub enum ReadError {
     /// No complete copy answered for many seconds. The same read may succeed later.
     #[error("no copy of group {} can be reached", .0.0)]
     Unavailable(GroupId),
+    /// The read was dropped, because its recipient said that nobody waits for it.
+    #[error("the read was abandoned")]
+    Abandoned,
+}
+
+/// A read that ends with a call, and so needs no task to wait for it.
+pub struct PageRequest {
+    pub page: PageId,
+    pub at: ReadPoint,
+    /// Ordered commits are waiting for the page, so it goes ahead of reads that are queued.
+    pub is_urgent: bool,
+    pub recipient: Box<dyn Recipient>,
+}
+
+pub trait Recipient: Send {
+    /// Whether the page is still wanted. This is called under a lock, so it must take none.
+    fn is_waiting(&self) -> bool;
+    /// Runs on the network's own task, so it must not block. It may make further requests.
+    fn receive(self: Box<Self>, outcome: Result<Page, ReadError>);
 }
 
 /// Page reads, for writer and replicas alike.
 pub trait Pages: Send + Sync {
     /// The page as of `at`, which must be durable. A page never written is all zeros.
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>>;
+
+    /// Like `read`. The recipient is called once, and never from inside this call.
+    fn request(&self, host: &Host, request: PageRequest) {
+        let read = self.read(request.page, request.at);
+        host.spawn(async move { request.recipient.receive(read.await) });
+    }
 }
 
 /// The right to extend the log, for one epoch.

@@ -18,6 +18,7 @@ pub mod message;
 pub mod metadata;
 pub mod placement;
 pub mod quorum;
+pub mod reads;
 pub mod rebuild;
 pub mod recovery;
 pub mod relay;

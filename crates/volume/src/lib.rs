@@ -88,6 +88,7 @@ impl Volume {
     pub fn start(&self, compute: Arc<dyn Compute>) -> io::Result<()> {
         let node = self.0.clone();
         node.listen()?;
+        node.reader.start();
         node.host.spawn(node.clone().register());
         let roles = async move {
             let mut replica = Replica::new(node.clone(), compute);

@@ -28,7 +28,7 @@ pub async fn changed_pages(
     let groups = (0..to.groups.len() as u32).map(GroupId);
     let mut wanted: BTreeMap<GroupId, Vec<NodeId>> = groups
         .filter(|&group| to.of(group) > from.lsn)
-        .map(|group| (group, reader.candidates(&map, group)))
+        .map(|group| (group, reader.candidates(group)))
         .collect();
     let (mut question, mut pages) = (reader.question(), Vec::new());
     let mut awaited = 0;

@@ -129,12 +129,20 @@ impl Base {
             }
             _ => {}
         }
-        let (sender, receiver) = oneshot::channel();
+        let (mut sender, receiver) = oneshot::channel();
         if let Some(page) = self.rewind(id) {
             _ = sender.send(Ok(page));
         } else {
             let (cache, point) = (self.cache.clone(), self.point.clone());
-            self.cache.host.spawn(async move { _ = sender.send(cache.read_at(id, point).await) });
+            self.cache.host.spawn(async move {
+                // A scan that ends early drops its reads, so that those still queued are not sent.
+                let page = tokio::select! {
+                    biased;
+                    () = sender.closed() => return,
+                    page = cache.read_at(id, point) => page,
+                };
+                _ = sender.send(page);
+            });
         }
         Some(Ahead(receiver))
     }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use ledgerline_log::port::{PageRequest, ReadError, Recipient};
 use ledgerline_log::{Page, PageId, ReadPoint};
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::in_flight::LateRecord;
@@ -22,20 +25,76 @@ const WARMING_EVERY: Duration = Duration::from_millis(10);
 /// It is in place before the read point is chosen, and a replica moves that point before it applies
 /// a batch. So each batch is in the page that arrives, or in `missed`, or on the writer among the
 /// records that were in flight when the point was chosen.
+#[derive(Default)]
 pub(super) struct Load {
-    /// Tells this load from a later one, should this one be called off.
-    identity: Arc<()>,
+    /// Also tells this load from a later one, should this one be called off.
+    demand: Arc<Demand>,
     pub missed: Vec<LateRecord>,
     /// Dropped once there is something new to look at.
-    waiters: Vec<oneshot::Sender<Error>>,
+    waiters: SmallVec<[oneshot::Sender<Error>; 1]>,
     pinned: u32,
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.demand.is_over.store(true, Relaxed);
+    }
+}
+
+/// Who wants a page that is on its way. The volume asks while the read is queued, without the latch.
+#[derive(Default)]
+struct Demand {
+    /// How many have begun to wait, and how many of those have stopped.
+    arrived: AtomicU32,
+    left: AtomicU32,
+    /// The applier wants the page.
+    is_urgent: AtomicBool,
+    /// The placeholder is gone, so there is nowhere to put the page.
+    is_over: AtomicBool,
+}
+
+impl Demand {
+    /// A page that was sent for ahead of time has no waiter yet, and is wanted all the same.
+    fn is_wanted(&self) -> bool {
+        let (left, arrived) = (self.left.load(Relaxed), self.arrived.load(Relaxed));
+        let all_have_left = arrived > 0 && left >= arrived;
+        !self.is_over.load(Relaxed) && (!all_have_left || self.is_urgent.load(Relaxed))
+    }
+}
+
+/// Counts a waiter as gone when its future is dropped.
+struct Waiting(Arc<Demand>);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.left.fetch_add(1, Relaxed);
+    }
+}
+
+/// One request to storage for a [`Load`].
+struct Miss {
+    cache: Arc<Cache>,
+    id: PageId,
+    demand: Arc<Demand>,
+    /// The page's records that were not durable at the request's read point.
+    in_flight: Vec<LateRecord>,
+}
+
+impl Recipient for Miss {
+    fn is_waiting(&self) -> bool {
+        self.demand.is_wanted()
+    }
+
+    fn receive(self: Box<Self>, outcome: Result<Page, ReadError>) {
+        self.cache.finish_load(&self, outcome);
+    }
 }
 
 impl Cache {
     /// Brings a page in. It may be gone again by the time the caller looks.
     pub async fn load(self: &Arc<Self>, id: PageId, pin: bool) -> Result<()> {
         let (waiter, outcome) = oneshot::channel();
-        self.start_load(id, Some(waiter), pin);
+        let _waiting = self.start_load(id, Some(waiter), pin).map(Waiting);
         outcome.await.map_or(Ok(()), Err)
     }
 
@@ -71,7 +130,7 @@ impl Cache {
         let (now, mut next) = (self.host.now(), self.next_warming.lock());
         if now >= *next {
             *next = now + WARMING_EVERY;
-            changed.iter().for_each(|&id| self.start_load(id, None, false));
+            changed.iter().for_each(|&id| _ = self.start_load(id, None, false));
         }
     }
 
@@ -82,63 +141,75 @@ impl Cache {
             false => self.is_closed().then_some(Err(Error::Deposed)),
         })
         .await?;
-        self.fetch(id, point).await
-    }
-
-    async fn fetch(&self, id: PageId, point: ReadPoint) -> Result<Page> {
         self.counters.cache_misses.inc();
-        let page = self.pages.read(id, point).await?;
-        page.check()?;
-        Ok(page)
+        checked(self.pages.read(id, point).await?)
     }
 
-    fn start_load(self: &Arc<Self>, id: PageId, waiter: Option<oneshot::Sender<Error>>, pin: bool) {
-        let pinned = if pin { self.round.load(Relaxed) } else { 0 };
+    /// Sends for the page unless it is cached or on its way. Gives the load's demand, unless the
+    /// page is cached or the cache is closed.
+    fn start_load(
+        self: &Arc<Self>,
+        id: PageId,
+        waiter: Option<oneshot::Sender<Error>>,
+        for_applier: bool,
+    ) -> Option<Arc<Demand>> {
         let mut bucket = self.bucket(id).write();
+        if self.is_closed() {
+            return None;
+        }
+        let known = bucket.iter().position(|entry| entry.id == id);
+        if known.is_none() {
+            bucket.push(Entry { id, state: State::Loading(Box::default()) });
+        }
+        let index = known.unwrap_or(bucket.len() - 1);
+        let State::Loading(load) = &mut bucket[index].state else { return None };
+        let demand = load.demand.clone();
+        if let Some(waiter) = waiter {
+            load.waiters.push(waiter);
+            demand.arrived.fetch_add(1, Relaxed);
+        }
+        // A request that is already queued cannot be hurried, so the applier makes one of its own.
+        // Whichever is answered first ends the load.
+        let becomes_urgent = for_applier && !demand.is_urgent.swap(true, Relaxed);
+        if for_applier {
+            load.pinned = load.pinned.max(self.round.load(Relaxed));
+        }
+        drop(bucket);
+        if known.is_none() || becomes_urgent {
+            self.request(id, demand.clone(), for_applier);
+        }
+        Some(demand)
+    }
+
+    fn request(self: &Arc<Self>, id: PageId, demand: Arc<Demand>, is_urgent: bool) {
+        let (at, in_flight) = self.miss_source.lock().plan_read(id);
         if self.is_closed() {
             return;
         }
-        if let Some(entry) = bucket.iter_mut().find(|entry| entry.id == id) {
-            if let State::Loading(load) = &mut entry.state {
-                load.waiters.extend(waiter);
-                load.pinned = load.pinned.max(pinned);
-            }
-            return;
-        }
-        let identity = Arc::new(());
-        let waiters = waiter.into_iter().collect();
-        let load = Load { identity: identity.clone(), missed: Vec::new(), waiters, pinned };
-        bucket.push(Entry { id, state: State::Loading(Box::new(load)) });
-        drop(bucket);
-
-        // In a task of its own, so that a reader that gives up does not strand the others.
-        let cache = self.clone();
-        self.host.spawn(async move {
-            let (point, in_flight) = cache.miss_source.lock().plan_read(id);
-            if cache.is_closed() {
-                return;
-            }
-            let page = cache.fetch(id, point).await;
-            cache.make_room(1);
-            cache.finish_load(id, &identity, page, &in_flight);
-        });
+        self.counters.cache_misses.inc();
+        let recipient = Box::new(Miss { cache: self.clone(), id, demand, in_flight });
+        self.pages.request(&self.host, PageRequest { page: id, at, is_urgent, recipient });
     }
 
-    fn finish_load(
-        &self,
-        id: PageId,
-        identity: &Arc<()>,
-        page: Result<Page>,
-        in_flight: &[LateRecord],
-    ) {
+    fn finish_load(&self, miss: &Miss, page: Result<Page, ReadError>) {
+        let id = miss.id;
+        let is_abandoned = matches!(page, Err(ReadError::Abandoned));
+        let page = page.map_err(Error::from).and_then(checked);
+        if page.is_ok() {
+            self.make_room(1);
+        }
+
         let mut bucket = self.bucket(id).write();
-        let ours = |entry: &Entry| matches!(&entry.state, State::Loading(load) if Arc::ptr_eq(&load.identity, identity));
-        let Some(index) = bucket.iter().position(ours) else { return };
-        let State::Loading(load) = bucket.swap_remove(index).state else { return };
+        let is_ours = |entry: &Entry| match &entry.state {
+            State::Loading(load) => Arc::ptr_eq(&load.demand, &miss.demand),
+            _ => false,
+        };
+        let Some(index) = bucket.iter().position(is_ours) else { return };
+        let State::Loading(mut load) = bucket.swap_remove(index).state else { return };
         let frame = page.and_then(|page| {
             let mut frame = Frame::new(page, load.pinned);
             // A record that is in both lists is applied once, as the page then has its LSN.
-            for (lsn, change) in in_flight.iter().chain(&load.missed) {
+            for (lsn, change) in miss.in_flight.iter().chain(&load.missed) {
                 self.apply_to(&mut frame, (*lsn, self.undo.take_turn()), change)?;
             }
             Ok(frame)
@@ -147,9 +218,17 @@ impl Cache {
             Ok(frame) => {
                 bucket.push(Entry { id, state: State::Ready(frame) });
                 self.count_frame(id);
-                drop(bucket);
             }
-            Err(error) => load.waiters.into_iter().for_each(|waiter| _ = waiter.send(error)),
+            // Anyone who began to wait after the read was dropped finds no page, and asks again.
+            Err(_) if is_abandoned => {}
+            Err(error) => load.waiters.drain(..).for_each(|waiter| _ = waiter.send(error)),
         }
+        // Dropping the load wakes its waiters, who will want the latch.
+        drop(bucket);
     }
+}
+
+fn checked(page: Page) -> Result<Page> {
+    page.check()?;
+    Ok(page)
 }

@@ -5,6 +5,7 @@ mod counting;
 mod encoding;
 mod lies;
 mod placing;
+mod reading;
 mod recovering;
 mod replicas;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{BoxFuture, Instant};
-use ledgerline_log::port::{Compute, Log, Pages, ReadError};
+use ledgerline_host::{BoxFuture, Host, Instant};
+use ledgerline_log::port::{Compute, Log, PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use ledgerline_simhost::{Machine, Process};
 use parking_lot::Mutex;
@@ -23,25 +23,64 @@ pub struct WatchedPages {
 
 impl Pages for WatchedPages {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
-        let (world, lsn) = (self.world.clone(), at.lsn());
+        let watch = WatchedRead::begin(&self.world, id, at.lsn());
+        let read = self.inner.read(id, at);
+        Box::pin(async move {
+            let outcome = read.await;
+            watch.check(&outcome);
+            outcome
+        })
+    }
+
+    fn request(&self, host: &Host, request: PageRequest) {
+        let watch = WatchedRead::begin(&self.world, request.page, request.at.lsn());
+        let recipient = Box::new(WatchedRecipient { watch, inner: request.recipient });
+        self.inner.request(host, PageRequest { recipient, ..request });
+    }
+}
+
+struct WatchedRead {
+    world: Arc<World>,
+    id: PageId,
+    lsn: Lsn,
+}
+
+impl WatchedRead {
+    fn begin(world: &Arc<World>, id: PageId, lsn: Lsn) -> Self {
         ensure!(
             world.referee().log.is_settled(lsn),
             PageBytes,
             "a read at {lsn}, which is not durable"
         );
-        let read = self.inner.read(id, at);
-        Box::pin(async move {
-            let outcome = read.await;
-            world.events.count(match &outcome {
-                Ok(page) => {
-                    world.referee().log.check_page(id, lsn, page);
-                    "checked: pages read"
-                }
-                Err(ReadError::TooOld) => "page read: too old",
-                Err(ReadError::Unavailable(_)) => "page read: unavailable",
-            });
-            outcome
-        })
+        Self { world: world.clone(), id, lsn }
+    }
+
+    fn check(&self, outcome: &Result<Page, ReadError>) {
+        self.world.events.count(match outcome {
+            Ok(page) => {
+                self.world.referee().log.check_page(self.id, self.lsn, page);
+                "checked: pages read"
+            }
+            Err(ReadError::TooOld) => "page read: too old",
+            Err(ReadError::Unavailable(_)) => "page read: unavailable",
+            Err(ReadError::Abandoned) => "page read: abandoned",
+        });
+    }
+}
+
+struct WatchedRecipient {
+    watch: WatchedRead,
+    inner: Box<dyn Recipient>,
+}
+
+impl Recipient for WatchedRecipient {
+    fn is_waiting(&self) -> bool {
+        self.inner.is_waiting()
+    }
+
+    fn receive(self: Box<Self>, outcome: Result<Page, ReadError>) {
+        self.watch.check(&outcome);
+        self.inner.receive(outcome);
     }
 }
 

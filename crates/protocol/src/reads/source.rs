@@ -1,0 +1,128 @@
+//! What a database node knows of one storage node as a source of pages.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+
+use crate::NodeId;
+
+/// Enough to keep a disk busy across a round trip of 2 ms. More would only wait in the storage
+/// node's queue, where a read can be neither dropped nor given to another copy.
+pub const MAX_OUTSTANDING: usize = 64;
+/// A copy other than the group's first choice is asked once it has this many fewer requests
+/// outstanding: one in the same zone, one in another zone, and one that has just let a read down.
+const NEAR_HANDICAP: usize = 12;
+const FAR_HANDICAP: usize = 40;
+const AVOIDED_HANDICAP: usize = MAX_OUTSTANDING;
+/// A node that refuses a read is probably behind, and would refuse the next one too.
+const AVOID_AFTER_REFUSAL: Duration = Duration::from_millis(10);
+/// A node that ends a silence is avoided for this many times as long, up to the bound. So one that
+/// is always slow gets few reads, and one that was descheduled for a moment is soon used again.
+const AVOID_FACTOR: u32 = 4;
+const MOST_AVOIDANCE: Duration = Duration::from_millis(500);
+
+pub(super) struct Source {
+    pub node: NodeId,
+    /// Whether it is in the database node's zone.
+    pub is_near: bool,
+    /// Oldest first, and at most [`MAX_OUTSTANDING`]. A request stays after another copy has ended
+    /// its read, because the node is still working on it.
+    outstanding: VecDeque<Sent>,
+    /// Its last answer, or the request that it was sent when it had none, whichever is later.
+    quiet_since: Instant,
+    /// It had requests and answered none for too long, and it has not answered since.
+    is_silent: bool,
+    avoided_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    pub id: u64,
+    pub at: Instant,
+    /// This is the read's latest request, so the read must be queued again if it fails.
+    pub is_watched: bool,
+}
+
+impl Source {
+    pub fn new(node: NodeId, is_near: bool) -> Self {
+        Self {
+            node,
+            is_near,
+            outstanding: VecDeque::new(),
+            quiet_since: Instant::default(),
+            is_silent: false,
+            avoided_until: Instant::default(),
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.outstanding.len() < MAX_OUTSTANDING
+    }
+
+    /// A silent node is sent one request at a time, which finds out when it is back.
+    pub fn is_worth_asking(&self) -> bool {
+        !self.is_silent || self.outstanding.is_empty()
+    }
+
+    pub fn is_avoided(&self, now: Instant) -> bool {
+        self.is_silent || now < self.avoided_until
+    }
+
+    /// A read goes to the copy for which this is least.
+    pub fn cost(&self, now: Instant, is_first_choice: bool) -> usize {
+        let distance = match (is_first_choice, self.is_near) {
+            (true, _) => 0,
+            (false, true) => NEAR_HANDICAP,
+            (false, false) => FAR_HANDICAP,
+        };
+        let avoidance = if now < self.avoided_until { AVOIDED_HANDICAP } else { 0 };
+        self.outstanding.len() + distance + avoidance
+    }
+
+    pub fn note_request(&mut self, now: Instant, id: u64) {
+        if self.outstanding.is_empty() {
+            self.quiet_since = now;
+        }
+        self.outstanding.push_back(Sent { id, at: now, is_watched: true });
+    }
+
+    /// Gives the request that is answered, unless it was taken for lost or the answer is a repeat.
+    pub fn note_answer(&mut self, now: Instant, id: u64) -> Option<Sent> {
+        if std::mem::take(&mut self.is_silent) {
+            let avoidance = MOST_AVOIDANCE.min(now.since(self.quiet_since) * AVOID_FACTOR);
+            self.avoided_until = now + avoidance;
+        }
+        self.quiet_since = now;
+        self.outstanding.remove(self.outstanding.iter().position(|sent| sent.id == id)?)
+    }
+
+    pub fn note_refusal(&mut self, now: Instant) {
+        self.avoided_until = self.avoided_until.max(now + AVOID_AFTER_REFUSAL);
+    }
+
+    /// For how long the node has owed an answer and given none, if that is `patience` or more.
+    pub fn check_silence(&mut self, now: Instant, patience: Duration) -> Option<Duration> {
+        let quiet = now.since(self.quiet_since);
+        self.is_silent |= quiet >= patience && !self.outstanding.is_empty();
+        self.is_silent.then_some(quiet)
+    }
+
+    pub fn watched(&mut self) -> impl Iterator<Item = &mut Sent> {
+        self.outstanding.iter_mut().filter(|sent| sent.is_watched)
+    }
+
+    /// Forgets the requests that are older than `age`, and gives the reads that relied on them.
+    pub fn forget_lost(&mut self, now: Instant, age: Duration) -> impl Iterator<Item = u64> {
+        let lost = self.outstanding.partition_point(|sent| now.since(sent.at) >= age);
+        self.forget_oldest(lost)
+    }
+
+    pub fn forget_all(&mut self) -> impl Iterator<Item = u64> {
+        self.forget_oldest(self.outstanding.len())
+    }
+
+    fn forget_oldest(&mut self, count: usize) -> impl Iterator<Item = u64> {
+        self.outstanding.drain(..count).filter(|sent| sent.is_watched).map(|sent| sent.id)
+    }
+}

@@ -1,0 +1,223 @@
+//! Page reads against made-up storage nodes, each of which serves its queue at a fixed pace.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::{PageRequest, ReadError, Recipient, Tails};
+use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
+use ledgerline_protocol::feed::Map;
+use ledgerline_protocol::message::{ReadPage, Refusal};
+use ledgerline_protocol::reads::{Actions, Finished, MAX_OUTSTANDING, Reads};
+use ledgerline_protocol::{History, NodeId};
+
+use crate::{at, layout};
+
+const GROUPS: u32 = 8;
+const STEP: Duration = Duration::from_micros(100);
+const MILLISECOND: Duration = Duration::from_millis(1);
+/// The nodes in the reader's zone.
+const NEAR: [NodeId; 2] = [NodeId(0), NodeId(3)];
+
+struct Client(Arc<AtomicBool>);
+
+impl Recipient for Client {
+    fn is_waiting(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    fn receive(self: Box<Self>, _: Result<Page, ReadError>) {}
+}
+
+#[derive(Default)]
+struct Node {
+    queue: VecDeque<ReadPage>,
+    /// When it began on the head of its queue.
+    busy_since: Instant,
+    service_time: Duration,
+    refusal: Option<Refusal>,
+}
+
+struct Fleet {
+    reads: Reads,
+    now: Instant,
+    /// When the scheduler asked to be polled.
+    next_poll: Option<Instant>,
+    nodes: BTreeMap<NodeId, Node>,
+    sent: Vec<(Instant, NodeId, PageId)>,
+    finished: Vec<Finished>,
+    pages: u64,
+}
+
+impl Fleet {
+    fn new(service_time: Duration) -> Self {
+        let layout = layout(6, GROUPS);
+        let node = |&id| (id, Node { service_time, ..Node::default() });
+        let nodes = layout.nodes.keys().map(node).collect();
+        let mut reads = Reads::new("zone-0".to_owned(), 0);
+        let map = Map { epoch: Epoch::default(), history: History::default(), layout };
+        reads.handle_map(Arc::new(map));
+        let (sent, finished) = Default::default();
+        Self { reads, now: at(0), next_poll: None, nodes, sent, finished, pages: 0 }
+    }
+
+    /// Gives the page, and the flag that says whether its reader is still waiting.
+    fn begin(&mut self, is_urgent: bool) -> (PageId, Arc<AtomicBool>) {
+        self.pages += 1;
+        let (page, is_waiting) = (PageId(self.pages % 8000), Arc::new(AtomicBool::new(true)));
+        let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
+        let recipient = Box::new(Client(is_waiting.clone()));
+        self.reads.handle_request(self.now, PageRequest { page, at, is_urgent, recipient });
+        (page, is_waiting)
+    }
+
+    /// Keeps `clients` reads pending.
+    fn run(&mut self, clients: usize, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            while self.reads.pending() < clients {
+                self.begin(false);
+            }
+            if self.reads.has_queued() || self.next_poll.is_some_and(|due| due <= self.now) {
+                self.poll();
+            }
+            self.now = self.now + STEP;
+            self.serve();
+        }
+    }
+
+    fn poll(&mut self) {
+        let mut actions = Actions::default();
+        self.next_poll = self.reads.poll(self.now, &mut actions);
+        self.finished.append(&mut actions.finished);
+        for (to, read) in actions.sends {
+            let node = self.nodes.get_mut(&to).unwrap();
+            if node.queue.is_empty() {
+                node.busy_since = self.now;
+            }
+            node.queue.push_back(read);
+            self.sent.push((self.now, to, read.page));
+        }
+    }
+
+    fn serve(&mut self) {
+        for (&id, node) in &mut self.nodes {
+            if self.now.since(node.busy_since) >= node.service_time
+                && let Some(read) = node.queue.pop_front()
+            {
+                node.busy_since = self.now;
+                let answer = node.refusal.map_or_else(|| Ok(Page::zeroed()), Err);
+                self.finished.extend(self.reads.handle_answer(self.now, id, read.id, answer));
+            }
+        }
+    }
+
+    fn set_service_time(&mut self, nodes: &[NodeId], time: Duration) {
+        for node in nodes {
+            self.nodes.get_mut(node).unwrap().service_time = time;
+        }
+    }
+
+    fn refuse_all(&mut self, refusal: Refusal) {
+        for node in self.nodes.values_mut() {
+            node.refusal = Some(refusal);
+        }
+    }
+
+    fn longest_wait(&self) -> Duration {
+        self.finished.iter().map(|read| read.waited).max().unwrap()
+    }
+}
+
+#[test]
+fn a_light_load_reads_each_group_from_one_near_copy() {
+    let mut fleet = Fleet::new(STEP);
+    fleet.run(4, 1000 * MILLISECOND);
+    let group = |page: PageId| page.0 % u64::from(GROUPS);
+    let used: BTreeSet<_> = fleet.sent.iter().map(|&(_, node, page)| (group(page), node)).collect();
+    assert_eq!(used.len(), GROUPS as usize);
+    assert!(used.iter().all(|(_, node)| NEAR.contains(node)));
+}
+
+#[test]
+fn an_overload_uses_every_copy_and_wastes_few_requests() {
+    for service_time in [MILLISECOND, 10 * MILLISECOND] {
+        let mut fleet = Fleet::new(service_time);
+        fleet.run(3000, 3000 * service_time);
+        let capacity = 6 * 3000;
+        assert!(fleet.finished.iter().all(|read| read.outcome.is_ok()));
+        assert!(fleet.finished.len() > capacity * 93 / 100, "{}", fleet.finished.len());
+        assert!(fleet.nodes.values().all(|node| node.queue.len() <= MAX_OUTSTANDING));
+    }
+}
+
+#[test]
+fn paused_nodes_cost_a_read_only_milliseconds_and_are_used_again_afterwards() {
+    for clients in [1, 20] {
+        let mut fleet = Fleet::new(STEP);
+        fleet.run(clients, 100 * MILLISECOND);
+        fleet.set_service_time(&NEAR, Duration::MAX);
+        fleet.run(clients, 5000 * MILLISECOND);
+        assert!(fleet.longest_wait() < 15 * MILLISECOND, "{:?}", fleet.longest_wait());
+
+        fleet.set_service_time(&NEAR, STEP);
+        fleet.run(clients, 1000 * MILLISECOND);
+        assert!(fleet.sent.iter().rev().take(100).all(|(_, node, _)| NEAR.contains(node)));
+    }
+}
+
+#[test]
+fn a_node_that_is_always_slow_gets_few_reads() {
+    let mut fleet = Fleet::new(STEP);
+    fleet.set_service_time(&NEAR[..1], 50 * MILLISECOND);
+    fleet.run(2, 5000 * MILLISECOND);
+    let slow = fleet.sent.iter().filter(|(_, node, _)| *node == NEAR[0]).count();
+    assert!(slow * 100 < fleet.sent.len(), "{slow} of {}", fleet.sent.len());
+    assert!(fleet.longest_wait() < 10 * MILLISECOND, "{:?}", fleet.longest_wait());
+}
+
+#[test]
+fn a_queued_read_is_passed_by_an_urgent_one_and_dropped_if_nobody_waits() {
+    let mut fleet = Fleet::new(MILLISECOND);
+    fleet.run(1000, 100 * MILLISECOND);
+    let [(ordinary, _), (abandoned, is_waiting), (urgent, _)] =
+        [false, false, true].map(|is_urgent| fleet.begin(is_urgent));
+    is_waiting.store(false, Relaxed);
+    fleet.run(0, 1000 * MILLISECOND);
+
+    let turn = |page| fleet.sent.iter().position(|sent| sent.2 == page);
+    assert!(turn(urgent).unwrap() + 100 < turn(ordinary).unwrap());
+    assert_eq!(turn(abandoned), None);
+    assert_eq!(fleet.reads.pending(), 0);
+}
+
+#[test]
+fn refused_reads_back_off_at_different_times_and_fail_in_the_end() {
+    let mut fleet = Fleet::new(STEP);
+    fleet.refuse_all(Refusal::TryAnother);
+    for _ in 0..10 {
+        fleet.begin(false);
+    }
+    fleet.run(0, 16_000 * MILLISECOND);
+    let is_unavailable = |read: &Finished| matches!(read.outcome, Err(ReadError::Unavailable(_)));
+    assert_eq!(fleet.finished.iter().filter(|read| is_unavailable(read)).count(), 10);
+    assert!(fleet.sent.len() < 10 * 6 * 100, "{}", fleet.sent.len());
+    let last_tries: BTreeMap<_, _> = fleet.sent.iter().map(|&(at, _, page)| (page, at)).collect();
+    let (first, last) = (last_tries.values().min().unwrap(), last_tries.values().max().unwrap());
+    assert!(last.since(*first) > 50 * MILLISECOND);
+}
+
+#[test]
+fn a_read_is_too_old_only_once_every_copy_has_been_asked() {
+    let mut fleet = Fleet::new(STEP);
+    fleet.refuse_all(Refusal::TooOld);
+    fleet.begin(false);
+    fleet.run(0, 10 * MILLISECOND);
+    fleet.nodes.get_mut(&NodeId(5)).unwrap().refusal = None;
+    fleet.begin(false);
+    fleet.run(0, 10 * MILLISECOND);
+    let errors: Vec<_> = fleet.finished.iter().map(|read| read.outcome.as_ref().err()).collect();
+    assert_eq!(errors, [Some(&ReadError::TooOld), None]);
+}
