@@ -2,6 +2,7 @@
 //! and a disk. Product code reaches these only through a [`Host`], so that the simulator can run
 //! the shipped code from a seed.
 
+mod backoff;
 mod bad_frames;
 mod disk;
 mod metrics;
@@ -12,11 +13,12 @@ mod time;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use backoff::{Backoff, DialFailure, Outage, Redials, jitter};
 pub use bad_frames::BadFrames;
 pub use disk::{Disk, File};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
-pub use net::{Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
 pub use time::Instant;
 
 /// Clocks, tasks and randomness.

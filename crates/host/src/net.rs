@@ -5,11 +5,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 /// Bounds what one frame from a peer can make us allocate.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// Either end gives up a handshake that takes longer, which bounds what strangers can hold.
+pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Takes each message with the link that it came on. It runs on the network's own task, so it
 /// must not block. It is never called from inside [`Route::send`].

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{Disk, Host, Priority};
+use ledgerline_host::{Backoff, Disk, Host, Priority};
 use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::metadata::{
@@ -24,7 +24,8 @@ use crate::relay::Relay;
 use crate::store::{Known, Store, WRITE_RETRY};
 use crate::{Config, Limits, metrics, quarantine, read, second_opinion};
 
-const METADATA_RETRY: Duration = Duration::from_millis(100);
+/// A thousand nodes may start at once, and their retries must not keep the store from answering any.
+const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(6));
 
 /// Why a node will not run. Each needs an operator, and leaves the folder as it was.
 #[derive(Debug, thiserror::Error)]
@@ -273,7 +274,8 @@ impl Process {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
             Some(Registration {
-                boot: old.boot + 1,
+                // A registration that the writer put back may have missed the last start.
+                boot: old.boot.max(first.boot) + 1,
                 lost_commits: old.unacknowledged_loss(),
                 condemned: old.condemned,
                 draining: old.draining,
@@ -355,7 +357,8 @@ impl Process {
     where
         Call: Future<Output = Result<T, meta::Error>>,
     {
-        const TRIES_BEFORE_WARNING: u32 = 20;
+        const TRIES_BEFORE_WARNING: u32 = 4;
+        let mut backoff = METADATA_RETRY;
         for tries in 1.. {
             match call().await {
                 Err(meta::Error::Unavailable(error)) if tries == TRIES_BEFORE_WARNING => {
@@ -364,7 +367,7 @@ impl Process {
                 Err(meta::Error::Unavailable(_)) => {}
                 answer => return answer,
             }
-            self.host.sleep(METADATA_RETRY).await;
+            self.host.sleep(backoff.pause(self.host.random())).await;
         }
         unreachable!("the tries are unbounded")
     }

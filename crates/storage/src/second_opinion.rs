@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{BadFrames, Host, Inbox, Link};
+use ledgerline_host::{BadFrames, Host, Inbox, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::layout::{READ_QUORUM, Seats};
 use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 
 /// The pause between two rounds of questions doubles between these.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
+/// Each round lists the whole fleet, and all of the fleet may be doing so.
+const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 
 /// Returns once each group in which `disk` votes has three other voters that have passed their own
 /// checks, which they show by listening.
@@ -32,10 +34,12 @@ pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &s
         }
     });
     let (mut links, mut pause) = (BTreeMap::<String, Link>::new(), PAUSES[0]);
+    let mut fleet_pause = Duration::ZERO;
     loop {
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await;
         let registrations = meta::read_all::<Registration>(store, STORAGE_PREFIX).await;
         if let (Ok(volume), Ok(registrations)) = (volume, registrations) {
+            fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
             let groups = volume.map(|it| it.value.layout.groups).unwrap_or_default();
             let wanted = unheard_voters(&groups, disk, &sound.lock());
             if wanted.is_empty() {
@@ -48,7 +52,7 @@ pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &s
                 links.entry(address).or_insert_with_key(dial).send(codec::encode(&request));
             }
         }
-        host.sleep(pause).await;
+        host.sleep(jitter(pause.max(fleet_pause), host.random())).await;
         if pause < PAUSES[1] && pause * 2 >= PAUSES[1] {
             tracing::error!(
                 "the disk fails its check, as {reason}; it is left as it is until three other \

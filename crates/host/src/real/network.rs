@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
 use super::{Lobby, Tls, greeting};
-use crate::{Counter, Inbox, Link, Metrics, Network};
+use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
 /// and the fourth means that a link is never idle for long after a partition ends.
@@ -24,12 +24,10 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel repeats a lost SYN only after a second, so attempts overlap.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_LIMIT: Duration = Duration::from_secs(4);
-/// The pause before dialling again is an eighth of the outage so far, within these bounds: a
-/// restart is noticed at once, and a dead zone costs its peers little.
-const MIN_REDIAL: Duration = Duration::from_millis(10);
-const MAX_REDIAL: Duration = Duration::from_millis(250);
-/// With `MAX_HANDSHAKES`, bounds what strangers can hold.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+/// A connection that ends sooner does not end its link's outage: a peer that refuses our certificate
+/// does so just after the handshake.
+const SETTLED_AFTER: Duration = Duration::from_millis(250);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 const MAX_HANDSHAKES: usize = 2048;
 const MAX_ACCEPTED_LINKS: usize = 16384;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -42,6 +40,7 @@ struct Endpoint {
     tls: Option<Tls>,
     traffic: Traffic,
     refused: Counter,
+    redials: Redials,
     last_complaint: Mutex<Option<Instant>>,
 }
 
@@ -56,6 +55,7 @@ impl TcpNetwork {
                 "net_refused_connections",
                 "Connections closed for a bad greeting, certificate or frame",
             ),
+            redials: Redials::default(),
             last_complaint: Mutex::new(None),
         }))
     }
@@ -108,7 +108,7 @@ impl Endpoint {
                 Err(error) => {
                     // Most likely out of file descriptors, which closing links will free.
                     self.complain("a new peer", &error);
-                    sleep(MAX_REDIAL).await;
+                    sleep(ACCEPT_PAUSE).await;
                     continue;
                 }
             };
@@ -153,29 +153,37 @@ impl Endpoint {
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) {
-        let mut down_since = Instant::now();
+        let (mut down_since, mut outage) = (Instant::now(), None);
         loop {
-            let connected = async { self.handshake(connect(address).await?, Side::Dialler).await };
-            let error = match Box::pin(connected).await {
+            let mut reached = false;
+            let connected = async {
+                let socket = connect(address).await?;
+                reached = true;
+                self.handshake(socket, Side::Dialler).await
+            };
+            let (error, in_handshake) = match Box::pin(connected).await {
                 Ok(connection) => {
+                    outage = None;
                     let since = Instant::now();
                     let error = channel.serve(connection, handle, inbox).await;
-                    // A peer that refuses our certificate does so just after the handshake.
-                    if since.elapsed() > MAX_REDIAL {
+                    if since.elapsed() > SETTLED_AFTER {
                         down_since = Instant::now();
                     }
-                    error
+                    (error, false)
                 }
-                Err(error) => error,
+                Err(error) => (error, reached),
             };
             if error.kind() == io::ErrorKind::InvalidData {
                 self.complain(address, &error);
             }
-            let silent = error.kind() == io::ErrorKind::TimedOut;
-            channel.reset(!silent);
-            if !silent {
-                sleep((down_since.elapsed() / 8).clamp(MIN_REDIAL, MAX_REDIAL)).await;
-            }
+            let failure = match error.kind() {
+                io::ErrorKind::TimedOut if in_handshake => DialFailure::HandshakeTimedOut,
+                io::ErrorKind::TimedOut => DialFailure::Silent,
+                _ => DialFailure::Refused,
+            };
+            channel.reset(failure == DialFailure::Refused);
+            let outage = outage.get_or_insert_with(|| self.redials.begin_outage());
+            sleep(outage.pause(failure, down_since.elapsed(), rand::random())).await;
         }
     }
 
