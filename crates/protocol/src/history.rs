@@ -11,6 +11,10 @@ use crate::codec::decode_only_if_sound;
 pub struct Cut {
     pub epoch: Epoch,
     pub at: Lsn,
+    /// That of the epoch's claim. After a restore from old copies an epoch's number may be used
+    /// again, and cut at the same point; this tells the two apart (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub nonce: u64,
 }
 
 /// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
@@ -24,6 +28,15 @@ pub struct History(Vec<Cut>);
 pub struct View {
     pub epoch: Epoch,
     pub history_len: u32,
+    /// Part of the last cut's nonce. Histories of one length differ in it only after a restore from
+    /// old copies, and their logs must then not be mixed (R13).
+    pub lineage: u32,
+}
+
+impl View {
+    pub fn forks_from(self, other: Self) -> bool {
+        self.history_len == other.history_len && self.lineage != other.lineage
+    }
 }
 
 decode_only_if_sound!(History);
@@ -39,7 +52,14 @@ impl History {
     }
 
     pub fn view(&self, epoch: Epoch) -> View {
-        View { epoch, history_len: self.0.len() as u32 }
+        let lineage = self.0.last().map_or(0, |cut| cut.nonce as u32);
+        View { epoch, history_len: self.0.len() as u32, lineage }
+    }
+
+    /// Whether the view's last cut is not the one that this history has in its place.
+    pub fn contradicts(&self, view: View) -> bool {
+        let last = (view.history_len as usize).checked_sub(1).and_then(|index| self.0.get(index));
+        last.is_some_and(|cut| cut.nonce as u32 != view.lineage)
     }
 
     /// A recorded cut is a durable point.
@@ -71,10 +91,10 @@ mod tests {
     fn a_slice_is_judged_by_the_first_cut_after_its_epoch() {
         let lsn = |text: &str| text.parse::<Lsn>().unwrap();
         let mut history = History::default();
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO });
-        history.push(Cut { epoch: Epoch(3), at: lsn("1/7") });
-        history.push(Cut { epoch: Epoch(4), at: lsn("1/7") });
-        history.push(Cut { epoch: Epoch(6), at: lsn("4/2") });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
+        history.push(Cut { epoch: Epoch(3), at: lsn("1/7"), nonce: 0 });
+        history.push(Cut { epoch: Epoch(4), at: lsn("1/7"), nonce: 0 });
+        history.push(Cut { epoch: Epoch(6), at: lsn("4/2"), nonce: 0 });
         for live in ["1/1", "1/7", "4/2", "6/1", "6/900"] {
             assert!(!history.is_annulled(lsn(live)), "{live}");
         }

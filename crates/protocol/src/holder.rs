@@ -20,7 +20,7 @@ use crate::batching::Batch;
 use crate::catch_up::Budget;
 use crate::lease::Rounds;
 use crate::membership::Changes;
-use crate::message::{Answer, Ask, Boot, Progress, Reply};
+use crate::message::{Answer, Ask, Boot, Fence, Progress, Reply};
 use crate::metadata::{Registration, VolumeState};
 use crate::quorum::Quorum;
 use crate::recovery::{Facts, Recovery};
@@ -220,6 +220,12 @@ impl Holder {
         // Whatever else listens at an old address may belong to another volume.
         if self.roster.get(from).is_none() {
             return;
+        }
+        // A node takes only the holder's word that its history has been abandoned, as a fence gives it.
+        if view.epoch <= self.state.epoch && self.state.history.contradicts(view) {
+            let (history, layout_version) = (self.state.history.clone(), self.state.layout.version);
+            return self
+                .send_direct(from, Ask::Fence(Fence { attempt: 0, history, layout_version }));
         }
         if view.epoch > self.state.epoch {
             return self.actions.push_back(Action::Deposed);

@@ -95,7 +95,7 @@ impl fmt::Display for OldMetadata {
 
 impl fmt::Display for LostCommits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (durable, Cut { epoch, at }) = (self.durable, self.cut);
+        let (durable, Cut { epoch, at, .. }) = (self.durable, self.cut);
         write!(f, "the log was durable up to {durable}, but epoch {} went on from {at}", epoch.0)
     }
 }
@@ -107,7 +107,7 @@ mod tests {
     fn history(cuts: &[(u32, &str)]) -> History {
         let mut history = History::default();
         for (epoch, at) in cuts {
-            history.push(Cut { epoch: Epoch(*epoch), at: at.parse().unwrap() });
+            history.push(Cut { epoch: Epoch(*epoch), at: at.parse().unwrap(), nonce: 0 });
         }
         history
     }

@@ -71,7 +71,8 @@ impl Door {
 /// Reads need not wait for an fsync, unless the node has something to learn from their view.
 fn bypass_journal(store: &Store, link: &Link, request: Request) -> Option<Request> {
     let (theirs, ours) = (request.view, store.view());
-    if theirs.epoch > ours.epoch || theirs.history_len > ours.history_len {
+    if theirs.epoch > ours.epoch || theirs.history_len > ours.history_len || theirs.forks_from(ours)
+    {
         return Some(request);
     }
     match request.body {

@@ -36,7 +36,7 @@ impl Holder {
                 quorum: &self.quorum,
             }) {
                 let mut history = history.clone();
-                history.push(Cut { epoch: self.state.epoch, at });
+                history.push(Cut { epoch: self.state.epoch, at, nonce: self.state.holder.nonce });
                 self.roster.start_vouching();
                 self.propose(now, history, self.state.layout.clone());
             }

@@ -30,7 +30,7 @@ impl Script {
     fn new() -> Self {
         let (layout, mut history, mut quorum) =
             (layout(6, 2), History::default(), Quorum::default());
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         quorum.set_layout(&layout);
         let marks =
             layout.nodes.keys().map(|&node| (node, Mark { position: 10, boot: 1, checked: true }));

@@ -168,6 +168,13 @@ impl LogModel {
         self.settle(kept);
     }
 
+    /// For a restore that reaches back across a failover.
+    pub fn forget_last_cut(&mut self) {
+        let mut cuts = std::mem::take(&mut self.history).cuts().to_vec();
+        cuts.pop();
+        cuts.into_iter().for_each(|cut| self.history.push(cut));
+    }
+
     pub(super) fn cut_of(&self, epoch: Epoch) -> Option<Lsn> {
         self.history.cuts().iter().find(|cut| cut.epoch == epoch).map(|cut| cut.at)
     }

@@ -156,3 +156,41 @@ fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
         assert!(!stage.of_kind(Kind::Database).iter().any(knows));
     });
 }
+
+#[test]
+fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_point() {
+    for restarts in [true, false] {
+        play(six_nodes, async |stage| {
+            let kept = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let restored = stage.nodes("meta a1 a2");
+            let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
+            stage.power_off(&stage.storage_in(2));
+            let (first, rivals) = (stage.writer().unwrap(), stage.replicas());
+            stage.power_off(&[&rivals[1..], &[first]].concat());
+            stage.commit_many(3).await;
+            let used = stage.epoch();
+            stage.wait(SECOND).await;
+
+            let witnesses = stage.storage_in(1);
+            stage.set_partition(&witnesses, true);
+            let others = [&restored[..], &stage.storage_in(2), &rivals[..1]].concat();
+            stage.power_off(&others);
+            restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+            stage.referee().lose_commits_after(kept);
+            stage.referee().log.forget_last_cut();
+            stage.restart(&others);
+            stage.await_writer().await;
+            assert_eq!((stage.epoch(), stage.last_cut()), (used, kept));
+
+            if restarts {
+                stage.restart(&witnesses);
+            }
+            stage.set_partition(&witnesses, false);
+            stage.wait(5 * SECOND).await;
+            for node in &witnesses {
+                assert!(loss_reported_by(stage, node).await.is_some(), "{node:?} noticed nothing");
+            }
+        });
+    }
+}

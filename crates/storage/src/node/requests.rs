@@ -39,6 +39,13 @@ impl Node {
         if history.is_some_and(|history| from_holder && self.is_contradicted_by(history)) {
             return;
         }
+        // Our reply shows the holder the fork. A history would only be sent again and again.
+        if view.forks_from(self.store.view()) {
+            if history.is_none() {
+                self.store.reply(&link, Answer::Behind);
+            }
+            return;
+        }
         if !self.learn(view.epoch, history).await {
             return;
         }
