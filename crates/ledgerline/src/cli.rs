@@ -144,6 +144,9 @@ pub enum Command {
         /// Every storage node's data folder, or a file of its `inspect --json` [default: the
         /// folders of the cluster's configuration]
         sources: Vec<PathBuf>,
+        /// Storage nodes whose disks are gone for good. If such a disk returns, it is erased
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        lost: Vec<String>,
         #[command(flatten)]
         cluster: Locate,
     },
@@ -242,8 +245,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             admin::acknowledge_loss(&observe(cluster)?, &names).await
         }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
-        Command::RebuildMetadata { sources, cluster } => {
-            offline::rebuild_metadata(&observe(cluster)?, sources).await
+        Command::RebuildMetadata { sources, lost, cluster } => {
+            offline::rebuild_metadata(&observe(cluster)?, sources, &lost).await
         }
         Command::Certs { out, hosts } => {
             secrets::create(&out, &hosts)?;

@@ -8,7 +8,7 @@ use ledgerline_host::real::Folder;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::{NodeId, SegmentId};
 use ledgerline_storage::Inspection;
-use ledgerline_volume::admin::{self, Witness};
+use ledgerline_volume::admin::{self, LostNode, Witness};
 use serde::Deserialize;
 
 use crate::config::Role;
@@ -33,7 +33,16 @@ pub async fn inspect(folder: &Path, verify: bool, json: bool) -> anyhow::Result<
 pub async fn rebuild_metadata(
     observer: &Observer,
     mut sources: Vec<PathBuf>,
+    lost: &[String],
 ) -> anyhow::Result<()> {
+    let describe = |name: &String| {
+        let node = observer.cluster.with_role(Role::Storage).find(|node| node.name == *name);
+        let node = node.with_context(|| format!("the configuration has no storage node {name}"))?;
+        let (zone, address) =
+            (node.zone.clone().unwrap_or_default(), node.advertised().to_string());
+        Ok(LostNode { name: name.clone(), zone, address })
+    };
+    let lost = lost.iter().map(describe).collect::<anyhow::Result<Vec<_>>>()?;
     // A running writer could still be adding to what the disks say.
     for node in observer.observe(false).await.nodes {
         match (node.role, node.pid, &observer.dir) {
@@ -58,9 +67,12 @@ pub async fn rebuild_metadata(
     for source in &sources {
         witnesses.push(witness(source).await?);
     }
-    let state = admin::rebuild_metadata(&*observer.meta, &witnesses).await?;
+    let state = admin::rebuild_metadata(&*observer.meta, &witnesses, &lost).await?;
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
+    if !lost.is_empty() {
+        println!("If a group has only three disks left, `status` will ask you to vouch for them.");
+    }
     Ok(())
 }
 

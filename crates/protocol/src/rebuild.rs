@@ -3,12 +3,16 @@
 //! The result need not be the lost value, only one from which recovery is safe. It has no marks, so
 //! every disk is doubtful and each group needs four replies (R9). Where the disks leave room for
 //! doubt about history or membership, this refuses.
+//!
+//! Disks may be lost, up to three of each group (P1). A cut that only those knew of had opened no
+//! epoch, since a commit or a lease takes four nodes that know it; so it can be forgotten, provided
+//! that they never return. They are therefore condemned, and keep their seats until repair.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
 
-use crate::layout::{Seat, Seats, Segment, WRITE_QUORUM};
+use crate::layout::{COPIES, COPIES_PER_ZONE, READ_QUORUM, Seat, Seats, Segment, WRITE_QUORUM};
 use crate::message::{Assign, Description};
 use crate::metadata::{Claimant, Registration, VolumeState, boots_before};
 use crate::{Layout, NodeId, SegmentId, placement};
@@ -27,6 +31,14 @@ pub struct Witness {
     pub complete: BTreeMap<SegmentId, Lsn>,
 }
 
+/// A node whose disk an operator declares gone for good. The disks know it only by its address.
+#[derive(Clone, Debug)]
+pub struct LostNode {
+    pub name: String,
+    pub zone: String,
+    pub address: String,
+}
+
 #[derive(Clone, Debug)]
 pub struct Rebuilt {
     pub cluster: u64,
@@ -42,15 +54,26 @@ pub enum Unsafe {
     Strangers(String, String),
     #[error("two disks are both called {0}")]
     Twins(String),
-    #[error(
-        "the disk of the node at {0} is missing, and it may know of a later cut than the others"
-    )]
+    #[error("the disk of the node at {0} is missing; if it is gone for good, say so with --lost")]
     Missing(String),
+    #[error("group {} has lost more than three disks, and perhaps commits with them", .0.0)]
+    TooManyLost(GroupId),
     #[error("a seat in group {} was changing hands, and the disks cannot say who has it", .0.0)]
     Changing(GroupId),
 }
 
-pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
+/// What an open writer puts into an emptied store: its own state, under numbers that no claimant
+/// can have used, and held by nobody.
+pub fn succeed(state: &VolumeState) -> VolumeState {
+    let mut next = state.clone();
+    next.epoch = Epoch(state.epoch.0 + GAP);
+    next.layout.version += u64::from(GAP);
+    // Replicas ask at the old address, and so learn at once that the epoch has no holder.
+    next.holder.nonce = !state.holder.nonce;
+    next
+}
+
+pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt, Unsafe> {
     let assigned =
         || witnesses.iter().filter_map(|it| Some((it, it.description.assignment.as_ref()?)));
     let (_, latest) = assigned().max_by_key(|(_, assign)| assign.id).ok_or(Unsafe::NoVolume)?;
@@ -65,97 +88,151 @@ pub fn rebuild(witnesses: &[Witness]) -> Result<Rebuilt, Unsafe> {
     }
     let addresses: BTreeMap<NodeId, String> =
         assigned().flat_map(|(_, assign)| assign.addresses.clone()).collect();
-    if let Some((_, address)) =
-        addresses.iter().find(|(id, _)| witnesses.iter().all(|it| it.id != **id))
+    let mut lost = BTreeMap::new();
+    for (id, address) in addresses.iter().filter(|(id, _)| witnesses.iter().all(|it| it.id != **id))
     {
-        return Err(Unsafe::Missing(address.clone()));
+        let node = lost_nodes.iter().find(|node| node.address == *address);
+        lost.insert(*id, node.ok_or_else(|| Unsafe::Missing(address.clone()))?);
     }
 
     let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
-    let groups = seats(assigned())?;
-    let highest_segment =
-        groups.iter().flatten().map(|seat| seat.voter.id.0).max().ok_or(Unsafe::NoVolume)?;
+    let segments = assigned().flat_map(|(_, assign)| &assign.segments);
+    let highest_segment = segments.map(|it| it.segment.0).max().ok_or(Unsafe::NoVolume)?;
     let mut layout = Layout {
         geometry: latest.geometry,
         version: latest.id.layout_version + u64::from(GAP),
         nodes: BTreeMap::new(),
-        groups,
+        groups: Vec::new(),
         next_segment: SegmentId(highest_segment + GAP),
     };
+    for (number, (group, claims)) in (0..).zip(gather_claims(assigned())) {
+        if group != GroupId(number) {
+            return Err(Unsafe::Changing(GroupId(number)));
+        }
+        let seats = claims.settle(group, &lost, &mut layout)?;
+        layout.groups.push(seats);
+    }
     let mut registrations = BTreeMap::new();
     for Witness { id, description: Description { name, zone, .. }, .. } in witnesses {
         // A node that nobody names has no segments, and registers again when it starts.
-        let Some(address) = addresses.get(id).cloned() else { continue };
-        let registration = Registration {
-            id: *id,
-            zone: zone.clone(),
-            address,
-            http_address: None,
-            // Above any boot that the lost store can have counted.
-            boot: boots_before(&layout),
-            condemned: Vec::new(),
-            draining: false,
-            vouched_boot: None,
-            lost_commits: None,
-            old_metadata: None,
-        };
-        placement::enrol(&mut layout, name, &registration);
-        if registrations.insert(name.clone(), registration).is_some() {
+        let Some(address) = addresses.get(id) else { continue };
+        let entry = registration(*id, zone, address, &layout);
+        placement::enrol(&mut layout, name, &entry);
+        if registrations.insert(name.clone(), entry).is_some() {
             return Err(Unsafe::Twins(name.clone()));
         }
+    }
+    for (id, LostNode { name, zone, address }) in lost {
+        let entry = registration(id, zone, address, &layout);
+        placement::enrol(&mut layout, name, &entry);
+        registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
     }
     let (holder, history) = (Claimant::default(), longest.history.clone());
     let state = VolumeState { epoch, holder, history, layout, marks: BTreeMap::new() };
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 
+fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Registration {
+    Registration {
+        id,
+        zone: zone.to_owned(),
+        address: address.to_owned(),
+        http_address: None,
+        // Above any boot that the lost store can have counted.
+        boot: boots_before(layout),
+        condemned: Vec::new(),
+        draining: false,
+        vouched_boot: None,
+        lost_commits: None,
+        old_metadata: None,
+    }
+}
+
 /// A segment that says that it votes.
-#[derive(Clone)]
 struct Member<'a> {
+    name: &'a str,
     zone: &'a str,
     voter: Segment,
     peers: &'a [NodeId],
     complete: Lsn,
 }
 
-/// Each group's seats, if exactly six segments say that they vote in it and each names the others.
-///
-/// Newcomers are dropped. One may have been seated without any node hearing of it, and then counted
-/// for commits; so four of the six must hold all that it holds, which keeps every durable point on
-/// four of them. A change needs its newcomer to have been assigned, so there is no other kind.
-fn seats<'a>(
+/// What the disks say of one group.
+#[derive(Default)]
+struct Claims<'a> {
+    members: Vec<Member<'a>>,
+    /// The highest complete point of its newcomers.
+    on_newcomers: Lsn,
+    /// Every node that some segment takes for a voter or a newcomer.
+    named: BTreeSet<NodeId>,
+}
+
+fn gather_claims<'a>(
     assigned: impl Iterator<Item = (&'a Witness, &'a Assign)>,
-) -> Result<Vec<Seats>, Unsafe> {
-    let mut groups: BTreeMap<GroupId, Vec<Member<'_>>> = BTreeMap::new();
-    let mut on_newcomers: BTreeMap<GroupId, Lsn> = BTreeMap::new();
+) -> BTreeMap<GroupId, Claims<'a>> {
+    let mut groups: BTreeMap<GroupId, Claims<'_>> = BTreeMap::new();
     for (witness, assign) in assigned {
         for segment in &assign.segments {
             let complete = witness.complete.get(&segment.segment).copied().unwrap_or(Lsn::ZERO);
-            let members = groups.entry(segment.group).or_default();
+            let claims = groups.entry(segment.group).or_default();
+            claims.named.extend(&segment.peers);
             if segment.voting {
                 let voter = Segment { id: segment.segment, node: witness.id };
-                let (zone, peers) = (&witness.description.zone, &segment.peers);
-                members.push(Member { zone, voter, peers, complete });
+                let Description { name, zone, .. } = &witness.description;
+                claims.members.push(Member { name, zone, voter, peers: &segment.peers, complete });
             } else {
-                let highest = on_newcomers.entry(segment.group).or_insert(complete);
-                *highest = complete.max(*highest);
+                claims.on_newcomers = claims.on_newcomers.max(complete);
             }
         }
     }
-    let settle = |group: GroupId| {
-        let mut members = groups.get(&group).cloned().unwrap_or_default();
-        members.sort_by_key(|it| (it.zone, it.voter.id));
+    groups
+}
+
+impl Claims<'_> {
+    /// The group's seats: the segments that say that they vote, if each names the others, and lost
+    /// disks in the seats that remain.
+    ///
+    /// Newcomers are dropped. One may have been seated without any node hearing of it, and then
+    /// counted for commits; so at most two voters may lack anything that it holds, and any three
+    /// replies then show all of that. What a lost newcomer held is unknown, but every commit is on
+    /// some disk that is left, so the fullest of those stands in for it. A change needs its newcomer
+    /// to have been assigned, so there is no other kind.
+    fn settle(
+        &self,
+        group: GroupId,
+        lost: &BTreeMap<NodeId, &LostNode>,
+        layout: &mut Layout,
+    ) -> Result<Seats, Unsafe> {
+        let members = &self.members;
+        let lost_peers: Vec<_> = lost.iter().filter(|(id, _)| self.named.contains(id)).collect();
+        if lost_peers.len() > COPIES - READ_QUORUM {
+            return Err(Unsafe::TooManyLost(group));
+        }
+        let mut needed = self.on_newcomers;
+        if members.len() + lost_peers.len() > COPIES {
+            needed = members.iter().map(|it| it.complete).fold(needed, Lsn::max);
+        }
         let names_the_others = |member: &Member<'_>| {
             members
                 .iter()
                 .all(|it| it.voter == member.voter || member.peers.contains(&it.voter.node))
         };
-        let needed = on_newcomers.get(&group).copied().unwrap_or(Lsn::ZERO);
-        let agreed = members.iter().all(names_the_others)
-            && members.iter().filter(|it| it.complete >= needed).count() >= WRITE_QUORUM;
-        let seats: Vec<Seat> =
-            members.iter().map(|it| Seat { voter: it.voter, newcomer: None }).collect();
-        Seats::try_from(seats).ok().filter(|_| agreed).ok_or(Unsafe::Changing(group))
-    };
-    (0..groups.len() as u32).map(GroupId).map(settle).collect()
+        let lacking = members.iter().filter(|it| it.complete < needed).count();
+        if !members.iter().all(names_the_others) || lacking > COPIES - WRITE_QUORUM {
+            return Err(Unsafe::Changing(group));
+        }
+
+        let mut voters: Vec<_> = members.iter().map(|it| (it.zone, it.voter, it.name)).collect();
+        for (&id, node) in lost_peers {
+            let in_zone = voters.iter().filter(|(zone, ..)| *zone == node.zone).count();
+            if in_zone < COPIES_PER_ZONE && voters.iter().all(|(.., name)| *name != node.name) {
+                voters.push((&node.zone, layout.new_segment(id), &node.name));
+            }
+        }
+        voters.sort_by_key(|&(zone, voter, _)| (zone, voter.id));
+        let is_even = voters.chunk_by(|a, b| a.0 == b.0).all(|zone| zone.len() == COPIES_PER_ZONE);
+        let seats: Vec<_> =
+            voters.iter().map(|&(_, voter, _)| Seat { voter, newcomer: None }).collect();
+        Seats::try_from(seats).ok().filter(|_| is_even).ok_or(Unsafe::Changing(group))
+    }
 }

@@ -4,8 +4,8 @@ use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
-pub use ledgerline_protocol::rebuild::Witness;
 use ledgerline_protocol::rebuild::{self, Rebuilt};
+pub use ledgerline_protocol::rebuild::{LostNode, Witness};
 use ledgerline_protocol::rollback::LostCommits;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,8 +82,9 @@ pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
 pub async fn rebuild_metadata(
     store: &dyn Store,
     witnesses: &[Witness],
+    lost: &[LostNode],
 ) -> Result<VolumeState, Error> {
-    let Rebuilt { cluster, state, registrations } = rebuild::rebuild(witnesses)?;
+    let Rebuilt { cluster, state, registrations } = rebuild::rebuild(witnesses, lost)?;
     for (name, entry) in registrations {
         meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |old| {
             old.is_none().then(|| entry.clone())

@@ -2,8 +2,8 @@
 
 use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{Answer, Ask};
-use ledgerline_protocol::rebuild::{Unsafe, Witness, rebuild};
-use ledgerline_sim::cluster::Kind;
+use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
+use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::wire::Message;
@@ -250,9 +250,60 @@ fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
         let witnesses = witnesses(stage).await;
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
-        admin::rebuild_metadata(&*stage.bystander, &witnesses).await.unwrap();
+        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
+    });
+}
+
+#[test]
+fn lost_metadata_is_rebuilt_without_the_disks_of_a_zone_and_a_node() {
+    play(spare_nodes, async |stage| {
+        let voters = stage.voters(0);
+        stage.commit().await;
+        // Of the three disks that will be left, only one has this commit.
+        let acknowledged = stage.commit_without(&voters[4..]).await;
+        stage.power_off(&stage.all());
+        stage.stop_steering();
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+
+        let all = witnesses(stage).await;
+        let without = |lost: &[Node]| {
+            let is_left =
+                |it: &&Witness| lost.iter().all(|node| node.name() != it.description.name);
+            let describe = |node: &Node| LostNode {
+                name: node.name().to_owned(),
+                zone: ledgerline_sim::cluster::ZONES[node.zone()].to_owned(),
+                address: node.address(),
+            };
+            (
+                Vec::from_iter(all.iter().filter(is_left).cloned()),
+                Vec::from_iter(lost.iter().map(describe)),
+            )
+        };
+        let (left, lost) = without(&voters[..4]);
+        assert!(matches!(rebuild(&left, &lost), Err(Unsafe::TooManyLost(_))));
+        let (left, lost) = without(&[&stage.storage_in(0), &voters[2..3]].concat());
+        assert!(matches!(rebuild(&left, &[]), Err(Unsafe::Missing(_))));
+
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        admin::rebuild_metadata(&*stage.bystander, &left, &lost).await.unwrap();
+        let is_left = |node: &Node| lost.iter().all(|it| it.name != node.name());
+        stage.restart(&Vec::from_iter(stage.all().into_iter().filter(is_left)));
+        let reason = || stage.blockage().map(|blockage| blockage.reason);
+        stage.until("it asks for a fourth copy", || reason() == Some(Reason::DoubtfulDisks)).await;
+        for node in &voters[3..] {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+        stage.commit().await;
+        assert!(stage.last_cut() >= acknowledged);
+
+        // A disk that was declared lost and returns is not believed.
+        let returning = stage.disk_of(&voters[0]);
+        stage.heal_and_audit().await;
+        assert_ne!(stage.disk_of(&voters[0]), returning);
     });
 }
 
@@ -284,11 +335,11 @@ fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_th
                 complete.insert(it.segment, acknowledged.next());
             }
         }
-        assert!(matches!(rebuild(&ahead), Err(Unsafe::Changing(_))));
+        assert!(matches!(rebuild(&ahead, &[]), Err(Unsafe::Changing(_))));
 
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
-        admin::rebuild_metadata(&*stage.bystander, &witnesses).await.unwrap();
+        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
     });
