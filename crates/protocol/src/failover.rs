@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Backoff, Instant};
 
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::status::{Blockage, Reason};
@@ -24,8 +24,11 @@ const STUCK: Duration = Duration::from_secs(2);
 /// have not heard it either.
 const STUCK_EVIDENCE: Duration = Duration::from_secs(1);
 const INQUIRE_EVERY: Duration = Duration::from_millis(100);
-/// All of a large fleet is asked only as often as keeps its answers alive, or they would swamp us.
+/// While the evidence against the holder mounts, all of a large fleet is asked just often enough to
+/// keep its answers alive.
 const SURVEY_EVERY: Duration = Duration::from_millis(400);
+/// Surveys that find nothing against it become rarer: fifteen replicas' would swamp the fleet.
+const FRUITLESS_SURVEYS: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// An answer older than this says nothing of the present.
 const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
@@ -45,7 +48,11 @@ pub struct Suspicion {
     absent: bool,
     stuck_since: Option<Instant>,
     inquired: Option<Instant>,
+    /// The last survey of all of a large fleet, and the one before it.
     surveyed: Option<Instant>,
+    surveyed_before: Option<Instant>,
+    next_survey: Instant,
+    survey_backoff: Backoff,
     /// For each node: when we asked, and how long it had not heard the holder.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
@@ -61,6 +68,9 @@ impl Suspicion {
             stuck_since: None,
             inquired: None,
             surveyed: None,
+            surveyed_before: None,
+            next_survey: now,
+            survey_backoff: FRUITLESS_SURVEYS,
             answers: BTreeMap::new(),
             guilty_since: None,
             store_trouble: None,
@@ -72,6 +82,10 @@ impl Suspicion {
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
         (self.heard, self.absent) = (now, false);
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
+        if making_progress {
+            (self.surveyed, self.surveyed_before, self.next_survey) = (None, None, now);
+            self.survey_backoff.reset();
+        }
     }
 
     /// The metadata store has failed us, or is keeping us waiting.
@@ -97,17 +111,20 @@ impl Suspicion {
     }
 
     /// The storage nodes to ask now.
-    pub fn poll_inquiry(&mut self, now: Instant, layout: &Layout) -> BTreeSet<NodeId> {
+    pub fn poll_inquiry(&mut self, now: Instant, layout: &Layout, random: u64) -> BTreeSet<NodeId> {
         if !self.is_suspect(now) || self.inquired.is_some_and(|at| now.since(at) < INQUIRE_EVERY) {
             return BTreeSet::new();
         }
         self.inquired = Some(now);
         let mut groups = self.witnesses(now, layout);
-        if groups.len() > SAMPLE_GROUPS && layout.nodes.len() > SAMPLE_GROUPS * COPIES {
-            if self.surveyed.is_some_and(|at| now.since(at) < SURVEY_EVERY) {
-                groups = &groups[..SAMPLE_GROUPS];
+        if groups.len() > SAMPLE_GROUPS && is_large(layout) {
+            let confirming = self.guilty_since.is_some()
+                && self.surveyed.is_none_or(|at| now.since(at) >= SURVEY_EVERY);
+            if confirming || now >= self.next_survey {
+                self.surveyed_before = self.surveyed.replace(now);
+                self.next_survey = now + self.survey_backoff.pause(random);
             } else {
-                self.surveyed = Some(now);
+                groups = &groups[..SAMPLE_GROUPS];
             }
         }
         groups.iter().flatten().map(|seat| seat.voter.node).collect()
@@ -117,19 +134,19 @@ impl Suspicion {
         self.is_silent(now) || self.is_stuck(now)
     }
 
+    /// The groups to judge by: in a large fleet a sample, unless the rest could change the verdict.
     fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Seats] {
-        let hurried = !self.is_stuck(now) && now.since(self.heard) < SILENCE + STUCK;
-        // If no answer comes in time we are cut off or swamped, and asking more would keep us so.
-        let unanswered = || self.answers.keys().all(|&node| self.answer(now, node).is_none());
-        let convicts = |sample: &[Seats]| {
-            let tallies = || sample.iter().map(|seats| self.tally(now, seats));
-            !self.is_stuck(now)
-                && tallies().all(|(answering, _)| answering >= READ_QUORUM)
-                && tallies().any(|(_, deaf)| deaf >= READ_QUORUM)
+        let Some(sample) = layout.groups.get(..SAMPLE_GROUPS).filter(|_| is_large(layout)) else {
+            return &layout.groups;
         };
-        let large = layout.nodes.len() > SAMPLE_GROUPS * COPIES;
-        let suffices = |sample: &&[Seats]| large && (hurried || unanswered() || convicts(sample));
-        layout.groups.get(..SAMPLE_GROUPS).filter(suffices).unwrap_or(&layout.groups)
+        let tallies = || sample.iter().map(|seats| self.tally(now, seats));
+        // We could not recover, whatever the rest say. If that is because we or they are swamped,
+        // asking more of them would keep it so.
+        let is_short = tallies().any(|(answering, _)| answering < READ_QUORUM);
+        let hurried = now.since(self.heard) < SILENCE + STUCK;
+        let convicts = tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
+        let suffices = is_short || !self.is_stuck(now) && (hurried || convicts);
+        if suffices { sample } else { &layout.groups }
     }
 
     /// Whether the holder cannot commit, and we could recover.
@@ -161,14 +178,18 @@ impl Suspicion {
         if now.since(self.heard) < SILENCE + ANSWER_LIFE {
             return None;
         }
-        let witnesses = layout.iter().take(self.witnesses(now, layout).len());
-        let short = witnesses.filter(|(_, seats)| self.tally(now, seats).0 < READ_QUORUM);
-        Blockage::new(
-            Reason::TooFewReplies,
-            layout,
-            short.map(|(group, _)| group).collect(),
-            |_, voter| self.answer(now, voter.node).is_none(),
-        )
+        let asked = self.witnesses(now, layout).len();
+        // Surveys may be far apart, and the last one's answers may still be on their way.
+        let since = match asked > SAMPLE_GROUPS && is_large(layout) {
+            true => self.surveyed_before?,
+            false => now,
+        };
+        let is_silent = |node| self.answer(since, node).is_none();
+        let short = layout.iter().take(asked).filter(|(_, seats)| {
+            seats.iter().filter(|seat| !is_silent(seat.voter.node)).count() < READ_QUORUM
+        });
+        let short = short.map(|(group, _)| group).collect();
+        Blockage::new(Reason::TooFewReplies, layout, short, |_, voter| is_silent(voter.node))
     }
 
     fn patience(&self) -> Duration {
@@ -195,4 +216,8 @@ impl Suspicion {
         let answers = || seats.iter().filter_map(|seat| self.answer(now, seat.voter.node));
         (answers().count(), answers().filter(|&silent_for| silent_for >= self.patience()).count())
     }
+}
+
+fn is_large(layout: &Layout) -> bool {
+    layout.nodes.len() > SAMPLE_GROUPS * COPIES
 }

@@ -68,6 +68,9 @@ pub struct Probe {
     pub name: String,
     /// Hand over to this replica only if there is no other.
     pub last_resort: bool,
+    /// It could not take over now: it lacks the metadata store, or a read quorum of storage.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub unfit: bool,
     /// By the replica's clock. Only echoed.
     pub sent: Instant,
     pub applied: Option<Lsn>,
@@ -150,6 +153,7 @@ impl Map {
 struct Subscriber {
     name: String,
     last_resort: bool,
+    unfit: bool,
     place: Option<Place>,
     /// When it subscribed, or was last found late.
     prompt_since: Instant,
@@ -205,6 +209,7 @@ impl Feed {
         let subscriber = self.subscribers.entry(probe.reader).or_insert_with(|| Subscriber {
             name: probe.name,
             last_resort: probe.last_resort,
+            unfit: probe.unfit,
             place: probe.place,
             prompt_since: now,
             second_hand: false,
@@ -214,6 +219,7 @@ impl Feed {
             heard: now,
             probes: VecDeque::new(),
         });
+        subscriber.unfit = probe.unfit;
         if probe.rewind || lag > LATE || now.since(subscriber.heard) > LATE {
             subscriber.prompt_since = now;
             if std::mem::take(&mut subscriber.second_hand) || probe.rewind {
@@ -344,11 +350,14 @@ impl Feed {
             .subscribers
             .iter()
             .filter(|(_, subscriber)| now.since(subscriber.heard) < recently);
-        let mut replicas: Vec<_> = live
-            .map(|(&reader, it)| (reader, ReplicaStatus { name: it.name.clone(), lag: it.lag }))
-            .collect();
-        replicas
-            .sort_by_key(|(reader, replica)| (self.subscribers[reader].last_resort, replica.lag));
+        let status = |it: &Subscriber| ReplicaStatus {
+            name: it.name.clone(),
+            lag: it.lag,
+            last_resort: it.last_resort,
+            unfit: it.unfit,
+        };
+        let mut replicas: Vec<_> = live.map(|(&reader, it)| (reader, status(it))).collect();
+        replicas.sort_by_key(|(_, replica)| (replica.unfit, replica.last_resort, replica.lag));
         replicas
     }
 }

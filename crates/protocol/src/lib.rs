@@ -28,6 +28,7 @@ pub mod rollback;
 pub mod roster;
 pub mod shipping;
 pub mod status;
+pub mod succession;
 
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};

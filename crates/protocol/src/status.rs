@@ -28,7 +28,8 @@ pub struct NodeStatus {
     pub role: Role,
     /// The highest that the node knows of.
     pub epoch: Epoch,
-    /// A writer that holds its lease and whose commits are not stalled, or a replica that is fresh.
+    /// A writer that holds its lease and whose commits are not stalled, or a replica that is fresh
+    /// and reaches storage.
     pub serving: bool,
     /// On a replica: how long ago the writer was where the replica is now.
     pub lag: Option<Duration>,
@@ -41,6 +42,16 @@ pub struct NodeStatus {
     /// While this is set, the node neither writes to the metadata store nor claims an epoch (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub old_metadata: Option<OldMetadata>,
+    #[serde(default)]
+    pub metadata_unreachable: bool,
+    /// The metadata store answers, but has been emptied since this node first read it.
+    #[serde(default)]
+    pub metadata_lost: bool,
+    /// No copy of the first group answers, so a page that is not in the cache cannot be read.
+    #[serde(default)]
+    pub storage_unreachable: bool,
+    #[serde(default)]
+    pub last_resort: bool,
     /// On the writer, for all the database nodes.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub oldest_snapshot: Option<OldestSnapshot>,
@@ -63,6 +74,11 @@ pub struct ReplicaStatus {
     pub name: String,
     /// The age of the oldest durable batch that the replica had not applied when it last probed.
     pub lag: Duration,
+    #[serde(default)]
+    pub last_resort: bool,
+    /// See [`crate::feed::Probe::unfit`].
+    #[serde(default)]
+    pub unfit: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +93,9 @@ pub struct FleetStatus {
     /// By name. A name appears twice while a lost disk's segments are being replaced.
     pub storage: Vec<StorageStatus>,
     pub blockage: Option<Blockage>,
+    /// How far the volume can grow without the metadata store, beyond this epoch's highest page.
+    #[serde(default)]
+    pub headroom_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,6 +140,7 @@ pub enum Reason {
     DoubtfulDisks,
     CutShortOfCopies,
     CommitShortOfCopies,
+    GrowthNotRecorded,
 }
 
 impl Blockage {
@@ -158,6 +178,9 @@ impl fmt::Display for Blockage {
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
+            Reason::GrowthNotRecorded => {
+                "the volume is full, and commits wait for the metadata store to record its growth"
+            }
         };
         let groups = abridge(self.groups.iter().map(|group| group.0.to_string()));
         write!(f, "{waiting} in {} groups ({groups})", self.groups.len())?;

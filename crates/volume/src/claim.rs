@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Version};
 use ledgerline_protocol::metadata::{
-    Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{Geometry, History, Layout, placement};
@@ -62,6 +62,8 @@ pub async fn claim(
         address: node.config.advertise.clone(),
         nonce: node.host.random(),
     };
+    // A new cluster has its id before any registration. A store that is being put back gets it last.
+    let is_new = suspected.is_none() && store.get(CLUSTER_KEY).await?.is_some();
     let registrations = read_registrations(store).await?;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
@@ -91,7 +93,7 @@ pub async fn claim(
                 }
                 state
             }
-            None if suspected.is_none() => {
+            None if is_new => {
                 let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
                 let (history, marks) = (History::default(), BTreeMap::new());
                 VolumeState { epoch: Epoch(1), holder: holder.clone(), history, layout, marks }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Instant, Link};
+use ledgerline_host::{Backoff, Instant, Link, jitter};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
@@ -15,11 +15,11 @@ use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{NodeId, codec};
 use tokio::sync::mpsc;
 
-use crate::FanOut;
 use crate::claim::{self, Claim};
 use crate::feed_inbox::{Delivery, FeedInbox};
 use crate::node::{Desk, Node};
 use crate::replica::Replica;
+use crate::{FanOut, pacing};
 
 /// With the writer's heartbeat, this makes a healthy replica provably fresh to about 0.1 s.
 const PROBE_EVERY: Duration = Duration::from_millis(50);
@@ -29,6 +29,8 @@ const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
 /// A store that takes longer is probably choosing a leader of its own.
 const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
+/// After a claim that failed or was beaten. The next look should show who won.
+const CLAIM_RETRY: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(400));
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
 const STALL: Duration = Duration::from_millis(500);
@@ -37,7 +39,10 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 enum Input {
     /// From the holder of this epoch.
     Notice(Epoch, Delivery),
-    Looked(Result<Option<Box<VolumeState>>, meta::Error>),
+    Looked {
+        outcome: Result<Option<Box<VolumeState>>, meta::Error>,
+        thoroughly: bool,
+    },
     Hearing {
         epoch: Epoch,
         node: NodeId,
@@ -66,8 +71,13 @@ struct Follower<'a> {
     /// One look at the metadata store, or one claim, runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
+    claim_backoff: Backoff,
+    next_claim: Instant,
+    /// When a look may next list the registrations too.
+    next_list: Instant,
     /// The most that any storage node has said that it knows of the metadata.
     seen_by_fleet: Revision,
+    has_new_evidence: bool,
     uneasy_since: Option<Instant>,
     next_look: Instant,
     next_complaint: Instant,
@@ -84,7 +94,11 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         inputs,
         looking_since: None,
         claiming: false,
+        claim_backoff: CLAIM_RETRY,
+        next_claim: Instant::default(),
+        next_list: Instant::default(),
         seen_by_fleet: Revision::default(),
+        has_new_evidence: false,
         uneasy_since: None,
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
@@ -96,6 +110,9 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
             next_probe = now + PROBE_EVERY;
             follower.probe(now);
             follower.watch(now);
+            if follower.has_new_evidence {
+                follower.consider_claim(now);
+            }
         }
         match node.host.timeout(next_probe.since(now), received.recv()).await.flatten() {
             Some(Input::Claimed(Some(claim))) => {
@@ -104,6 +121,10 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
             }
             Some(input) => follower.handle(input).await,
             None => {}
+        }
+        // Weighing the evidence reads every group, so it waits for the answers that have come.
+        if follower.has_new_evidence && received.is_empty() {
+            follower.consider_claim(node.host.now());
         }
     }
 }
@@ -116,13 +137,16 @@ impl Follower<'_> {
                 Ok(notice) => self.handle_notice(now, epoch, notice).await,
                 Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
-            Input::Looked(outcome) => {
-                self.looking_since = None;
+            Input::Looked { outcome, thoroughly } => {
+                let took = self.looking_since.take().map_or(Duration::ZERO, |at| now.since(at));
+                // A failed call is no measure of the store's load, and a failover may be waiting.
+                let rest = if outcome.is_ok() { pacing::rest_after(took) } else { LOOK_AT_LEISURE };
+                self.next_look = self.next_look.max(now + self.jitter(rest));
                 if let (Err(_), Some(leader)) = (&outcome, &mut self.leader) {
                     leader.suspicion.handle_store_trouble(now);
                 }
                 match outcome {
-                    Ok(Some(state)) => self.handle_state(now, *state).await,
+                    Ok(Some(state)) => self.handle_state(now, *state, thoroughly).await,
                     Ok(None) if self.node.reader.map().is_none() => {
                         let nodes = self.node.config.creation.storage_nodes;
                         self.complain(now, &format!("waiting for {nodes} storage nodes in three zones, to make the volume"));
@@ -138,11 +162,15 @@ impl Follower<'_> {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
-                    self.consider_claim(now);
+                    self.has_new_evidence = true;
                 }
             }
             Input::Claimed(_) => {
                 self.claiming = false;
+                let retry = self.claim_backoff.pause(self.node.host.random());
+                // Each claim lists the registrations.
+                let budget = pacing::list_pause(self.fleet_size());
+                self.next_claim = now + retry.max(self.jitter(budget));
                 *self.node.desk.lock() = Desk::Following;
             }
         }
@@ -202,12 +230,18 @@ impl Follower<'_> {
         self.node.reader.set_map(map);
     }
 
-    async fn handle_state(&mut self, now: Instant, state: VolumeState) {
+    async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
         if let Some(old) = self.old_metadata() {
             self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
         }
         let VolumeState { epoch, holder, history, layout, .. } = state;
-        self.adopt_map(Map { epoch, history, layout }).await;
+        let map = Map { epoch, history, layout };
+        // Only some looks follow nodes that have moved, and the others must not undo that.
+        let known = self.node.reader.map();
+        if readdressed || known.is_none_or(|it| (it.epoch, it.version()) != (epoch, map.version()))
+        {
+            self.adopt_map(map).await;
+        }
         if self.leader.as_ref().is_some_and(|leader| leader.epoch >= epoch) {
             return;
         }
@@ -220,6 +254,7 @@ impl Follower<'_> {
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&holder.address);
         self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
+        self.claim_backoff.reset();
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             tracing::info!("following {} in epoch {}", holder.name, epoch.0);
@@ -248,6 +283,7 @@ impl Follower<'_> {
             reader: self.reader,
             name: self.node.config.name.clone(),
             last_resort: self.node.config.last_resort,
+            unfit: !self.node.could_take_over(),
             sent: now,
             applied: self.replica.freshness.applied(),
             floor,
@@ -270,12 +306,17 @@ impl Follower<'_> {
             self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
         {
             let hurried = now.since(since) < HURRY_FOR;
-            self.next_look = now + if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
-            self.look(!hurried);
+            let pause = if hurried { LOOK_EVERY } else { LOOK_AT_LEISURE };
+            self.next_look = now + self.jitter(pause.max(pacing::state_pause(self.fleet_size())));
+            let thoroughly = !hurried && now >= self.next_list;
+            if thoroughly {
+                self.next_list = now + self.jitter(2 * pacing::list_pause(self.fleet_size()));
+            }
+            self.look(thoroughly);
         }
 
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
-        let witnesses = leader.suspicion.poll_inquiry(now, &map.layout);
+        let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
             let (node, inputs, epoch) = (self.node.clone(), self.inputs.clone(), leader.epoch);
             let mut question = node.reader.question();
@@ -324,11 +365,12 @@ impl Follower<'_> {
                 }
                 Ok(Some(Box::new(state.value)))
             };
-            let _ = inputs.send(Input::Looked(look.await));
+            let _ = inputs.send(Input::Looked { outcome: look.await, thoroughly });
         });
     }
 
     fn consider_claim(&mut self, now: Instant) {
+        self.has_new_evidence = false;
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
         if self.looking_since.is_some_and(|since| now.since(since) > SLOW_LOOK) {
             leader.suspicion.handle_store_trouble(now);
@@ -339,12 +381,22 @@ impl Follower<'_> {
         }
     }
 
+    fn fleet_size(&self) -> usize {
+        let expected = self.node.config.creation.storage_nodes;
+        self.node.reader.map().map_or(expected, |map| map.layout.nodes.len())
+    }
+
+    fn jitter(&self, pause: Duration) -> Duration {
+        jitter(pause, self.node.host.random())
+    }
+
     fn old_metadata(&self) -> Option<OldMetadata> {
         self.node.bulletin.lock().status.old_metadata
     }
 
     fn claim(&mut self, suspected: Option<Epoch>, handed_over: bool) {
-        if self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
+        let is_due = handed_over || self.node.host.now() >= self.next_claim;
+        if !is_due || self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
             return;
         }
         *self.node.desk.lock() = Desk::Claiming;

@@ -5,6 +5,7 @@
 
 mod gauges;
 mod news;
+mod stewardship;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -29,6 +30,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::gauges::Gauges;
 use self::news::News;
+use self::stewardship::Restoration;
 use crate::claim::{Claim, Registrations};
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
@@ -57,6 +59,9 @@ pub enum Input {
     Probe(Link, Probe),
     Recorded(Version),
     Registrations(Registrations),
+    /// The metadata store still has this epoch.
+    StoreAnswered,
+    StoreEmptied,
     EpochLost,
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
@@ -118,6 +123,7 @@ struct Holding<'a> {
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
     unconfirmed_for: Duration,
     handing_over: bool,
+    restoration: Restoration,
     gauges: Gauges,
     news: News,
 }
@@ -158,6 +164,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
         handing_over: false,
+        restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
     };
@@ -203,6 +210,7 @@ impl Holding<'_> {
             if now >= next_report {
                 next_report = now + REPORT_EVERY;
                 self.report(now);
+                self.consider_hand_over(now);
             }
         }
     }
@@ -244,10 +252,13 @@ impl Holding<'_> {
                 self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
             Input::Registrations(registrations) => {
-                self.unconfirmed_for = Duration::ZERO;
                 self.report_losses(&registrations);
                 self.holder.handle_registrations(registrations);
             }
+            Input::StoreAnswered => {
+                (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+            }
+            Input::StoreEmptied => self.handle_emptied_store(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(to, done),
@@ -360,6 +371,7 @@ impl Holding<'_> {
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
+        self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);
             let stalled_for = self.holder.waited(self.node.host.now());

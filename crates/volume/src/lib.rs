@@ -12,11 +12,14 @@ mod holding;
 mod links;
 mod listing;
 mod node;
+mod pacing;
 mod points;
 mod publisher;
+mod reach;
 mod reader;
 mod recorder;
 mod replica;
+mod restore;
 
 use std::io;
 use std::sync::Arc;
@@ -41,7 +44,8 @@ pub struct Config {
     /// Only registered, for tools to find.
     pub sql_address: String,
     pub http_address: Option<String>,
-    /// Becomes the writer only if no other replica does: for a machine too small for that.
+    /// Becomes the writer only if no other replica does, and hands over when one can take it: for a
+    /// machine too small to be the writer.
     pub last_resort: bool,
     pub creation: Creation,
     pub fan_out: FanOut,
@@ -89,7 +93,8 @@ impl Volume {
         let node = self.0.clone();
         node.listen()?;
         node.reader.start();
-        node.host.spawn(node.clone().register());
+        node.host.spawn(reach::watch_store(node.clone()));
+        node.host.spawn(reach::watch_storage(node.clone()));
         let roles = async move {
             let mut replica = Replica::new(node.clone(), compute);
             loop {
@@ -109,6 +114,12 @@ impl Volume {
     /// would wait for as long as that lasts, and had better look elsewhere.
     pub fn is_cut_off(&self) -> bool {
         self.0.bulletin.lock().cut_off
+    }
+
+    /// Whether this is a replica that could not read a page which it lacks.
+    pub fn is_without_storage(&self) -> bool {
+        let bulletin = self.0.bulletin.lock();
+        bulletin.status.role == status::Role::Replica && bulletin.copies_reached == 0
     }
 
     /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one

@@ -4,11 +4,11 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ledgerline_host::{BadFrames, Host, Instant, Link};
+use ledgerline_host::{Backoff, BadFrames, Host, Instant, Link};
 use ledgerline_meta::Store;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, Notice, Probe};
-use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::status::{NodeStatus, Role};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::reader::Reader;
 use crate::{Config, HandOverError};
 
 /// Between attempts to reach the metadata store.
-pub const META_RETRY: Duration = Duration::from_millis(100);
+pub const META_RETRY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// A replica that is further behind refuses reads (P4).
 const STALE_AFTER: Duration = Duration::from_secs(1);
 const OLD_METADATA_HELP: &str = "Times that the metadata store was found to be an old copy";
@@ -44,6 +44,10 @@ pub struct Bulletin {
     pub cut_off: bool,
     /// Of the last state that this node recorded as a holder.
     pub recorded: Revision,
+    /// How many copies of the first group have answered lately.
+    pub copies_reached: usize,
+    /// The cluster's id, as first read from the metadata store.
+    pub cluster: Option<u64>,
 }
 
 pub struct Node {
@@ -99,13 +103,12 @@ impl Node {
         }
     }
 
-    pub async fn register(self: Arc<Self>) {
-        let Config { name, zone, advertise, sql_address, http_address, .. } = self.config.clone();
-        let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
-        let key = format!("{DATABASE_PREFIX}{name}");
-        while ledgerline_meta::update(&*self.meta, &key, |_| Some(entry.clone())).await.is_err() {
-            self.host.sleep(META_RETRY).await;
-        }
+    /// Whether a claim made now would probably lead to a recovery.
+    pub fn could_take_over(&self) -> bool {
+        let Bulletin { status, copies_reached, cluster, .. } = &*self.bulletin.lock();
+        let store_is_sound = status.old_metadata.is_none() && !status.metadata_lost;
+        let reaches_store = cluster.is_some() && !status.metadata_unreachable;
+        reaches_store && store_is_sound && *copies_reached >= READ_QUORUM
     }
 
     /// Notes whether the metadata store is an old copy, and logs each time that it becomes one.
@@ -122,12 +125,15 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let (bulletin, now) = (self.bulletin.lock(), self.host.now());
         let mut status = NodeStatus { name: self.config.name.clone(), ..bulletin.status.clone() };
+        status.last_resort = self.config.last_resort;
         if status.role == Role::Writer {
             let stalled = status.fleet.as_ref().is_some_and(|fleet| fleet.blockage.is_some());
             status.serving = now < bulletin.lease_end && !stalled;
         } else {
             status.lag = bulletin.fresh_as_of.map(|as_of| now.since(as_of));
-            status.serving = status.lag.is_some_and(|lag| lag < STALE_AFTER);
+            status.storage_unreachable = bulletin.copies_reached == 0;
+            let is_fresh = status.lag.is_some_and(|lag| lag < STALE_AFTER);
+            status.serving = is_fresh && !status.storage_unreachable;
         }
         status
     }

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use crate::claim::read_registrations;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
+use crate::pacing;
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
@@ -25,6 +26,7 @@ pub async fn record(
     expected: Version,
     next: Box<VolumeState>,
 ) {
+    let mut backoff = META_RETRY;
     let outcome = loop {
         // An old copy counts its versions again, so `expected` may come to name another value.
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
@@ -35,35 +37,64 @@ pub async fn record(
             break Input::Recorded(version);
         }
         match read_current(&node).await {
-            Some(stored) if stored.value == *next => break Input::Recorded(stored.version),
-            Some(stored) if stored.version != expected => break Input::EpochLost,
+            Found::Current(stored) if stored.value == *next => {
+                break Input::Recorded(stored.version);
+            }
+            Found::Current(stored) if stored.version != expected => break Input::EpochLost,
             _ if inputs.is_closed() => return,
-            _ => node.host.sleep(META_RETRY).await,
+            _ => node.host.sleep(backoff.pause(node.host.random())).await,
         }
     };
     let _ = inputs.send(outcome).await;
 }
 
-/// Brings the holder new registrations, and tells it of a claimant that died before fencing it.
+/// Brings the holder new registrations, and tells it of a claimant that died before fencing it, or
+/// of a store that has been emptied.
 pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
+    let host = &node.host;
+    let mut next_list = host.now();
     while !inputs.is_closed() {
-        node.host.sleep(WATCH_EVERY).await;
-        if read_current(&node).await.is_some_and(|stored| stored.value.epoch > epoch) {
-            let _ = inputs.send(Input::EpochLost).await;
-        } else if node.bulletin.lock().status.old_metadata.is_none()
-            && let Ok(registrations) = read_registrations(&*node.meta).await
-        {
-            let _ = inputs.send(Input::Registrations(registrations)).await;
+        host.sleep(WATCH_EVERY).await;
+        let stored = match read_current(&node).await {
+            Found::Current(stored) => stored.value,
+            Found::Empty => {
+                let _ = inputs.send(Input::StoreEmptied).await;
+                continue;
+            }
+            Found::Unusable => continue,
+        };
+        let input = if stored.epoch > epoch { Input::EpochLost } else { Input::StoreAnswered };
+        let _ = inputs.send(input).await;
+        let began = host.now();
+        if began >= next_list {
+            // An empty list means that the store was emptied between the two reads.
+            let listed = read_registrations(&*node.meta).await.ok().filter(|it| !it.is_empty());
+            let pause = pacing::list_pause(stored.layout.nodes.len());
+            next_list = host.now() + pause.max(pacing::rest_after(host.now().since(began)));
+            if let Some(registrations) = listed {
+                let _ = inputs.send(Input::Registrations(registrations)).await;
+            }
         }
     }
 }
 
-/// `None` if the store does not answer, or is an old copy of itself. Either way there can be no
-/// successor, and commits go on (R13).
-async fn read_current(node: &Node) -> Option<Versioned<VolumeState>> {
+enum Found {
+    Current(Box<Versioned<VolumeState>>),
+    Empty,
+    /// The store does not answer, or is an old copy of itself. Either way there can be no successor,
+    /// and commits go on (R13).
+    Unusable,
+}
+
+async fn read_current(node: &Node) -> Found {
     let recorded = node.bulletin.lock().recorded;
-    let stored = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await.ok()??;
-    let old = OldMetadata::find(recorded, &stored.value);
-    node.set_old_metadata(old);
-    old.is_none().then_some(stored)
+    match meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await {
+        Ok(Some(stored)) => {
+            let old = OldMetadata::find(recorded, &stored.value);
+            node.set_old_metadata(old);
+            if old.is_none() { Found::Current(Box::new(stored)) } else { Found::Unusable }
+        }
+        Ok(None) => Found::Empty,
+        Err(_) => Found::Unusable,
+    }
 }

@@ -7,6 +7,7 @@ use ledgerline_log::port::{Compute, Tails};
 use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::message::Shipment;
+use ledgerline_protocol::succession::Succession;
 
 use crate::listing;
 use crate::node::Node;
@@ -19,6 +20,7 @@ pub struct Replica {
     pub freshness: Freshness,
     /// A writer that has just handed over leaves the claim to its successor until then.
     pub abstains_until: Instant,
+    pub succession: Succession,
 }
 
 impl Replica {
@@ -29,6 +31,7 @@ impl Replica {
             point: None,
             freshness: Freshness::default(),
             abstains_until: Instant::default(),
+            succession: Succession::default(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::GroupId;
+use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Holder, Phase};
 use crate::NodeId;
@@ -46,7 +46,17 @@ impl Holder {
             Phase::Open(shipping) => (None, shipping.durable().lsn),
         };
         let (floor, relays, blockage) = (self.floor, self.relays.is_some(), self.blockage(now));
-        FleetStatus { recovery_step, durable, floor, relays, copies, storage, blockage }
+        let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);
+        FleetStatus {
+            recovery_step,
+            durable,
+            floor,
+            relays,
+            copies,
+            storage,
+            blockage,
+            headroom_bytes,
+        }
     }
 
     fn storage_status(&self, now: Instant, id: NodeId) -> StorageStatus {
@@ -85,7 +95,13 @@ impl Holder {
             Phase::Open(shipping) if shipping.waited(now) < STALL => return None,
             Phase::Open(_) => {
                 let (lsn, groups) = self.quorum.blockers()?;
-                return lacking(Reason::CommitShortOfCopies, groups.collect(), &|_| lsn);
+                let groups: Vec<_> = groups.collect();
+                let is_recorded = |group: &GroupId| group.index() < self.state.layout.groups.len();
+                let reason = match groups.iter().any(is_recorded) {
+                    true => Reason::CommitShortOfCopies,
+                    false => Reason::GrowthNotRecorded,
+                };
+                return lacking(reason, groups, &|_| lsn);
             }
             Phase::Recovering(recovery) => recovery,
         };

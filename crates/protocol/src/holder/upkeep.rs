@@ -1,18 +1,20 @@
 //! What the holder writes to the metadata store: the cut, membership and marks; and the review of
 //! the fleet that leads to it. Commits wait for none of this.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::PAGE_SIZE;
 
 use super::{Action, Holder, Phase, is_due};
 use crate::history::Cut;
 use crate::message::{Ask, CatchUp};
-use crate::metadata::VolumeState;
+use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
 use crate::roster::Condition;
-use crate::{History, Layout, catch_up, placement};
+use crate::{Geometry, History, Layout, catch_up, placement};
 
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
@@ -22,6 +24,16 @@ const MARKS: Duration = Duration::from_secs(1);
 /// A change of members has most nodes store new orders at the same moment, and commits wait for
 /// that. So unless commits are waiting already, newcomers that are ready are seated together.
 const SEATING: Duration = Duration::from_secs(1);
+/// A volume of small groups keeps this much room recorded, if so many stripes hold it.
+const LEAST_HEADROOM_BYTES: u64 = 1 << 30;
+const MOST_SPARE_STRIPES: u64 = 4;
+
+/// A commit that needs a group which is not yet recorded holds up all later ones. So groups are
+/// recorded long before their first page, while the metadata store can be reached.
+fn wanted_headroom(geometry: Geometry) -> u64 {
+    let (stripe, least) = (geometry.stripe_pages(), LEAST_HEADROOM_BYTES / PAGE_SIZE as u64);
+    least.min(stripe.saturating_mul(MOST_SPARE_STRIPES)).max(stripe / 2)
+}
 
 impl Holder {
     pub(super) fn upkeep(&mut self, now: Instant) {
@@ -101,22 +113,38 @@ impl Holder {
             }
             self.repair.plan(now, &mut next, &self.roster, &self.changes);
         }
-        if let Phase::Open(shipping) = &self.phase {
-            // New groups are made well before the first page that belongs in them.
-            let stripe = next.geometry.stripe_pages();
-            let capacity = next.groups.len() as u64 * next.geometry.group_pages;
-            if shipping.highest_page().0 + stripe / 4 >= capacity
-                && placement::add_stripe(&mut next, |node| {
-                    self.repair.is_usable(now, &self.roster, node)
-                })
-            {
-                tracing::info!(groups = next.groups.len(), "the volume gains groups");
-            }
+        if self.is_open()
+            && self.headroom() < wanted_headroom(next.geometry)
+            && placement::add_stripe(&mut next, |node| {
+                self.repair.is_usable(now, &self.roster, node)
+            })
+        {
+            tracing::info!(groups = next.groups.len(), "the volume gains groups");
         }
         if next != self.state.layout {
             next.version += 1;
         }
         next
+    }
+
+    /// The pages that the recorded groups have room for, beyond the highest written in this epoch.
+    pub(super) fn headroom(&self) -> u64 {
+        let layout = &self.state.layout;
+        let capacity = (layout.groups.len() as u64).saturating_mul(layout.geometry.group_pages);
+        match &self.phase {
+            Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),
+            Phase::Recovering(_) => capacity,
+        }
+    }
+
+    /// What the metadata store holds, or would if the write that is under way had landed. Commits
+    /// have been counted so that a recovery may start from it (R8).
+    pub fn latest_state(&self) -> &VolumeState {
+        self.proposed.as_ref().unwrap_or(&self.state)
+    }
+
+    pub fn registrations(&self) -> &BTreeMap<String, Registration> {
+        &self.registrations
     }
 
     /// Every write carries the marks, so they cover whatever the write relies on (R9).

@@ -21,6 +21,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         reader: 1,
         name: "db-2".to_owned(),
         last_resort: false,
+        unfit: false,
         sent: at(millis),
         applied,
         floor: applied,
@@ -195,19 +196,36 @@ fn that_start_is_given_anew_when_the_metadata_store_comes_back_but_not_for_ever(
 #[test]
 fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
     let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
-    assert!(suspicion.poll_inquiry(at(5000), &layout).len() <= 36);
+    assert!(suspicion.poll_inquiry(at(5000), &layout, 0).len() <= 36);
     suspicion.handle_hearing(NodeId(0), at(5000), Duration::ZERO);
-    assert_eq!(suspicion.poll_inquiry(at(5100), &layout).len(), 300);
-    assert!(suspicion.poll_inquiry(at(5200), &layout).len() <= 36, "nor does it ask them often");
-    assert!(suspicion.poll_inquiry(at(6000), &layout).len() <= 36);
+    assert!(suspicion.poll_inquiry(at(5100), &layout, 0).len() <= 36, "nor if a few answer");
+    assert!(suspicion.poll_inquiry(at(6000), &layout, 0).len() <= 36);
+}
+
+#[test]
+fn surveys_of_the_whole_fleet_become_rare_while_it_hears_the_holder() {
+    let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
+    let mut surveys = Vec::new();
+    for millis in (5000..65_000).step_by(100) {
+        let asked = suspicion.poll_inquiry(at(millis), &layout, millis);
+        if asked.len() == 300 {
+            surveys.push(millis);
+        }
+        for node in asked {
+            suspicion.handle_hearing(node, at(millis), Duration::ZERO);
+        }
+        assert!(!suspicion.should_claim(at(millis), &layout));
+        assert_eq!(suspicion.blockage(at(millis), &layout), None);
+    }
+    assert!(surveys[0] == 5100 && surveys.len() <= 12, "{surveys:?}");
 }
 
 #[test]
 fn a_sample_of_the_fleet_convicts_a_silent_holder_however_late() {
     let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
-    for node in suspicion.poll_inquiry(at(9000), &layout) {
+    for node in suspicion.poll_inquiry(at(9000), &layout, 0) {
         suspicion.handle_hearing(node, at(9000), Duration::from_secs(9));
     }
     assert!(suspicion.should_claim(at(9100), &layout));
-    assert!(suspicion.poll_inquiry(at(9100), &layout).len() <= 36);
+    assert!(suspicion.poll_inquiry(at(9100), &layout, 0).len() <= 36);
 }

@@ -185,13 +185,15 @@ fn a_machines_new_disk_is_not_seated_beside_its_old_one() {
         |plan| plan.group_bytes = 2 * PAGE_SIZE as u64,
         async |stage| {
             stage.commit().await;
+            stage.wait(SECOND).await;
+            let groups = stage.recorded().unwrap().layout.groups.len();
             stage.wipe(&stage.storage_in(0));
             stage.restart(&stage.nodes("a1"));
             stage.wait(SECOND).await;
             // New groups need two nodes in the zone, and find only one that answers.
-            stage.append([5]);
+            stage.append([11]);
             stage.wait(40 * SECOND).await;
-            assert_eq!(stage.recorded().unwrap().layout.groups.len(), 6);
+            assert_eq!(stage.recorded().unwrap().layout.groups.len(), groups + 3);
             stage.heal_and_audit().await;
         },
     );

@@ -1,0 +1,77 @@
+//! When a writer that works should nonetheless hand over.
+//!
+//! No promise rests on this: a needless handover costs a pause, never a commit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+
+use crate::status::{NodeStatus, ReplicaStatus};
+
+/// How long a replica must have been the better node. Nodes notice a store that fails or returns for
+/// all of them within about three seconds of each other, and that must not look like a difference.
+const EVIDENCE: Duration = Duration::from_secs(5);
+/// The wait doubles with each handover, in case the successor keeps failing and the epoch comes back.
+const MOST_EVIDENCE: Duration = Duration::from_secs(600);
+/// A replica that is further behind is struggling, and would make a poor writer.
+const MOST_LAG: Duration = Duration::from_millis(500);
+
+/// Kept by a node across its epochs.
+#[derive(Clone, Debug)]
+pub struct Succession {
+    /// Each replica that is better than this writer, and since when it has been without a break.
+    better_since: BTreeMap<String, Instant>,
+    evidence: Duration,
+    polled: Instant,
+    handed_over: Instant,
+}
+
+impl Default for Succession {
+    fn default() -> Self {
+        let never = Instant::default();
+        Self {
+            better_since: BTreeMap::new(),
+            evidence: EVIDENCE,
+            polled: never,
+            handed_over: never,
+        }
+    }
+}
+
+impl Succession {
+    /// The replica to hand over to now, and why. The writer calls this several times a second.
+    pub fn poll(&mut self, now: Instant, writer: &NodeStatus) -> Option<(String, &'static str)> {
+        // Time in which we were paused, or were not the writer, is no evidence.
+        if now.since(std::mem::replace(&mut self.polled, now)) > Duration::from_secs(1) {
+            self.better_since.clear();
+        }
+        if now.since(self.handed_over) > 2 * MOST_EVIDENCE {
+            self.evidence = EVIDENCE;
+        }
+        let better = || writer.replicas.iter().filter(|replica| is_better(replica, writer));
+        self.better_since.retain(|name, _| better().any(|replica| replica.name == *name));
+        let mut successor = None;
+        for replica in better() {
+            let since = *self.better_since.entry(replica.name.clone()).or_insert(now);
+            if now.since(since) >= self.evidence {
+                successor.get_or_insert(&replica.name);
+            }
+        }
+        let successor = successor?.clone();
+        self.better_since.clear();
+        (self.evidence, self.handed_over) = (MOST_EVIDENCE.min(self.evidence * 2), now);
+        let why = match writer.metadata_unreachable {
+            true => "this node cannot reach the metadata store",
+            false => "this node is a writer of last resort",
+        };
+        Some((successor, why))
+    }
+}
+
+fn is_better(replica: &ReplicaStatus, writer: &NodeStatus) -> bool {
+    // Nobody can claim an epoch in a store that is old or empty.
+    let can_take_over = !replica.unfit && writer.old_metadata.is_none() && !writer.metadata_lost;
+    let is_larger = writer.last_resort && !replica.last_resort && writer.serving;
+    can_take_over && replica.lag < MOST_LAG && (writer.metadata_unreachable || is_larger)
+}

@@ -1,0 +1,48 @@
+//! What a writer does unasked, so that the cluster needs no operator: handing over to a better node,
+//! and putting an emptied metadata store back.
+
+use ledgerline_host::Instant;
+use ledgerline_protocol::rebuild;
+use tokio::sync::oneshot;
+
+use super::Holding;
+use crate::restore;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restoration {
+    NotNeeded,
+    /// The store is empty. A confirmed round above this one shows that there is no successor.
+    AfterRound(u64),
+    Begun,
+}
+
+impl Holding<'_> {
+    pub(super) fn consider_hand_over(&mut self, now: Instant) {
+        if self.publisher.is_none() || self.handing_over {
+            return;
+        }
+        if let Some((successor, why)) = self.replica.succession.poll(now, &self.node.status()) {
+            tracing::warn!("handing over to {successor}, as {why}");
+            self.begin_hand_over(Some(successor), oneshot::channel().0);
+        }
+    }
+
+    pub(super) fn handle_emptied_store(&mut self) {
+        if self.restoration == Restoration::NotNeeded {
+            tracing::error!(
+                "the metadata store has been emptied; this node will put it back if storage \
+                 confirms that it is the writer"
+            );
+            self.restoration = Restoration::AfterRound(self.holder.latest_round());
+        }
+    }
+
+    pub(super) fn restore_if_confirmed(&mut self, round: u64) {
+        if matches!(self.restoration, Restoration::AfterRound(emptied) if round > emptied) {
+            self.restoration = Restoration::Begun;
+            let state = rebuild::succeed(self.holder.latest_state());
+            let registrations = self.holder.registrations().clone();
+            self.node.host.spawn(restore::restore(self.node.clone(), state, registrations));
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The writer puts back a metadata store that has been emptied.
+//!
+//! It knows all that the store held, unless it has a successor. So it acts only once storage has
+//! confirmed its epoch *after* the store was found empty: no successor had then fenced the fleet, and
+//! none can record a cut in an empty store. One may have claimed an epoch, so numbering resumes far
+//! above, as after a rebuild from the disks. That ends the writer's own epoch too, and an ordinary
+//! recovery follows.
+
+use std::sync::Arc;
+
+use ledgerline_meta::{self as meta, Put};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+
+use crate::claim::Registrations;
+use crate::node::{META_RETRY, Node};
+
+#[derive(Debug, thiserror::Error)]
+enum Error {
+    #[error(transparent)]
+    Meta(#[from] meta::Error),
+    #[error("this node never read the cluster's id")]
+    UnknownCluster,
+    #[error("the store now bears the id of another cluster, perhaps drawn by a new storage node")]
+    OtherCluster,
+}
+
+/// `state` is what [`ledgerline_protocol::rebuild::succeed`] made. Goes on after the epoch has ended,
+/// since a store that is half filled lets no storage node start.
+pub async fn restore(node: Arc<Node>, state: VolumeState, registrations: Registrations) {
+    let mut backoff = META_RETRY;
+    loop {
+        match write_missing(&node, &state, &registrations).await {
+            Ok(()) => return tracing::warn!("the writer has put the emptied metadata store back"),
+            Err(Error::Meta(meta::Error::Unavailable(_))) => {}
+            Err(error) => {
+                return tracing::error!(
+                    "the metadata store has been emptied, and the writer cannot put it back: \
+                     {error}; see MetadataLost in the runbook"
+                );
+            }
+        }
+        node.host.sleep(backoff.pause(node.host.random())).await;
+    }
+}
+
+/// Never replaces a value, so it can be repeated.
+async fn write_missing(
+    node: &Node,
+    state: &VolumeState,
+    registrations: &Registrations,
+) -> Result<(), Error> {
+    let store = &*node.meta;
+    let cluster = node.bulletin.lock().cluster.ok_or(Error::UnknownCluster)?;
+    if meta::read::<u64>(store, CLUSTER_KEY).await?.is_some_and(|it| it.value != cluster) {
+        return Err(Error::OtherCluster);
+    }
+    let unavailable = meta::Error::from;
+    for (name, entry) in registrations {
+        let key = format!("{STORAGE_PREFIX}{name}");
+        let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
+    }
+    let _: Put = meta::write_if(store, VOLUME_KEY, None, state).await.map_err(unavailable)?;
+    // Last, since no storage node starts, and no new volume is made, without it.
+    let _: Put = meta::write_if(store, CLUSTER_KEY, None, &cluster).await.map_err(unavailable)?;
+    Ok(())
+}
