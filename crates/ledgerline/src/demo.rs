@@ -61,6 +61,10 @@ struct View {
     traffic: VecDeque<Second>,
     ledger: String,
     ledger_is_true: Option<bool>,
+    /// When the ledger was last found true. The console shows the age, as checks stop in an outage.
+    #[serde(skip)]
+    checked: Option<Instant>,
+    checked_seconds_ago: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -99,6 +103,10 @@ async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
     println!("Ledgerline is up in {}: {}", dir.display(), status.headline);
 
     let dsn = status.dsn.context("the cluster has no database node")?;
+    println!("Connect with: psql '{dsn}'");
+    println!(
+        "The ledger grows for up to an hour, and its six copies take gigabytes of disk within minutes."
+    );
     let database = Locator::start(Target::parse(&dsn, None)?);
     bench::load(&database, Some(args.riders.into()), false).await?;
     let before = Totals::read(&database).await?.payments;
@@ -151,6 +159,7 @@ impl Demo {
                     eprintln!("{}", view.ledger);
                     break;
                 }
+                view.checked = Some(Instant::now());
                 view.ledger =
                     format!("ledger true: {} payments, none lost, all balanced", totals.payments);
             }
@@ -193,7 +202,13 @@ impl Demo {
 
 async fn page(State(demo): State<Arc<Demo>>) -> Json<Page> {
     let status = demo.observer.recent().await;
-    Json(Page { status, demo: demo.view.lock().clone() })
+    let mut view = demo.view.lock().clone();
+    if view.ledger_is_true == Some(true) {
+        view.checked_seconds_ago = view.checked.map(|at| at.elapsed().as_secs());
+        // What was true says nothing of a database that cannot be asked now.
+        view.ledger_is_true = status.writable.then_some(true);
+    }
+    Json(Page { status, demo: view })
 }
 
 async fn kill(State(demo): State<Arc<Demo>>, Path(target): Path<String>) -> StatusCode {

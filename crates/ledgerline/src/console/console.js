@@ -130,7 +130,10 @@ function draw(status) {
   byId("problems").hidden = problems.length === 0;
   byId("problems").replaceChildren(...problems.map(({ what, remedy }) => element("p", "", `${what} `, element("span", "dim", remedy))));
   byId("controls").hidden = !demo;
-  if (demo) setBadge("ledger", { true: "healthy", false: "unavailable" }[demo.ledger_is_true] ?? "", demo.ledger);
+  if (demo) {
+    const age = demo.checked_seconds_ago === null ? "" : `, as of ${demo.checked_seconds_ago} s ago`;
+    setBadge("ledger", { true: "healthy", false: "unavailable" }[demo.ledger_is_true] ?? "", demo.ledger + age);
+  }
   for (const part of [drawTraffic, drawZones, drawGroups, drawEvents]) part(status);
 }
 

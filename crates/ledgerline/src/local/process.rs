@@ -53,6 +53,11 @@ fn pid_file(dir: &Path, name: &str) -> PathBuf {
     dir.join("run").join(format!("{name}.pid"))
 }
 
+/// Apart from the id, so that `kill $(cat NAME.pid)` signals nothing else.
+fn start_time_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("run").join(format!("{name}.started"))
+}
+
 pub fn log_file(dir: &Path, name: &str) -> PathBuf {
     dir.join("logs").join(format!("{name}.log"))
 }
@@ -70,16 +75,17 @@ impl Process {
             tokio::process::Command::from(command).spawn().context("cannot start a node")?;
         let pid = child.id().context("a new process has an id")?;
         let started = stat(pid).map_or(0, |stat| stat.started);
-        fs::write(pid_file(dir, name), format!("{pid}\n{started}\n"))?;
+        fs::write(start_time_file(dir, name), format!("{started}\n"))?;
+        fs::write(pid_file(dir, name), format!("{pid}\n"))?;
         tokio::spawn(async move { child.wait().await });
         Ok(Self { pid, started })
     }
 
     /// The process last started for a node, unless it is gone.
     pub fn find(dir: &Path, name: &str) -> Option<Self> {
-        let text = fs::read_to_string(pid_file(dir, name)).ok()?;
-        let (pid, started) = text.trim().split_once('\n')?;
-        let process = Self { pid: pid.parse().ok()?, started: started.parse().ok()? };
+        let pid = fs::read_to_string(pid_file(dir, name)).ok()?.trim().parse().ok()?;
+        let started = fs::read_to_string(start_time_file(dir, name)).ok()?.trim().parse().ok()?;
+        let process = Self { pid, started };
         (process.state() != State::Gone).then_some(process)
     }
 
