@@ -13,17 +13,31 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The metadata store is an old copy, so there can be no failover or repair" }
 
-      - alert: CommitsStalled
-        expr: ledgerline_blocked_groups > 0 and ledgerline_recovering == 0
-        for: 10s
-        labels: { severity: page }
-        annotations: { summary: "Commits are waiting for {{ $value }} groups to reach 4 of 6 copies" }
-
-      - alert: RecoveryWaiting
-        expr: (max(ledgerline_writable) or vector(0)) == 0 unless on () (ledgerline_blocked_groups > 0 and ledgerline_recovering == 0)
+      - alert: MetadataLost
+        expr: max(ledgerline_metadata_lost) == 1
         for: 15s
         labels: { severity: page }
-        annotations: { summary: "No node has been able to open as the writer" }
+        annotations: { summary: "The metadata store has been emptied, and no writer has put it back" }
+
+      - alert: CommitsStalled
+        expr: ledgerline_oldest_commit_seconds > 2 or (ledgerline_blocked_groups > 0 and ledgerline_recovering == 0)
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "Commits on {{ $labels.instance }} are waiting" }
+
+      - alert: RecoveryWaiting
+        expr: >
+          (max(ledgerline_writable) or vector(0)) == 0
+          unless on () (ledgerline_oldest_commit_seconds > 2 or (ledgerline_blocked_groups > 0 and ledgerline_recovering == 0))
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "No node takes writes" }
+
+      - alert: LoginsFailing
+        expr: ledgerline_login_failing == 1 or ledgerline_storage_unreachable == 1
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not let clients in" }
 
       - alert: ZoneLost
         # Only a writer counts copies, and the alert must not clear because the writer is lost too.
@@ -54,10 +68,10 @@ groups:
         annotations: { summary: "{{ $labels.instance }} is more than 1 s behind, and refuses reads" }
 
       - alert: MetadataUnreachable
-        expr: max(ledgerline_metadata_reachable) == 0
+        expr: ledgerline_metadata_reachable == 0
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "No database node reaches the metadata store, so there can be no failover or repair" }
+        annotations: { summary: "{{ $labels.instance }} does not reach the metadata store, so it can neither take over nor repair" }
 
       - alert: NodeDown
         expr: count by (zone) (up{job="ledgerline"} == 0)

@@ -53,6 +53,8 @@ pub struct Stats {
     pub refused_commits: u64,
     /// Ordered, and not yet durable.
     pub commits_in_flight: u64,
+    /// Of this term, durable or not.
+    pub commits_ordered: u64,
 }
 
 pub(crate) struct Counters {
@@ -164,8 +166,10 @@ impl Engine {
 
     /// Whether a read would be answered now.
     pub fn check_readable(&self) -> Result<()> {
-        let limit = if self.role() == Role::Writer { Duration::ZERO } else { MAX_LAG };
-        within(self.lag(), limit)
+        match self.role() {
+            Role::Writer => within(self.lag(), Duration::ZERO).or(Err(Error::Unconfirmed)),
+            _ => within(self.lag(), MAX_LAG),
+        }
     }
 
     /// The newest durable batch that reads here include.
@@ -185,12 +189,13 @@ impl Engine {
 
     pub fn stats(&self) -> Stats {
         let (view, counters) = (self.views.current(), &self.counters);
-        let commits_in_flight = match &view.state {
+        let (commits_ordered, commits_in_flight) = match &view.state {
             State::Writer(writer) => {
                 let durable = writer.progress.durable_commit();
-                writer.last_commit() - durable
+                let ordered = writer.last_commit();
+                (ordered, ordered - durable)
             }
-            _ => 0,
+            _ => (0, 0),
         };
         Stats {
             commits: counters.commits.get(),
@@ -203,6 +208,7 @@ impl Engine {
             deadlocks: counters.deadlocks.get(),
             refused_commits: counters.refused_commits.get(),
             commits_in_flight,
+            commits_ordered,
         }
     }
 

@@ -16,6 +16,9 @@ pub enum Error {
     /// 57P03. `lag` is `None` if this node has not yet heard from a writer.
     #[error("this replica is too far behind the writer")]
     Stale { lag: Option<Duration> },
+    /// 57P03. The writer's lease has run out (R11).
+    #[error("too few storage nodes answer to confirm that this node is still the writer")]
+    Unconfirmed,
     /// 40001. The transaction has not committed, and never will.
     #[error("this node stopped being the writer")]
     Deposed,

@@ -6,6 +6,7 @@ mod client;
 mod config;
 mod connection;
 mod event_loop;
+mod gate;
 mod listener;
 mod login;
 mod loops;
@@ -53,6 +54,7 @@ struct Shared {
     node: Arc<Node>,
     loops: loops::Loops,
     door: login::Door,
+    gate: gate::Gate,
     pressure: overload::Pressure,
     has_catalog: AtomicBool,
     is_closing: AtomicBool,
@@ -72,6 +74,7 @@ impl Server {
             config,
             loops,
             door,
+            gate: gate::Gate::default(),
             has_catalog: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });
@@ -98,6 +101,11 @@ impl Server {
     /// nobody can log in again without the lease.
     pub fn send_clients_away(&self) {
         self.shared.node.backends().iter().for_each(|it| it.interrupt(Interrupt::CutOff));
+    }
+
+    /// While there is a `reason`, logins fail at once, in the way that sends libpq to its next host.
+    pub fn refuse_logins(&self, reason: Option<&'static str>) {
+        self.shared.gate.set(reason);
     }
 
     /// Stops accepting, sends the replies already earned, and closes every connection.

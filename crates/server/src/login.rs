@@ -236,8 +236,12 @@ impl Visitor {
         }
         let mut session = Session::new(&shared.node, Some(peer));
         refuse_if_closing(shared)?;
-        shared.bootstrap().await;
-        let secret = shared.door.secret(&startup.user, session.verifier(&startup.user).await?);
+        let look_up_role = async {
+            shared.bootstrap().await;
+            session.verifier(&startup.user).await
+        };
+        let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
+        let secret = shared.door.secret(&startup.user, verifier);
         if !self.authenticate(shared.door.scram.clone(), secret).await? {
             home.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
             shared.door.warn_of_failure(peer);

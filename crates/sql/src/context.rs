@@ -190,7 +190,7 @@ pub fn engine_error(cause: Error) -> SqlError {
                 "Retry, or connect to another replica. `ledgerline status` shows each one's lag.",
             );
         }
-        Error::Stale { lag: None } => state::CANNOT_CONNECT_NOW,
+        Error::Stale { lag: None } | Error::Unconfirmed => state::CANNOT_CONNECT_NOW,
         Error::Deposed | Error::ConcurrentUpdate | Error::Serialization => {
             state::SERIALIZATION_FAILURE
         }

@@ -28,6 +28,18 @@ impl Connection {
         }
     }
 
+    /// Succeeds if the server asks for a password, or needs none, as `pg_isready` does.
+    pub async fn ping(target: &Target, address: &str) -> Result<(), Error> {
+        let mut connection = Self::new(dial(target, address).await?);
+        let parameters = [("user", &*target.user), ("database", &*target.database)];
+        frontend::startup_message(parameters, &mut connection.output)?;
+        match connection.next_message().await? {
+            (b'R', _) => Ok(()),
+            (b'E', body) => Err(ServerError::parse(&body).into()),
+            _ => Err(Error::Protocol),
+        }
+    }
+
     fn authenticate(
         &mut self,
         target: &Target,

@@ -34,7 +34,7 @@ impl Ticket {
         deposed.then(|| Err(self.failure(Error::Deposed)))
     }
 
-    /// May be dropped and called again. A read also fails with `Stale` if the lease stays away.
+    /// May be dropped and called again. A read fails with `Unconfirmed` if the lease stays away.
     pub async fn wait(&self) -> Result<()> {
         let Some(writer) = &self.writer else { return Ok(()) };
         if !writer.progress.is_durable(self.seen) {
@@ -45,7 +45,7 @@ impl Ticket {
         }
         let renewed = crate::wait_until(&writer.progress.changed, || self.check());
         let outcome = Box::pin(writer.host.timeout(MAX_LEASE_WAIT, renewed)).await;
-        outcome.unwrap_or_else(|| Err(self.failure(Error::Stale { lag: writer.lag() })))
+        outcome.unwrap_or_else(|| Err(self.failure(Error::Unconfirmed)))
     }
 
     /// Makes this ticket cover `other` too.

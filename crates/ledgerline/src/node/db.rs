@@ -2,12 +2,13 @@
 
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
+use ledgerline_audit::client::Target;
 use ledgerline_engine::Engine;
 use ledgerline_host::{Host, Metrics};
 use ledgerline_protocol::layout::COPIES;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::traffic::{self, History};
+use super::vitals::{self, CommitAges};
 use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
 use crate::secrets::SUPERUSER;
 use crate::status::{DbReport, Observer};
@@ -27,13 +29,19 @@ use crate::{console, metadata};
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
 const RETIRE_POLL: Duration = Duration::from_millis(5);
-const CUT_OFF_POLL: Duration = Duration::from_millis(100);
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// While logins are refused, so that they are let in again promptly.
+const WATCH_CLOSELY: Duration = Duration::from_millis(10);
+const PROBE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Db {
     pub volume: Volume,
     engine: Arc<Engine>,
     server: Server,
     history: Mutex<History>,
+    commit_ages: Mutex<CommitAges>,
+    /// Why the last login through this node's own SQL port failed, if nothing else explains it.
+    login_failure: Mutex<Option<String>>,
 }
 
 impl Db {
@@ -45,7 +53,6 @@ impl Db {
     ) -> anyhow::Result<Arc<Self>> {
         let server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
-        metadata::watch(store.clone(), &host.metrics);
         let volume = Volume::new(host.clone(), store, volume_config(cluster, node, url));
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
         let engine_config = ledgerline_engine::Config { cache_bytes };
@@ -54,9 +61,19 @@ impl Db {
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
         volume.start(engine.clone())?;
 
-        let db = Arc::new(Self { volume, engine, server, history: Mutex::default() });
+        let own_port =
+            Target::parse(&format!("postgresql://{SUPERUSER}@{}", server.local_addr()), None)?;
+        let db = Arc::new(Self {
+            volume,
+            engine,
+            server,
+            history: Mutex::default(),
+            commit_ages: Mutex::default(),
+            login_failure: Mutex::default(),
+        });
         db.export(&host.metrics);
-        tokio::spawn(db.clone().send_clients_away_while_cut_off());
+        tokio::spawn(db.clone().keep_watch());
+        tokio::spawn(db.clone().keep_probing(own_port));
         let sampled = db.clone();
         tokio::spawn(async move {
             loop {
@@ -68,12 +85,35 @@ impl Db {
         Ok(db)
     }
 
-    async fn send_clients_away_while_cut_off(self: Arc<Self>) {
+    /// Sends clients elsewhere while they could not be served here, and notes how long commits wait.
+    async fn keep_watch(self: Arc<Self>) {
         loop {
-            sleep(CUT_OFF_POLL).await;
-            if self.volume.is_cut_off() {
+            let refusal = if self.volume.is_cut_off() {
                 self.server.send_clients_away();
-            }
+                Some("this node reaches neither storage nor the metadata store")
+            } else {
+                self.volume.is_without_storage().then_some("this replica cannot reach storage")
+            };
+            self.server.refuse_logins(refusal);
+            let stats = self.engine.stats();
+            let (ordered, in_flight) = (stats.commits_ordered, stats.commits_in_flight);
+            self.commit_ages.lock().sample(Instant::now(), ordered, in_flight);
+            sleep(if refusal.is_some() { WATCH_CLOSELY } else { WATCH_EVERY }).await;
+        }
+    }
+
+    async fn keep_probing(self: Arc<Self>, own_port: Target) {
+        let claims_to_serve =
+            || self.engine.check_readable().is_ok() && self.volume.status().serving;
+        loop {
+            let outcome = match claims_to_serve() {
+                true => Some(vitals::probe(&own_port).await),
+                false => None,
+            };
+            let passed = outcome == Some(Ok(()));
+            *self.login_failure.lock() =
+                outcome.and_then(Result::err).filter(|_| claims_to_serve());
+            sleep(if passed { PROBE_EVERY } else { WATCH_EVERY }).await;
         }
     }
 
@@ -82,6 +122,8 @@ impl Db {
         DbReport {
             volume,
             readable: self.engine.check_readable().is_ok(),
+            login_failure: self.login_failure.lock().clone(),
+            oldest_commit: self.commit_ages.lock().oldest(Instant::now()),
             connections: self.server.stats().connections,
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
@@ -155,6 +197,24 @@ impl Db {
         });
         gauge("writable", "1 if a commit here would succeed", |db| {
             db.report(false).takes_writes().into()
+        });
+        gauge("oldest_commit_seconds", "The wait so far of the oldest commit in flight", |db| {
+            db.commit_ages.lock().oldest(Instant::now()).as_secs_f64()
+        });
+        gauge("login_failing", "1 while a login through this node's SQL port fails", |db| {
+            db.login_failure.lock().is_some().into()
+        });
+        gauge("storage_unreachable", "1 while this replica reaches no storage", |db| {
+            db.volume.is_without_storage().into()
+        });
+        gauge("metadata_reachable", "1 if the metadata store answers", |db| {
+            (!db.volume.status().metadata_unreachable).into()
+        });
+        gauge("metadata_lost", "1 while the metadata store is known to have been emptied", |db| {
+            db.volume.status().metadata_lost.into()
+        });
+        gauge("headroom_bytes", "How far the volume can grow without the metadata store", |db| {
+            db.volume.status().fleet.map_or(f64::INFINITY, |fleet| fleet.headroom_bytes as f64)
         });
         gauge("recovering", "1 while this node is taking the volume over", |db| {
             (db.volume.status().role == Role::Recovering).into()

@@ -2,6 +2,7 @@
 
 mod db;
 mod traffic;
+mod vitals;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};

@@ -54,6 +54,7 @@ pub(super) fn status(
         // An idle writer has no stalled commit to show that a group is short.
         writable: holder.is_some_and(DbReport::takes_writes)
             && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
+        oldest_commit_ms: holder.map_or(0, |db| db.oldest_commit.as_millis() as u64),
         dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
             .map(|dsn| dsn + "?target_session_attrs=read-write"),
         problems: Vec::new(),
@@ -71,7 +72,9 @@ pub(super) fn status(
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
         .chain(registrations.map(|entry| entry.old_metadata))
         .find_map(|old| old);
-    status.problems = diagnose::problems(&status, blockage, old_metadata, records.as_ref());
+    let is_local = seen.iter().all(|it| it.is_local);
+    let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
+    status.problems = diagnose::problems(&status, findings, records.as_ref());
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     if status.writable {
@@ -196,7 +199,7 @@ fn headline(status: &Status) -> String {
 }
 
 impl NodeView {
-    fn new(Sighting { member, report, pid }: &Sighting, password: Option<&str>) -> Self {
+    fn new(Sighting { member, report, pid, .. }: &Sighting, password: Option<&str>) -> Self {
         let (trouble, summary) = match (report, pid) {
             (Some(_), _) => (None, "up"),
             (None, Some(_)) => (Some(Trouble::Silent), "not answering"),
@@ -258,6 +261,18 @@ impl NodeView {
                 None => (Some(Trouble::Stale), "looking for the writer".to_owned()),
             },
         };
+        // Each of these explains more than that the node refuses reads.
+        if let Some(failure) = &db.login_failure {
+            self.trouble = Some(Trouble::RefusingLogins);
+            self.summary = format!("logins fail: {failure}");
+        } else if db.volume.storage_unreachable
+            && db.volume.lag.is_some_and(|lag| lag < PROBES_ANSWERED)
+        {
+            self.trouble = Some(Trouble::NoStorage);
+            self.summary = "refusing logins, reaches no storage".to_owned();
+        } else if db.volume.metadata_unreachable && self.trouble.is_none() {
+            self.trouble = Some(Trouble::NoMetadata);
+        }
     }
 
     /// A node has two disks on record while the segments of a lost one are being replaced.

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::layout::{COPIES, WRITE_QUORUM};
+use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
-use ledgerline_volume::status::{Blockage, OldestSnapshot};
+use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason};
 
 use super::observer::Records;
 use super::render::count;
-use super::{NodeRole, NodeView, Problem, Status, Trouble};
+use super::{DbReport, NodeRole, NodeView, Problem, Status, Trouble};
 
 const NAMED_NODES: usize = 5;
 /// Under load even a fresh snapshot has some log after it, which is no news.
@@ -18,14 +18,26 @@ const YOUNGEST_SNAPSHOT_SHOWN: Duration = Duration::from_secs(5);
 /// A snapshot is shown once it holds back this much log, or a quarter of its limit if that is less.
 const SHOWN_SNAPSHOT_BYTES: u64 = 256 << 20;
 
+/// What the nodes' reports say that [`Status`] does not show.
+#[derive(Clone, Copy)]
+pub(super) struct Findings<'a> {
+    pub holder: Option<&'a DbReport>,
+    pub blockage: Option<&'a Blockage>,
+    pub old_metadata: Option<OldMetadata>,
+    pub is_local: bool,
+}
+
 pub(super) fn problems(
     status: &Status,
-    blockage: Option<&Blockage>,
-    old_metadata: Option<OldMetadata>,
+    findings: Findings<'_>,
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
+    let is_anything_running = status.nodes.iter().any(|node| node.pid.is_some());
+    if findings.is_local && !is_anything_running {
+        return vec![problem("The cluster is stopped.", "`ledgerline up` starts it.")];
+    }
     if let Err(error) = records
-        && status.nodes.iter().all(|node| node.pid.is_none())
+        && !is_anything_running
     {
         let remedy = "If the cluster is running, check this machine's network and its secrets.";
         return vec![problem(format!("No node answers. {}", sentence(error)), remedy)];
@@ -35,7 +47,7 @@ pub(super) fn problems(
         .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
         .collect();
     let mut problems = Vec::from_iter(lost_commits(&losses));
-    if let Some(old) = old_metadata {
+    if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
         let remedy = "There can be no failover, repair or node start until an operator puts the \
                       current metadata back or uses `ledgerline rebuild-metadata`. See \
@@ -44,7 +56,12 @@ pub(super) fn problems(
         return problems;
     }
     if !status.writable {
-        problems.push(why_unwritable(status, blockage, records.ok()));
+        problems.push(why_unwritable(status, findings, records.ok()));
+    }
+    if records.is_ok_and(|records| records.volume.is_none()) && status.epoch > 0 {
+        let remedy = "A writer puts it back within seconds, or says in its log why it cannot. \
+                      Until then there is no failover or repair. See MetadataLost in the runbook.";
+        problems.push(problem("The metadata store has been emptied.", remedy));
     }
     if let Err(error) = records {
         let remedy = match status.writable {
@@ -60,7 +77,11 @@ pub(super) fn problems(
         |node: &&NodeView| node.role != NodeRole::Meta && !losses.contains_key(&*node.name);
     for node in status.nodes.iter().filter(is_unexplained) {
         // Without a writer every replica is stale, which is no news.
-        let is_news = |trouble: &Trouble| status.writable || *trouble < Trouble::Stale;
+        // Nor is it that a node cannot reach a store which we cannot reach either.
+        let is_news = |trouble: &Trouble| match trouble {
+            Trouble::NoMetadata => records.is_ok(),
+            _ => status.writable || *trouble < Trouble::Stale,
+        };
         if let Some(trouble) = node.trouble.filter(is_news) {
             alike.entry((trouble, node.role)).or_default().push(node);
         }
@@ -107,19 +128,23 @@ fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
     ))
 }
 
-fn why_unwritable(
-    status: &Status,
-    blockage: Option<&Blockage>,
-    records: Option<&Records>,
-) -> Problem {
+fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Records>) -> Problem {
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
-    if let Some(blockage) = blockage {
-        problem(
-            sentence(&blockage.to_string()),
-            "It resumes by itself once they have enough copies.",
-        )
+    if let Some(blockage) = findings.blockage {
+        let remedy = match blockage.reason {
+            Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
+            _ => "It resumes by itself once they have enough copies.",
+        };
+        problem(sentence(&blockage.to_string()), remedy)
     } else if databases().next().is_none() {
-        problem("No database node answers.", "Start one, and it will take over.")
+        let remedy = if records.is_none() {
+            "Start one. It takes over once the metadata store answers."
+        } else if status.groups.by_copies.range(..READ_QUORUM as u8).next().is_some() {
+            "Start one, and bring storage nodes back: it waits for three copies of every group."
+        } else {
+            "Start one, and it will take over."
+        };
+        problem("No database node answers.", remedy)
     } else if let Some(node) = databases().find(|node| node.trouble == Some(Trouble::Recovering)) {
         problem("There is no writer.", format!("{} is {}.", node.name, node.summary))
     } else if status.groups.by_copies.range(..WRITE_QUORUM as u8).next().is_some() {
@@ -127,6 +152,14 @@ fn why_unwritable(
             "Some groups have fewer than four copies.",
             "Commits wait until nodes return, or repair makes a fourth.",
         )
+    } else if let Some(writer) = findings.holder.filter(|holder| holder.is_stalled()) {
+        let (name, seconds) = (&writer.volume.name, writer.oldest_commit.as_secs());
+        let remedy = "Storage is not the cause. Look for a very large transaction; `ledgerline \
+                      switchover` ends it. See CommitsStalled in the runbook.";
+        problem(format!("A commit has waited {seconds} s inside {name}."), remedy)
+    } else if let Some(writer) = findings.holder.filter(|it| it.login_failure.is_some()) {
+        let what = format!("The writer, {}, does not let clients in.", writer.volume.name);
+        problem(what, "`ledgerline switchover` replaces it.")
     } else if let Some(writer) = status.writer() {
         let remedy =
             "It serves again once four copies of a group answer, or else a replica takes over.";
@@ -179,6 +212,16 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         (Trouble::Slow, _) => {
             ("Slow disk", "Commits do not wait for it. It is drained if it stays slow.")
         }
+        (Trouble::RefusingLogins, _) => {
+            ("Logins fail", "The node's line says why. See LoginsFailing in the runbook.")
+        }
+        (Trouble::NoStorage, _) => {
+            ("Cannot reach storage", "It sends new clients to the next host until it can.")
+        }
+        (Trouble::NoMetadata, _) => (
+            "Cannot reach the metadata store",
+            "A replica cannot take over. A writer repairs nothing, and hands over if it can.",
+        ),
         (Trouble::Stale, _) => {
             ("Refusing reads", "A replica serves again once it is within 1 s of the writer.")
         }

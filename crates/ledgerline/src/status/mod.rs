@@ -8,6 +8,7 @@ mod render;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_volume::status::{NodeStatus, Role};
@@ -19,6 +20,8 @@ pub use observer::Observer;
 
 /// The width of the console's charts.
 pub const KEPT_SECONDS: usize = 120;
+/// A writer that keeps a commit waiting this long does not count as taking writes.
+const STALL: Duration = Duration::from_secs(2);
 
 /// What a node says of itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +37,12 @@ pub struct DbReport {
     pub volume: NodeStatus,
     /// Whether the engine would serve a statement now.
     pub readable: bool,
+    /// Why a login through the node's SQL port fails, although the node would serve.
+    #[serde(default)]
+    pub login_failure: Option<String>,
+    /// How long the oldest commit that is not yet durable has waited.
+    #[serde(default)]
+    pub oldest_commit: Duration,
     pub connections: u64,
     pub repair: Option<Repair>,
     pub traffic: Vec<Second>,
@@ -41,11 +50,19 @@ pub struct DbReport {
 
 impl DbReport {
     pub fn takes_writes(&self) -> bool {
-        self.volume.role == Role::Writer && self.volume.serving && self.readable
+        self.volume.role == Role::Writer && self.serves() && !self.is_stalled()
     }
 
     pub fn is_fresh_replica(&self) -> bool {
-        self.volume.role == Role::Replica && self.volume.serving && self.readable
+        self.volume.role == Role::Replica && self.serves()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.oldest_commit >= STALL
+    }
+
+    fn serves(&self) -> bool {
+        self.volume.serving && self.readable && self.login_failure.is_none()
     }
 }
 
@@ -86,6 +103,8 @@ pub struct Status {
     pub headline: String,
     pub epoch: u64,
     pub writable: bool,
+    /// How long the oldest commit that is not yet durable has waited.
+    pub oldest_commit_ms: u64,
     /// Lists every database node. It holds the password only if the reader can read that anyway.
     pub dsn: Option<String>,
     pub problems: Vec<Problem>,
@@ -139,6 +158,10 @@ pub enum Trouble {
     DiskFull,
     DiskLost,
     Slow,
+    /// A database node that should serve, and does not let a client in.
+    RefusingLogins,
+    NoStorage,
+    NoMetadata,
     Stale,
     Recovering,
 }

@@ -42,6 +42,8 @@ pub(super) struct Sighting {
     pub report: Option<Report>,
     /// Known even for a node that does not answer, if the cluster is local.
     pub pid: Option<u32>,
+    /// If so, a node without a `pid` is surely not running.
+    pub is_local: bool,
 }
 
 pub(super) struct Records {
@@ -133,7 +135,7 @@ impl Observer {
                 self.report(&member.address, history).await.filter(|it| it.name == member.name);
             let local = || Some(Process::running(self.dir.as_ref()?, &member.name)?.pid);
             let pid = report.as_ref().map(|report| report.pid).or_else(local);
-            Sighting { member, report, pid }
+            Sighting { member, report, pid, is_local: self.dir.is_some() }
         }))
         .await
     }

@@ -11,6 +11,7 @@ mod doors;
 mod failover;
 mod formats;
 mod harness;
+mod health;
 mod main_job;
 mod operations;
 mod repair;

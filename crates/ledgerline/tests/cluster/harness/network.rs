@@ -63,6 +63,14 @@ impl Proxies {
         self.network.partition(between(&inside, &outside));
     }
 
+    /// Nothing passes between these two sets of nodes. Both still reach all others.
+    pub fn cut_between(&self, side: &[String], others: &[String]) {
+        let find = |names: &[String]| -> Nodes {
+            (0..self.names.len()).filter(|&at| names.contains(&self.names[at])).collect()
+        };
+        self.network.partition(between(&find(side), &find(others)));
+    }
+
     pub fn heal(&self) {
         self.network.heal();
     }

@@ -1,0 +1,124 @@
+//! What operators and load balancers are told, held against what a client finds; and the troubles
+//! that the cluster gets out of by itself.
+
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{
+    Cluster, Node, Signal, Status, complaint, connect, http, metric, query, succeed, until,
+};
+
+const SMALL: &str = "--storage-nodes 6 --replicas 1 --groups 8";
+
+async fn check(node: &Node, role: &str) -> u16 {
+    http(&format!("{}{role}", node.http), &[]).await.0
+}
+
+async fn until_told(cluster: &Cluster, complaint: &str) -> Status {
+    cluster.until_status(complaint, |status| status.complaints().contains(complaint)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_cannot_reach_storage_sends_clients_to_the_next_host() {
+    let cluster = Cluster::up(SMALL).await;
+    let proxies = cluster.behind_proxies().await;
+    if cluster.until_healthy().await.writer().name != "db-2" {
+        cluster.run("switchover --to db-2").await;
+    }
+    let replica = cluster.until_healthy().await.node("db-1").clone();
+    proxies.cut_between(&["db-1".to_owned()], &cluster.names(|it| it.role == "storage").await);
+
+    assert_eq!(until_told(&cluster, "Cannot reach storage: db-1").await.health, "degraded");
+    assert_eq!(check(&replica, "replica").await, 503);
+    let refusal = until("a login fails", async || connect(replica.dsn.as_ref()?).await.err()).await;
+    assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    assert_eq!(succeed(cluster.psql().args(["-c", "SELECT 1"])).await, "1\n");
+
+    proxies.heal();
+    cluster.until_healthy().await;
+    assert_eq!(query(&cluster.session(&replica).await, "SELECT 1").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_wait_of_a_stalled_commit_is_shown_and_the_writer_does_not_call_itself_a_replica() {
+    let cluster = Cluster::up(SMALL).await;
+    let writer = cluster.until_healthy().await.writer().clone();
+    let load = cluster.pay("--riders 2000").await;
+    let paused = ["store-a1", "store-a2", "store-b1"];
+    paused.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+
+    let has_aged = async || (metric(&writer, "oldest_commit_seconds").await > 2.0).then_some(());
+    until("a commit has waited", has_aged).await;
+    assert_eq!(check(&writer, "writer").await, 503);
+    let refusal = connect(writer.dsn.as_ref().unwrap()).await.unwrap_err();
+    let message = refusal.as_db_error().unwrap().message();
+    assert!(message.contains("still the writer"), "{message}");
+
+    paused.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    load.until_more(100).await;
+    cluster.until_healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_is_cut_off_from_the_metadata_store_is_named_and_replaced() {
+    let cluster = Cluster::up(SMALL).await;
+    let proxies = cluster.behind_proxies().await;
+    let writer = cluster.until_healthy().await.writer().name.clone();
+    let load = cluster.pay("--riders 2000").await;
+    proxies.cut_between(std::slice::from_ref(&writer), &["meta".to_owned()]);
+    until_told(&cluster, &format!("Cannot reach the metadata store: {writer}")).await;
+    cluster
+        .until_status("it has handed over", |it| it.writable && it.writer().name != writer)
+        .await;
+    load.until_more(100).await;
+    proxies.heal();
+    cluster.until_healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_writer_puts_an_emptied_store_back_and_every_node_can_then_restart() {
+    let cluster = Cluster::up(SMALL).await;
+    let load = cluster.pay("--riders 2000").await;
+    let before = cluster.until_healthy().await;
+    cluster.wipe("meta").await;
+    cluster.start(&["meta"]).await;
+    let is_back = |it: &Status| it.health == "healthy" && it.epoch > before.epoch;
+    cluster.until_status("the store is back", is_back).await;
+    assert!(cluster.log(&before.writer().name).contains("has been emptied"));
+
+    cluster.kill(&cluster.names(|_| true).await).await;
+    cluster.run("up --detach").await;
+    load.until_more(100).await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_metadata_is_rebuilt_without_a_disk_that_is_declared_lost() {
+    let cluster = Cluster::up("--groups 8").await;
+    let load = cluster.pay("--riders 2000").await;
+    cluster.kill(&cluster.names(|_| true).await).await;
+    for name in ["meta", "store-a1"] {
+        std::fs::remove_dir_all(cluster.data(name)).unwrap();
+    }
+    assert!(complaint(&mut cluster.command("rebuild-metadata")).await.contains("--lost"));
+    cluster.run("rebuild-metadata --lost store-a1").await;
+    cluster.run("up --detach").await;
+    load.until_more(100).await;
+    cluster.until_healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_advice_fits_a_cluster_that_is_short_of_copies_or_stopped() {
+    let cluster = Cluster::up(SMALL).await;
+    let writer = cluster.until_healthy().await.writer().clone();
+    let pid_file = cluster.dir.join(format!("run/{}.pid", writer.name));
+    assert_eq!(std::fs::read_to_string(pid_file).unwrap().trim().parse().ok(), writer.pid);
+
+    cluster.kill(&["db-1", "db-2", "store-a1", "store-a2", "store-b1", "store-b2"]).await;
+    let advice = until_told(&cluster, "No database node answers").await.complaints();
+    assert!(advice.contains("waits for three copies"), "{advice}");
+    cluster.run("down").await;
+    assert!(cluster.status().await.complaints().contains("The cluster is stopped"));
+}
