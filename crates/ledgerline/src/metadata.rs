@@ -11,6 +11,15 @@ use crate::config::Cluster;
 const DEFAULT_ETCD_PREFIX: &str = "/ledgerline/";
 
 pub fn connect(cluster: &Cluster, host: &Host) -> anyhow::Result<Arc<dyn Store>> {
+    client(cluster, host, false)
+}
+
+/// For storage nodes, which may all start at once, and would rather wait than ask again.
+pub fn connect_patiently(cluster: &Cluster, host: &Host) -> anyhow::Result<Arc<dyn Store>> {
+    client(cluster, host, true)
+}
+
+fn client(cluster: &Cluster, host: &Host, patient: bool) -> anyhow::Result<Arc<dyn Store>> {
     if cluster.etcd.is_empty() {
         let address = cluster.meta.as_ref().context("there is no metadata store")?;
         return Ok(Arc::new(embedded::Client::new(host, &address.to_string())));
@@ -19,5 +28,6 @@ pub fn connect(cluster: &Cluster, host: &Host) -> anyhow::Result<Arc<dyn Store>>
         endpoints: cluster.etcd.clone(),
         prefix: cluster.etcd_prefix.as_deref().unwrap_or(DEFAULT_ETCD_PREFIX).to_owned(),
         tls: cluster.etcd_tls()?,
+        patient,
     })))
 }

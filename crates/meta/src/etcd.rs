@@ -17,11 +17,12 @@ use futures::stream::FuturesUnordered;
 use ledgerline_host::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
+use crate::{Delete, Patience, Put, Store, Unavailable, Version, Versioned};
 
-/// How long a member has to answer a read before the next is asked as well.
+/// How long a member has to answer a read before the next is asked as well. It doubles with each
+/// hedge, and stays so until a member answers promptly: when all are slow, hedges only add to the load.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// Finds connections that died in silence. etcd hangs up on clients that ping more often than 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
@@ -40,6 +41,8 @@ pub struct Config {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub tls: Option<Tls>,
+    /// Whether to wait longer for an etcd that is slow. See [`Patience`].
+    pub patient: bool,
 }
 
 /// In PEM.
@@ -60,8 +63,10 @@ pub struct Client {
     members: Vec<Member>,
     options: ConnectOptions,
     prefix: String,
-    /// The member that last answered first.
+    /// The member that last answered first, or else the last that was tried.
     preferred: AtomicUsize,
+    hedge_after: Mutex<Duration>,
+    patience: Patience,
     garbage: Mutex<Garbage>,
 }
 
@@ -97,6 +102,8 @@ impl Client {
             options,
             prefix: config.prefix,
             preferred: AtomicUsize::new(0),
+            hedge_after: Mutex::new(HEDGE_AFTER),
+            patience: Patience::new(config.patient),
             garbage: Mutex::default(),
         }
     }
@@ -133,19 +140,26 @@ impl Client {
         let mut complaint = String::from("no etcd endpoint is configured");
         loop {
             if let Some(index) = untried.next() {
+                self.preferred.store(index, Relaxed);
                 let attempt = self.read_from(&self.members[index], key, options.clone());
-                attempts.push(async move { (index, attempt.await) });
+                let asked = Instant::now();
+                attempts.push(async move { (index, asked, attempt.await) });
             }
-            match timeout(HEDGE_AFTER, attempts.next()).await {
-                Ok(Some((index, Ok(answer)))) => {
+            // The second member is always left some of the call's time.
+            let hedge_after = (self.patience.limit() * 2 / 3).min(*self.hedge_after.lock());
+            match timeout(hedge_after, attempts.next()).await {
+                Ok(Some((index, asked, Ok(answer)))) => {
                     self.preferred.store(index, Relaxed);
+                    if asked.elapsed() < HEDGE_AFTER {
+                        *self.hedge_after.lock() = HEDGE_AFTER;
+                    }
                     return Ok(answer);
                 }
-                Ok(Some((index, Err(error)))) => {
+                Ok(Some((index, _, Err(error)))) => {
                     complaint = format!("{}: {}", self.members[index].endpoint, gist(&error));
                 }
                 Ok(None) => return Err(Unavailable(complaint)),
-                Err(_) => {}
+                Err(_) => *self.hedge_after.lock() = hedge_after * 2,
             }
         }
     }
@@ -181,6 +195,18 @@ impl Client {
         Ok(Some(Version(header.revision() as u64)))
     }
 
+    fn limited<'a, T>(
+        &'a self,
+        call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
+    ) -> BoxFuture<'a, Result<T, Unavailable>> {
+        Box::pin(async move {
+            let began = Instant::now();
+            let outcome = timeout(self.patience.limit(), call).await;
+            self.patience.note_wait(began.elapsed());
+            outcome.unwrap_or_else(|_| Err(Unavailable("etcd does not answer".into())))
+        })
+    }
+
     fn collect_garbage(&self, mut member: KvClient, bytes: usize, revision: i64) {
         let mut garbage = self.garbage.lock();
         garbage.bytes += bytes;
@@ -211,18 +237,9 @@ fn gist(error: &etcd_client::Error) -> String {
     }
 }
 
-fn limited<'a, T>(
-    call: impl Future<Output = Result<T, Unavailable>> + Send + 'a,
-) -> BoxFuture<'a, Result<T, Unavailable>> {
-    Box::pin(async move {
-        let silent = |_| Err(Unavailable("etcd does not answer".into()));
-        timeout(CALL_TIMEOUT, call).await.unwrap_or_else(silent)
-    })
-}
-
 impl Store for Client {
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
-        limited(async move {
+        self.limited(async move {
             let (_, found) = self.read(&self.full_key(key), GetOptions::new()).await?;
             Ok(found.kvs().first().map(versioned))
         })
@@ -232,7 +249,7 @@ impl Store for Client {
         &'a self,
         prefix: &'a str,
     ) -> BoxFuture<'a, Result<Vec<(String, Versioned)>, Unavailable>> {
-        limited(async move {
+        self.limited(async move {
             let options = GetOptions::new().with_prefix();
             let (_, found) = self.read(&self.full_key(prefix), options).await?;
             let named = |entry: &KeyValue| {
@@ -249,7 +266,7 @@ impl Store for Client {
         expected: Option<Version>,
         value: Bytes,
     ) -> BoxFuture<'a, Result<Put, Unavailable>> {
-        limited(async move {
+        self.limited(async move {
             Ok(self.write_if(key, expected, Some(value)).await?.map_or(Put::Conflict, Put::Written))
         })
     }
@@ -259,7 +276,7 @@ impl Store for Client {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
-        limited(async move {
+        self.limited(async move {
             let written = self.write_if(key, Some(expected), None).await?;
             Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
         })

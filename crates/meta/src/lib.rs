@@ -3,8 +3,10 @@
 pub mod embedded;
 #[cfg(feature = "etcd")]
 pub mod etcd;
+mod patience;
 mod store;
 mod typed;
 
+pub use patience::Patience;
 pub use store::{CALL_TIMEOUT, Delete, Put, Store, Unavailable, Version, Versioned};
 pub use typed::{Error, read, read_all, update, write_if};

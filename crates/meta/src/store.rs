@@ -7,7 +7,7 @@ use ledgerline_host::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 /// No call takes much longer than this, so callers need no timeout of their own. The embedded store's
-/// client allows more to a server that is answering, but late.
+/// client allows more to a server that is answering, but late; for etcd's, see [`crate::Patience`].
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Names one write. A key's versions rise, and never repeat, even after it is deleted.

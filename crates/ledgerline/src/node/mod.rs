@@ -131,7 +131,7 @@ async fn start(
             ledgerline_storage::start(
                 host.clone(),
                 folder,
-                metadata::connect(cluster, host)?,
+                metadata::connect_patiently(cluster, host)?,
                 config,
             )
             .await?;

@@ -78,7 +78,7 @@ impl Etcd {
             Member { command, process }
         };
         let endpoints = (0..MEMBERS).map(client_url).collect();
-        let config = Config { endpoints, prefix: "/ledgerline/".into(), tls };
+        let config = Config { endpoints, prefix: "/ledgerline/".into(), tls, patient: false };
         let etcd = Self { members: (0..MEMBERS).map(member).collect(), config, _folder: folder };
         for endpoint in &etcd.config.endpoints {
             let member =
