@@ -7,14 +7,15 @@ use std::time::Duration;
 use ledgerline_engine::Engine;
 use ledgerline_host::{Host, Metrics};
 use ledgerline_log::port::Compute;
-use ledgerline_meta::{Store, embedded};
+use ledgerline_meta::{Patience, Store, embedded};
 use ledgerline_protocol::metadata::VolumeState;
-use ledgerline_simhost::{Fate, Machine, MachineId, Process, Sim};
+use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
 use ledgerline_volume::status::{NodeStatus, Role};
 use ledgerline_volume::{Creation, Volume};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tracing::Level;
 
+use crate::costs::PricedStore;
 use crate::events::Events;
 use crate::plan::{Load, MAX_DRIFT_PPM, Plan};
 use crate::referee::Referee;
@@ -79,6 +80,9 @@ pub struct World {
     /// Nodes of which no progress is demanded.
     pub(crate) excused: Mutex<Vec<Node>>,
     referee: Mutex<Referee>,
+    /// If the plan has costs: the metadata store's core, and the one that new storage nodes share.
+    store_core: Processor,
+    storage_core: Mutex<Processor>,
     /// Of every process that has run.
     metrics: Mutex<Vec<Metrics>>,
     /// By machine id.
@@ -104,6 +108,8 @@ impl Cluster {
             write_fault: Mutex::default(),
             excused: Mutex::default(),
             referee: Mutex::default(),
+            store_core: sim.processor(),
+            storage_core: Mutex::new(sim.processor()),
             metrics: Mutex::default(),
             nodes: RwLock::new(vec![bystander]),
             sim,
@@ -231,8 +237,27 @@ impl World {
         }
         node.set_cores(*rng.pick(&[1, 2, 8, 8]));
         self.nodes.write().push(node.clone());
+        self.give_core(&node);
         self.boot(&node);
         node
+    }
+
+    fn give_core(&self, node: &Node) {
+        let Some(costs) = self.plan.costs else { return };
+        let core = match node.kind() {
+            Kind::Database => self.sim.processor(),
+            Kind::Storage => {
+                let mut shared = self.storage_core.lock();
+                if self.of_kind(Kind::Storage).len().is_multiple_of(costs.storage_nodes_per_core) {
+                    *shared = self.sim.processor();
+                }
+                shared.clone()
+            }
+            // The store is charged for calls, not for messages.
+            Kind::Meta | Kind::Bystander => return,
+        };
+        self.sim.net().set_costs(costs.net);
+        self.sim.net().set_processor(node.id(), core);
     }
 
     /// Starts the node on whatever its disk holds, after killing it if it runs.
@@ -250,7 +275,16 @@ impl World {
 
     fn store_for(self: &Arc<Self>, node: &Node, host: &Host) -> Arc<dyn Store> {
         let inner = Arc::new(embedded::Client::new(host, META_ADDRESS));
-        Arc::new(WatchedStore { world: self.clone(), machine: node.id(), inner })
+        let inner = Arc::new(WatchedStore { world: self.clone(), machine: node.id(), inner });
+        let Some(costs) = self.plan.costs else { return inner };
+        let patience = Patience::new(node.kind() == Kind::Storage);
+        Arc::new(PricedStore {
+            inner,
+            host: host.clone(),
+            processor: self.store_core.clone(),
+            costs,
+            patience,
+        })
     }
 
     fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
@@ -280,7 +314,11 @@ impl World {
             advertise: node.address(),
             sql_address: String::new(),
             http_address: None,
-            last_resort: false,
+            last_resort: self
+                .of_kind(Kind::Database)
+                .iter()
+                .take(self.plan.last_resorts)
+                .any(|it| it == node),
             creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
             fan_out,
             repair,

@@ -5,6 +5,7 @@
 mod violation;
 
 pub mod cluster;
+pub mod costs;
 pub mod events;
 mod fault;
 pub mod healing;

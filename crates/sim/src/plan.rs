@@ -8,6 +8,8 @@ use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
 use ledgerline_volume::{FanOut, RepairPolicy};
 
+use crate::costs::Costs;
+
 /// One seed in this many has 400 groups on a few dozen nodes, and is the last of its run of seeds.
 pub const LARGE_EVERY: u64 = 200;
 /// The same for 400 groups on 1,000 nodes.
@@ -31,6 +33,8 @@ pub struct Plan {
     pub seed: u64,
     pub nodes_by_zone: [usize; 3],
     pub databases: usize,
+    /// How many of those, from the first, are writers of last resort.
+    pub last_resorts: usize,
     pub groups: u32,
     pub group_bytes: u64,
     pub fan_out: FanOut,
@@ -43,6 +47,8 @@ pub struct Plan {
     pub scheduling: Scheduling,
     pub clocks_drift: bool,
     pub chaos: Duration,
+    /// Without them, work takes no time.
+    pub costs: Option<Costs>,
 }
 
 impl Plan {
@@ -52,6 +58,7 @@ impl Plan {
             seed,
             nodes_by_zone: [2; 3],
             databases: 3,
+            last_resorts: 0,
             groups: 3,
             group_bytes: 10 << 30,
             fan_out: FanOut::Auto,
@@ -63,6 +70,7 @@ impl Plan {
             scheduling: Scheduling::default(),
             clocks_drift: false,
             chaos: Duration::ZERO,
+            costs: None,
         }
     }
 
@@ -113,6 +121,7 @@ impl Plan {
             // So small that the volume gains groups as it runs.
             plan.group_bytes = 192 / u64::from(plan.groups) * PAGE_SIZE as u64;
         }
+        plan.last_resorts = *rng.pick(&[0, 0, 1, 2]);
         plan
     }
 

@@ -21,11 +21,13 @@ mod disk;
 mod executor;
 mod machine;
 mod net;
+mod processor;
 mod rng;
 mod sim;
 
 pub use disk::{DiskConditions, DiskImage, Drive, FailedSync};
 pub use machine::{Machine, MachineId, Process};
-pub use net::{Envelope, Fate, Net, NetConditions};
+pub use net::{Envelope, Fate, Net, NetConditions, NetCosts};
+pub use processor::Processor;
 pub use rng::Rng;
 pub use sim::{Scheduling, Sim};

@@ -66,6 +66,10 @@ impl Sim {
         Some(self.0.machines.lock()[id.0].clone())
     }
 
+    pub fn processor(&self) -> crate::Processor {
+        crate::Processor::new(self.0.executor.clone())
+    }
+
     pub fn net(&self) -> &Net {
         &self.0.net
     }

@@ -1,5 +1,6 @@
 //! The network between machines: what it does to each message, and the faults that it can have.
 
+mod costs;
 mod port;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::costs::Billing;
+pub use self::costs::NetCosts;
 use self::port::Packet;
 pub(crate) use self::port::Port;
 use crate::executor::Executor;
@@ -74,6 +77,7 @@ struct Shared {
     state: Mutex<State>,
     filter: Mutex<Option<Filter>>,
     messages: AtomicU64,
+    billing: Mutex<Billing>,
 }
 
 struct State {
@@ -103,7 +107,7 @@ impl Net {
             held: Vec::new(),
         };
         let (state, filter, messages) = (Mutex::new(state), Mutex::new(None), AtomicU64::new(0));
-        Self(Arc::new(Shared { executor, state, filter, messages }))
+        Self(Arc::new(Shared { executor, state, filter, messages, billing: Mutex::default() }))
     }
 
     pub fn conditions(&self) -> NetConditions {
@@ -220,7 +224,8 @@ impl Net {
 
     fn send_in_order(&self, state: &mut State, packet: Packet) {
         let extra = |machine| state.extra_latency.get(&machine).copied().unwrap_or_default();
-        let extra = extra(packet.from) + extra(packet.to);
+        let extra =
+            extra(packet.from) + extra(packet.to) + self.charge(packet.from, |it| it.message);
         let latency = state.rng.duration(state.conditions.latency.clone()) + extra;
         self.deliver_at(packet.arrival_in_order(self.after(latency)), packet);
     }
@@ -238,7 +243,12 @@ impl Net {
                 state.stuck.entry(path).or_default().push(packet);
             } else {
                 drop(state);
-                packet.arrive(&net);
+                match net.charge(packet.to, |costs| costs.message) {
+                    Duration::ZERO => packet.arrive(&net),
+                    wait => {
+                        net.clone().0.executor.call_at(net.after(wait), move || packet.arrive(&net))
+                    }
+                }
             }
         });
     }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use ledgerline_host::{Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+use ledgerline_host::{DialFailure, Inbox, Link, MAX_MESSAGE_BYTES, Network, Redials, Route};
 use parking_lot::Mutex;
 
 use super::{Envelope, Net};
@@ -24,6 +24,7 @@ pub(crate) struct Port {
     net: Net,
     machine: MachineId,
     tasks: Arc<TaskSet>,
+    redials: Redials,
     state: Mutex<State>,
 }
 
@@ -57,9 +58,24 @@ struct Connection {
     accepted: Mutex<Option<Arc<Accepted>>>,
 }
 
-struct Dialled {
+#[derive(Clone)]
+struct Sender {
     port: Arc<Port>,
     connection: Arc<Connection>,
+}
+
+struct Dialled {
+    sender: Sender,
+    /// `None` if connecting costs nothing, and so takes no time.
+    handshake: Option<Arc<Mutex<Handshake>>>,
+}
+
+enum Handshake {
+    /// With the process that answered. Once that has ended, the next message has the link redialled.
+    Done(Weak<Port>),
+    /// With the messages that wait for it.
+    UnderWay(Vec<Bytes>),
+    Refused,
 }
 
 struct Accepted {
@@ -82,10 +98,11 @@ pub(super) struct Packet {
 impl Port {
     pub fn open(net: &Net, machine: MachineId, tasks: &Arc<TaskSet>) -> Arc<Self> {
         let state = Mutex::default();
-        let port = Arc::new(Self { net: net.clone(), machine, tasks: tasks.clone(), state });
+        let (tasks, redials) = (tasks.clone(), Redials::default());
+        let port = Arc::new(Self { net: net.clone(), machine, tasks, redials, state });
         let reader = port.clone();
         let read = std::future::poll_fn(move |context| reader.poll_read(context));
-        net.0.executor.spawn(tasks, Box::pin(read));
+        net.0.executor.spawn(&port.tasks, Box::pin(read));
         port
     }
 
@@ -152,7 +169,7 @@ impl Port {
 
 impl Net {
     /// The machine that has `address`, and the process there if it is listening.
-    fn resolve(&self, address: &str) -> Option<(MachineId, Option<Arc<Port>>)> {
+    pub(super) fn resolve(&self, address: &str) -> Option<(MachineId, Option<Arc<Port>>)> {
         let (machine, port) = self.0.state.lock().listeners.get(address)?.clone();
         Some((machine, port.upgrade().filter(|port| port.tasks.is_alive())))
     }
@@ -188,7 +205,10 @@ impl Network for Interface {
             outward: Arc::default(),
             accepted: Mutex::default(),
         });
-        let link = Arc::new(Dialled { port: port.clone(), connection });
+        let unconnected = || Arc::new(Mutex::new(Handshake::Done(Weak::new())));
+        let handshake = port.net.is_billed(port.machine).then(unconnected);
+        let link =
+            Arc::new(Dialled { sender: Sender { port: port.clone(), connection }, handshake });
         if port.tasks.is_alive() {
             state.dialled.insert(id, (Arc::downgrade(&link), inbox));
         }
@@ -196,7 +216,31 @@ impl Network for Interface {
     }
 }
 
-impl Route for Dialled {
+impl Sender {
+    /// Dials in the background, and then sends what has waited.
+    fn connect(self, handshake: Arc<Mutex<Handshake>>) {
+        let port = self.port.clone();
+        let dial = async move {
+            let Self { port, connection } = &self;
+            let failed = |failure| {
+                *handshake.lock() = match failure {
+                    DialFailure::Refused => Handshake::Refused,
+                    _ => Handshake::UnderWay(Vec::new()),
+                };
+                !connection.closed.load(Relaxed)
+            };
+            let from = (port.machine, &port.redials);
+            let Some(peer) = port.net.connect(from, &connection.address, failed).await else {
+                return;
+            };
+            let before = std::mem::replace(&mut *handshake.lock(), Handshake::Done(peer));
+            if let Handshake::UnderWay(waiting) = before {
+                waiting.into_iter().for_each(|message| _ = self.send(message));
+            }
+        };
+        port.net.0.executor.spawn(&port.tasks, Box::pin(dial));
+    }
+
     fn send(&self, message: Bytes) -> bool {
         let Self { port, connection } = self;
         if !port.may_send(&connection.outward, &message) {
@@ -217,22 +261,44 @@ impl Route for Dialled {
             _ => false,
         }
     }
+}
+
+impl Route for Dialled {
+    fn send(&self, message: Bytes) -> bool {
+        let Some(handshake) = &self.handshake else { return self.sender.send(message) };
+        let mut state = handshake.lock();
+        match &mut *state {
+            Handshake::Done(peer) if peer.upgrade().is_some_and(|it| it.tasks.is_alive()) => {
+                drop(state);
+                return self.sender.send(message);
+            }
+            Handshake::Done(_) => {
+                *state = Handshake::UnderWay(vec![message]);
+                self.sender.clone().connect(handshake.clone());
+            }
+            Handshake::UnderWay(waiting) => waiting.push(message),
+            Handshake::Refused => return false,
+        }
+        true
+    }
 
     fn queued_bytes(&self) -> usize {
-        self.connection.outward.queued_bytes()
+        self.sender.connection.outward.queued_bytes()
     }
 
     fn is_broken(&self) -> bool {
-        self.port.net.resolve(&self.connection.address).is_none_or(|(machine, listener)| {
-            listener.is_none() && self.port.net.hears(self.port.machine, machine)
+        let Sender { port, connection } = &self.sender;
+        port.net.resolve(&connection.address).is_none_or(|(machine, listener)| {
+            listener.is_none() && port.net.hears(port.machine, machine)
         })
     }
 }
 
 impl Drop for Dialled {
     fn drop(&mut self) {
-        self.connection.closed.store(true, Relaxed);
-        let inbox = self.port.state.lock().dialled.remove(&self.connection.id);
+        let Sender { port, connection } = &self.sender;
+        connection.closed.store(true, Relaxed);
+        let inbox = port.state.lock().dialled.remove(&connection.id);
         drop(inbox);
     }
 }

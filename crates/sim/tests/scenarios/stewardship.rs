@@ -1,0 +1,137 @@
+//! What a writer does unasked: growing early, handing over, and putting lost metadata back.
+
+use ledgerline_log::PAGE_SIZE;
+use ledgerline_meta as meta;
+use ledgerline_protocol::metadata::CLUSTER_KEY;
+use ledgerline_protocol::status::Reason;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::plan::Plan;
+
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, six_nodes, spare_nodes};
+
+fn cut_between(stage: &Stage, node: &Node, others: &[Node]) {
+    for other in others {
+        stage.sim.net().cut(node.id(), other.id());
+        stage.sim.net().cut(other.id(), node.id());
+    }
+}
+
+fn empty_the_store(stage: &Stage) {
+    stage.wipe(&stage.nodes("meta"));
+    stage.referee().forget_metadata();
+    stage.restart(&stage.nodes("meta"));
+}
+
+#[test]
+fn a_volume_grows_by_several_stripes_without_the_metadata_store_and_then_says_why_it_waits() {
+    const STRIPE_PAGES: u64 = 3 * 8;
+    let small_groups = |plan: &mut Plan| plan.group_bytes = 8 * PAGE_SIZE as u64;
+    play(small_groups, async |stage| {
+        stage.named("meta").kill();
+        for page in 0..4 * STRIPE_PAGES {
+            let lsn = stage.append([page]);
+            assert!(stage.within(SECOND, || stage.is_kept(lsn)).await, "page {page} waits");
+        }
+        let lsn = stage.append([6 * STRIPE_PAGES]);
+        let reason = || stage.blockage().map(|blockage| blockage.reason);
+        stage.until("it says why", || reason() == Some(Reason::GrowthNotRecorded)).await;
+        stage.restart(&stage.nodes("meta"));
+        stage.until("the commit goes through", || stage.is_kept(lsn)).await;
+    });
+}
+
+#[test]
+fn a_writer_that_is_cut_off_from_the_metadata_store_hands_over_so_that_repair_goes_on() {
+    play(spare_nodes, async |stage| {
+        let (writer, lost) = (stage.writer().unwrap(), stage.voters(0)[0].clone());
+        cut_between(stage, &writer, &stage.nodes("meta"));
+        lost.power_off();
+        let replaced = || stage.writer().is_some_and(|it| it != writer);
+        assert!(stage.within(15 * SECOND, replaced).await);
+        stage.until("the lost node is replaced", || stage.segments_on(&lost) == 0).await;
+        stage.commit().await;
+    });
+}
+
+#[test]
+fn nobody_hands_over_when_the_metadata_store_fails_and_returns_for_all() {
+    play(six_nodes, async |stage| {
+        let (meta, epoch) = (stage.named("meta"), stage.epoch());
+        for seconds in [2, 5, 20] {
+            meta.pause();
+            assert!(stage.longest_commit(seconds * SECOND).await < 100 * MILLISECOND);
+            meta.resume();
+            assert!(stage.longest_commit(8 * SECOND).await < 100 * MILLISECOND);
+        }
+        assert_eq!(stage.epoch(), epoch);
+    });
+}
+
+#[test]
+fn a_writer_of_last_resort_hands_over_once_but_not_to_a_node_that_could_not_take_over() {
+    let one_large_node = |plan: &mut Plan| plan.last_resorts = 2;
+    play_from_the_start(3, one_large_node, async |stage| {
+        let large = stage.named("db3");
+        large.kill();
+        stage.commit().await;
+        let (epoch, meta) = (stage.epoch(), stage.named("meta"));
+        stage.sim.net().cut(large.id(), meta.id());
+        stage.boot(&large);
+        stage.always("the small node writes on", 20 * SECOND, || stage.epoch() == epoch).await;
+
+        stage.sim.net().mend(large.id(), meta.id());
+        assert!(stage.within(10 * SECOND, || stage.writer().as_ref() == Some(&large)).await);
+        stage.always("it stays", 20 * SECOND, || stage.epoch() == epoch.next()).await;
+    });
+}
+
+#[test]
+fn a_replica_that_cannot_reach_storage_does_not_claim_to_serve() {
+    play(six_nodes, async |stage| {
+        let replica = stage.replicas().remove(0);
+        cut_between(stage, &replica, &stage.of_kind(Kind::Storage));
+        assert!(stage.within(3 * SECOND, || !stage.serves(&replica)).await);
+    });
+}
+
+#[test]
+fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and_a_node() {
+    play(spare_nodes, async |stage| {
+        let (acknowledged, voters) = (stage.commit().await, stage.voters(0));
+        stage.wipe(&voters[..1]);
+        empty_the_store(stage);
+        assert!(stage.within(5 * SECOND, || stage.recorded().is_some()).await);
+        assert!(stage.within(3 * SECOND, || stage.writer().is_some()).await);
+        assert!(stage.last_cut() >= acknowledged);
+        stage.commit().await;
+        stage.wait(2 * SECOND).await;
+
+        stage.restart(&[stage.writer().unwrap()]);
+        stage.wipe(&stage.storage_in(1));
+        stage.commit().await;
+        stage.restart(&stage.storage_in(2));
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_deposed_writer_that_wakes_does_not_put_its_metadata_into_an_emptied_store() {
+    play(six_nodes, async |stage| {
+        let deposed = stage.writer().unwrap();
+        deposed.pause();
+        cut_between(stage, &deposed, &stage.of_kind(Kind::Storage));
+        stage.until("it has a successor", || stage.writer().is_some_and(|it| it != deposed)).await;
+        let (acknowledged, successor) = (stage.commit().await, stage.writer().unwrap());
+        let others = stage.replicas().into_iter().filter(|node| *node != deposed);
+        let others: Vec<_> = others.chain([successor]).collect();
+        others.iter().for_each(|node| node.pause());
+        empty_the_store(stage);
+        deposed.resume();
+        stage.wait(5 * SECOND).await;
+        assert!(meta::read::<u64>(&*stage.bystander, CLUSTER_KEY).await.unwrap().is_none());
+
+        others.iter().for_each(|node| node.resume());
+        stage.commit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
