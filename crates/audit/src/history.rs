@@ -49,6 +49,11 @@ pub enum Event {
         from: Micros,
         until: Micros,
     },
+    /// Between these times a cluster that was healthy suffered only a fault that it must ride out.
+    QuorumKept {
+        from: Micros,
+        until: Micros,
+    },
     /// A node ended without being told to.
     Crash {
         at: Micros,

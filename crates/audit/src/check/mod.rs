@@ -31,6 +31,7 @@ struct Record<'a> {
     glances: Vec<&'a Glance>,
     lists: Vec<&'a ListTransaction>,
     blackouts: Vec<(Micros, Micros)>,
+    quorums_kept: Vec<(Micros, Micros)>,
     end: Option<&'a FinalState>,
 }
 
@@ -47,6 +48,7 @@ pub fn check(events: &[Event]) -> Verdict {
             }
             Event::Lists(transaction) => record.lists.push(transaction),
             Event::Blackout { from, until } => record.blackouts.push((*from, *until)),
+            Event::QuorumKept { from, until } => record.quorums_kept.push((*from, *until)),
             Event::End(state) => record.end = Some(state),
             Event::Crash { at, node } => {
                 verdict.report(Anomaly::Crash, format_args!("{node}, by {} s", seconds(*at)));

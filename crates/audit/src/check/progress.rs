@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use super::verdict::seconds;
 use super::{Anomaly, Record, Verdict};
 use crate::history::{Attempt, Level, Micros, Outcome, SECOND, Snapshot};
 
 const FEWEST_OF_EACH_KIND: usize = 20;
 /// Of the record's seconds, the share that must have seen a commit.
 const LEAST_BUSY_PERCENT: usize = 25;
+/// The slowest failover should take 3 s. The rest is for a machine that runs a whole cluster.
+const LONGEST_STALL: Micros = 10 * SECOND;
 
 pub(super) fn check(record: &Record, verdict: &mut Verdict) {
     let committed = |outcome: &Outcome| matches!(outcome, Outcome::Committed);
@@ -43,6 +46,8 @@ pub(super) fn check(record: &Record, verdict: &mut Verdict) {
         verdict.counts.insert(what, count as u64);
     }
 
+    check_stalls(record, &acknowledged, verdict);
+
     let Some(end) = record.end else {
         let why = format_args!("the record has no final state, so nothing could be checked");
         return verdict.report(Anomaly::TooLittleProgress, why);
@@ -68,4 +73,21 @@ pub(super) fn check(record: &Record, verdict: &mut Verdict) {
     ] {
         verdict.counts.insert(what.to_owned(), count);
     }
+}
+
+/// Only a lost quorum may stop the commits.
+fn check_stalls(record: &Record, acknowledged: &[&Attempt], verdict: &mut Verdict) {
+    let times: BTreeSet<Micros> = acknowledged.iter().map(|it| it.call.done).collect();
+    let mut longest = 0;
+    for &(from, until) in record.quorums_kept.iter().filter(|(from, until)| from < until) {
+        let mut last = from;
+        for &time in times.range(from..until).chain([&until]) {
+            if time - last > LONGEST_STALL {
+                let why = format_args!("no commit from {} s to {} s", seconds(last), seconds(time));
+                verdict.report(Anomaly::LongStall, why);
+            }
+            (longest, last) = (longest.max(time - last), time);
+        }
+    }
+    verdict.counts.insert("ms without a commit beside a quorum".to_owned(), longest / 1000);
 }

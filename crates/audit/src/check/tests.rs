@@ -233,6 +233,15 @@ fn a_deposed_writers_commit_is_found() {
 }
 
 #[test]
+fn a_long_stall_beside_a_quorum_is_found() {
+    let stall_of = |length| {
+        after(|it| it.events.push(Event::QuorumKept { from: it.now, until: it.now + length }))
+    };
+    assert_eq!(stall_of(3 * SECOND), []);
+    assert_eq!(stall_of(11 * SECOND), [LongStall]);
+}
+
+#[test]
 fn a_commit_without_four_copies_is_found() {
     let found = after(|it| {
         it.events.push(Event::Blackout { from: it.now + MS, until: it.now + SECOND });

@@ -48,6 +48,8 @@ pub enum Anomaly {
     Crash,
     /// Farepath's payments are not those that were acknowledged, or do not add up.
     LedgerWrong,
+    /// Commits stopped for longer than a failover takes, although no quorum was lost.
+    LongStall,
     /// So little happened that passing would mean nothing.
     TooLittleProgress,
 }

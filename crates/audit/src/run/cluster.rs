@@ -47,6 +47,7 @@ pub struct Node {
 #[derive(Default, Deserialize)]
 pub struct Status {
     pub health: String,
+    pub epoch: u64,
     pub dsn: Option<String>,
     pub problems: serde_json::Value,
     nodes: Vec<NodeStatus>,
@@ -131,7 +132,11 @@ impl Cluster {
     }
 
     pub async fn is_recovering(&self) -> bool {
-        self.status().await.nodes.iter().any(|node| node.trouble.as_deref() == Some("recovering"))
+        self.has_trouble("recovering").await
+    }
+
+    pub async fn has_trouble(&self, trouble: &str) -> bool {
+        self.status().await.nodes.iter().any(|node| node.trouble.as_deref() == Some(trouble))
     }
 
     pub fn start(&mut self, at: usize) -> io::Result<()> {

@@ -58,6 +58,22 @@ pub enum Fault {
     StarveNewcomers,
     /// R9: offer recovery a disk that is rolled back within its mark, and a zone that is behind
     RollBackUnseen,
+    /// Cut the writer off from the metadata store alone, until it has handed over
+    CutWriterFromMetadata,
+    /// Restart a replica that cannot reach storage, until `status` shows it
+    CutReplicaFromStorage,
+    /// Empty the metadata store, and kill the writer once it has put it back
+    EmptyMetadata,
+}
+
+impl Fault {
+    /// Whether a healthy cluster keeps its quorums, so that commits may pause only for a failover.
+    pub(super) fn keeps_quorum(self) -> bool {
+        use Fault::*;
+        matches!(self, KillWriter | PauseWriter | IsolateWriter | SplitBrain | Switchover)
+            || matches!(self, HurtReplica | HurtZone)
+            || matches!(self, CutWriterFromMetadata | CutReplicaFromStorage | EmptyMetadata)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +89,7 @@ impl Trial {
         use Fault::*;
         if matches!(fault, LoseZoneAndNode | HideLastCommits | OldDisks | DamagedDisk)
             || matches!(fault, LoseKeptBatches | StarveNewcomers | RollBackUnseen)
+            || matches!(fault, CutWriterFromMetadata | CutReplicaFromStorage | EmptyMetadata)
         {
             self.until_healthy().await?;
         }
@@ -111,6 +128,9 @@ impl Trial {
             LoseKeptBatches => return self.lose_kept_batches(zone, &writer).await,
             StarveNewcomers => return self.starve_newcomers(zone, &writer).await,
             RollBackUnseen => return self.roll_back_unseen(zone, &writer).await,
+            CutWriterFromMetadata => self.cut_writer_from_metadata(&writer).await?,
+            CutReplicaFromStorage => self.cut_replica_from_storage(&replicas).await?,
+            EmptyMetadata => self.empty_metadata().await?,
         }
         self.until_commits().await?;
         self.wait(500..3000).await;
@@ -218,6 +238,41 @@ impl Trial {
         self.until_commits().await?;
         let victim = self.perhaps(writer);
         self.hurt(victim).await
+    }
+
+    async fn cut_writer_from_metadata(&mut self, writer: &Nodes) -> io::Result<()> {
+        self.partition(writer, &self.cluster.select(|node| node.zone.is_none()), Cut::BothWays);
+        let successor = async || self.cluster.writer().await.filter(|at| !writer.contains(at));
+        self.until("a handover", successor).await.map(drop)
+    }
+
+    async fn cut_replica_from_storage(&mut self, replicas: &Nodes) -> io::Result<()> {
+        let replica = self.draw(replicas, 1);
+        self.kill(&replica).await?;
+        let storage = self.cluster.select(|node| node.role == Role::Storage);
+        self.partition(&replica, &storage, Cut::BothWays);
+        replica.iter().try_for_each(|&at| self.cluster.start(at))?;
+        let shown = async || self.cluster.has_trouble("no_storage").await.then_some(());
+        self.until("`status` to show the replica", shown).await
+    }
+
+    async fn empty_metadata(&mut self) -> io::Result<()> {
+        let store = self.cluster.select(|node| node.zone.is_none());
+        let epoch = self.cluster.status().await.epoch;
+        self.kill(&store).await?;
+        self.note("wipe and start", &store);
+        for &at in &store {
+            self.cluster.wipe(at).await?;
+            self.cluster.start(at)?;
+        }
+        let is_back = async || {
+            let status = self.cluster.status().await;
+            (status.health == "healthy" && status.epoch > epoch).then_some(())
+        };
+        self.until("the metadata to be put back", is_back).await?;
+        self.until_commits().await?;
+        let writer = Nodes::from([self.until_writer().await?]);
+        self.kill(&writer).await
     }
 
     async fn chaos(&mut self) -> io::Result<()> {

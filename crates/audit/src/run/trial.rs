@@ -34,7 +34,13 @@ impl Trial {
         for &fault in faults {
             self.wait(1000..3000).await;
             self.announce(format!("== {fault:?}"));
+            let is_bounded =
+                fault.keeps_quorum() && self.cluster.status().await.health == "healthy";
+            let from = self.tape.now();
             self.inject(fault).await?;
+            if is_bounded {
+                self.tape.write(Event::QuorumKept { from, until: self.tape.now() });
+            }
             self.heal()?;
             self.until_commits().await?;
         }

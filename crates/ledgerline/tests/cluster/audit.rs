@@ -31,6 +31,12 @@ async fn promises_hold_while_disks_and_quorums_are_lost() {
     audit(&format!("--groups 40 --etcd --fan-out relays --cache-mb 4 --faults {faults}")).await;
 }
 
+#[tokio::test]
+async fn commits_go_on_while_the_cluster_digs_itself_out() {
+    let faults = "cut-writer-from-metadata,cut-replica-from-storage,empty-metadata";
+    audit(&format!("--groups 40 --etcd --faults {faults}")).await;
+}
+
 /// Where it cannot mount a FUSE file system, as in many containers, its kills keep unsynced writes.
 #[tokio::test]
 async fn promises_hold_where_one_rule_alone_keeps_them() {
