@@ -100,7 +100,7 @@ impl Cluster {
             repair: RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() },
         };
         let volume = Volume::new(host.clone(), meta, config);
-        let cache = ledgerline_engine::Config { cache_bytes: 16 * PAGE_SIZE };
+        let cache = ledgerline_engine::Config::with_cache(16 * PAGE_SIZE);
         let engine = Engine::new(host.clone(), cache, volume.pages());
         volume.start(engine.clone()).unwrap();
         host.clone().spawn(async move {

@@ -36,7 +36,7 @@ pub fn writer() -> Arc<Engine> {
     let (volume, real) = &*FIXTURE;
     let runtime = Arc::new(Borrowed(real.runtime.clone(), tokio::runtime::Handle::current()));
     let volume = volume.copy_on(Host { runtime, ..real.clone() });
-    let engine = volume.replica_with(Config { cache_bytes: CACHE_BYTES });
+    let engine = volume.replica_with(Config::with_cache(CACHE_BYTES));
     volume.promote(&engine);
     engine
 }

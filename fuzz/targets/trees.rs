@@ -116,7 +116,7 @@ fn run(image: Image, epoch: Epoch, script: impl AsyncFnOnce(&Arc<Engine>)) -> Im
     let host = sim.machine("writer").start().host();
     let volume =
         Arc::new(Volume { host: host.clone(), image: image.into(), engine: <_>::default() });
-    let engine = Engine::new(host, Config { cache_bytes: 4 << 20 }, volume.clone());
+    let engine = Engine::new(host, Config::with_cache(4 << 20), volume.clone());
     *volume.engine.lock() = Arc::downgrade(&engine);
     engine.skip(point(Lsn(Lsn::first(epoch).0 - 2)), None);
     engine.lead(volume.clone(), Lsn::first(epoch));

@@ -46,7 +46,7 @@ impl Log for Discard {
 }
 
 fn start() -> Arc<Engine> {
-    let config = Config { cache_bytes: 16 << 30 };
+    let config = Config::with_cache(16 << 30);
     let engine = Engine::new(ledgerline_host::real::host(None), config, Arc::new(Empty));
     let (sender, mut batches) = mpsc::unbounded_channel();
     engine.skip(ReadPoint(Arc::default()), None);

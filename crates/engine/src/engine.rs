@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::cache::{Base, Cache};
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
-use crate::{Client, Error, LockInfo, Result, wait_until};
+use crate::{Client, Error, FirstColumn, LockInfo, Result, wait_until};
 
 /// P4: beyond this a replica refuses reads.
 const MAX_LAG: Duration = Duration::from_secs(1);
@@ -23,11 +23,19 @@ pub(crate) const NEVER: u64 = u64::MAX;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cache_bytes: usize,
+    /// How keys divide into columns. By default each key is one column.
+    pub first_column: FirstColumn,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { cache_bytes: 1 << 30 }
+        Self::with_cache(1 << 30)
+    }
+}
+
+impl Config {
+    pub const fn with_cache(cache_bytes: usize) -> Self {
+        Self { cache_bytes, first_column: |key| Some(key.len()) }
     }
 }
 
@@ -45,6 +53,8 @@ pub struct Stats {
     pub commits: u64,
     pub batches: u64,
     pub log_bytes: u64,
+    /// Rows that were logged without their leaf.
+    pub blind_writes: u64,
     pub cache_misses: u64,
     pub cache_unpacks: u64,
     pub cached_bytes: u64,
@@ -61,6 +71,7 @@ pub(crate) struct Counters {
     pub commits: Counter,
     pub batches: Counter,
     pub log_bytes: Counter,
+    pub blind_writes: Counter,
     pub pages_taken: Counter,
     pub pages_freed: Counter,
     pub cache_misses: Counter,
@@ -76,6 +87,8 @@ impl Counters {
             commits: metrics.counter("engine_commits", "Commits that were put in a batch"),
             batches: metrics.counter("engine_batches", "Batches handed to the log"),
             log_bytes: metrics.counter("engine_log_bytes", "Bytes of page changes in batches"),
+            blind_writes: metrics
+                .counter("engine_blind_writes", "Rows that were logged without their leaf"),
             pages_taken: metrics.counter("engine_pages_taken", "Free pages that were put to use"),
             pages_freed: metrics.counter("engine_pages_freed", "Pages that were given back"),
             cache_misses: metrics.counter("cache_misses", "Pages read from storage"),
@@ -108,7 +121,13 @@ impl Engine {
     pub fn new(host: Host, config: Config, pages: Arc<dyn Pages>) -> Arc<Self> {
         let counters = Arc::new(Counters::new(&host.metrics));
         let nowhere = ReadPoint(Arc::default());
-        let cache = Cache::new(host.clone(), pages.clone(), counters.clone(), 0, nowhere.clone());
+        let cache = Cache::new(
+            host.clone(),
+            pages.clone(),
+            counters.clone(),
+            &Config::with_cache(0),
+            nowhere.clone(),
+        );
         cache.close();
         let view = View {
             state: State::Starting,
@@ -201,6 +220,7 @@ impl Engine {
             commits: counters.commits.get(),
             batches: counters.batches.get(),
             log_bytes: counters.log_bytes.get(),
+            blind_writes: counters.blind_writes.get(),
             cache_misses: counters.cache_misses.get(),
             cache_unpacks: counters.cache_unpacks.get(),
             cached_bytes: view.base.cache.cached_bytes() as u64,
@@ -226,7 +246,7 @@ impl Engine {
     pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {
         let (host, pages, counters) =
             (self.host.clone(), self.pages.clone(), self.counters.clone());
-        Cache::new(host, pages, counters, self.config.cache_bytes, durable)
+        Cache::new(host, pages, counters, &self.config, durable)
     }
 
     #[inline]

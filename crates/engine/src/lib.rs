@@ -22,7 +22,8 @@ pub use error::{Error, Result};
 pub use lock::{LockInfo, LockMode, LockName, RowLock, Wait};
 pub use transaction::{Counter, Cursor, Followed, Isolation, Savepoint, Transaction};
 pub use tree::{
-    BadPage, Direction, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId, TreeSize,
+    BadPage, Direction, FirstColumn, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId,
+    TreeSize,
 };
 pub use view::Snapshot;
 

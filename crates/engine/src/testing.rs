@@ -84,7 +84,7 @@ impl MemoryVolume {
 
     /// A replica that has applied each commit by the time it is acknowledged.
     pub fn replica(self: &Arc<Self>) -> Arc<Engine> {
-        self.replica_with(Config { cache_bytes: DEFAULT_CACHE_BYTES })
+        self.replica_with(Config::with_cache(DEFAULT_CACHE_BYTES))
     }
 
     pub fn replica_with(self: &Arc<Self>, config: Config) -> Arc<Engine> {

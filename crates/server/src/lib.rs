@@ -34,6 +34,11 @@ use ledgerline_sql::session::{Interrupt, Node};
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 use tokio::task::JoinHandle;
 
+/// The settings for an engine whose keys are SQL's.
+pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
+    ledgerline_engine::Config { cache_bytes, first_column: ledgerline_value::key::first_column }
+}
+
 /// How long a shutdown waits for statements to stop and for their replies to be sent.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 const SHUTDOWN_POLL: Duration = Duration::from_millis(5);

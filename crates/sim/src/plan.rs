@@ -147,5 +147,9 @@ fn draw_limits(rng: &mut Rng) -> Limits {
 }
 
 fn draw_engine(rng: &mut Rng) -> ledgerline_engine::Config {
-    ledgerline_engine::Config { cache_bytes: *rng.pick(&[16, 64, 4096]) * PAGE_SIZE }
+    ledgerline_engine::Config {
+        cache_bytes: *rng.pick(&[16, 64, 4096]) * PAGE_SIZE,
+        // The workloads' keys are mostly numbers of eight bytes.
+        first_column: |key| (key.len() >= 8).then_some(8),
+    }
 }

@@ -20,6 +20,8 @@ pub enum Check {
     TwoInEachZone,
     /// P6: a page from storage is, byte for byte, what the log makes it.
     PageBytes,
+    /// R14: what a parent says of a leaf is true.
+    SummariesHold,
     /// P4: a replica is given whole durable batches, in order.
     ReplicaFeed,
     /// P4: no read is staler than promised.

@@ -16,7 +16,7 @@ use crate::layer::{LayerInfo, StripeShape};
 
 /// Raise this when files that are already stored would no longer be read, or would mean something
 /// else. It covers the log records and pages inside them (`docs/formats.md`).
-pub const DISK_VERSION: u8 = 3;
+pub const DISK_VERSION: u8 = 4;
 pub const IDENTITY: &str = "identity";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;

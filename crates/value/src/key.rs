@@ -93,13 +93,26 @@ fn decode_bytes(input: &mut &[u8], first: u8, mask: u8, ty: &Type) -> Result<Val
     crate::row::from_bytes(&unescaped.collect::<Vec<u8>>(), ty)
 }
 
+/// The length of a key's first column, taken to be ascending. For a descending one the answer means
+/// nothing, but it is always the same for the same bytes, which is all that the engine needs: its
+/// summaries of leaves depend on this function, so it is part of the stored format.
+#[inline]
+pub fn first_column(key: &[u8]) -> Option<usize> {
+    let mut rest = key;
+    try_skip(&mut rest, Order::ASC.mask()).map(|()| key.len() - rest.len())
+}
+
 /// Passes over one column of any type.
 #[inline]
 pub fn skip(input: &mut &[u8], order: Order) -> Result<()> {
-    let mask = order.mask();
+    try_skip(input, order.mask()).ok_or_else(damaged)
+}
+
+#[inline]
+fn try_skip(input: &mut &[u8], mask: u8) -> Option<()> {
     let mut open_lists = 0usize;
     loop {
-        let length = match input.split_off_first().ok_or_else(damaged)? ^ mask {
+        let length = match input.split_off_first()? ^ mask {
             NULL_LOW | NULL_HIGH => 0,
             END if open_lists > 0 => {
                 open_lists -= 1;
@@ -109,14 +122,14 @@ pub fn skip(input: &mut &[u8], order: Order) -> Result<()> {
                 open_lists += 1;
                 0
             }
-            STRING => take_string(input, mask).map(|_| 0)?,
+            STRING => memchr::memchr(END ^ mask, input)? + 1,
             FIXED_8 => 8,
             FIXED_16 => 16,
-            first => int_length(first).ok_or_else(damaged)?,
+            first => int_length(first)?,
         };
-        input.split_off(..length).ok_or_else(damaged)?;
+        input.split_off(..length)?;
         if open_lists == 0 {
-            return Ok(());
+            return Some(());
         }
     }
 }

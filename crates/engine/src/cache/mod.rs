@@ -32,8 +32,8 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
 
-use crate::Padded;
 use crate::engine::Counters;
+use crate::{Config, FirstColumn, Padded};
 
 /// Enough for a few paths from root to leaf.
 const MIN_PAGES: usize = 16;
@@ -106,6 +106,8 @@ pub(crate) struct Cache {
     host: Host,
     pages: Arc<dyn Pages>,
     pub(crate) counters: Arc<Counters>,
+    /// For the summaries in the pages. It is kept here since every reader of a tree has the cache.
+    pub(crate) first_column: FirstColumn,
     shelves: Box<[OnceLock<Box<Shelf>>]>,
     /// A power of two.
     buckets: usize,
@@ -146,9 +148,10 @@ impl Cache {
         host: Host,
         pages: Arc<dyn Pages>,
         counters: Arc<Counters>,
-        bytes: usize,
+        config: &Config,
         durable: ReadPoint,
     ) -> Arc<Self> {
+        let bytes = config.cache_bytes;
         let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
         let buckets = (bytes / PAGE_SIZE * BUCKETS_PER_PAGE).max(SWEEP_BUCKETS).next_power_of_two();
         let capacity =
@@ -157,6 +160,7 @@ impl Cache {
             host,
             pages,
             counters,
+            first_column: config.first_column,
             shelves: (0..buckets.div_ceil(SHELF_BUCKETS)).map(|_| OnceLock::new()).collect(),
             buckets,
             capacity,

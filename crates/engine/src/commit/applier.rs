@@ -16,7 +16,7 @@ use super::progress::Shipped;
 use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, Plan, Records, Space, Watch};
+use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Plan, Records, Space, Watch};
 use crate::{Error, Result, TreeId};
 
 /// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
@@ -45,6 +45,7 @@ pub(super) struct Applier {
     base: Arc<Base>,
     log: Arc<dyn Log>,
     space: Arc<Mutex<Space>>,
+    notes: Arc<LeafNotes>,
     helpers: Vec<Helper>,
     next_lsn: Lsn,
     /// The last batch shipped.
@@ -71,6 +72,7 @@ impl Applier {
             base: cut.clone(),
             log,
             space: Arc::new(Mutex::new(Space::new(cache.clone()))),
+            notes: Arc::default(),
             next_lsn: first,
             point: cut.point.clone(),
             last_close: Instant::default(),
@@ -149,9 +151,15 @@ impl Applier {
 
         let lanes = self.share_out(closed.pending.rows);
         let helpers = lanes.iter().map(|&(_, lane)| lane).max().unwrap_or(0);
-        let (cache, space, chunks) =
-            (self.cache.clone(), self.space.clone(), closed.chunks.clone());
-        let round = Arc::new(Round { cache, space, chunks, own, lanes });
+        let round = Arc::new(Round {
+            cache: self.cache.clone(),
+            space: self.space.clone(),
+            notes: self.notes.clone(),
+            last_batch: self.point.lsn(),
+            chunks: closed.chunks.clone(),
+            own,
+            lanes,
+        });
         let helping: Vec<_> =
             self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
         let own = round.plan(0).await?;

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
-use crate::tree::{Anchored, AsRow, Candidate, Merger, Plan, Row, Space, Staged, Work};
+use crate::tree::{Anchored, AsRow, Candidate, LeafNotes, Merger, Plan, Row, Space, Staged, Work};
 use crate::{Error, Result, TreeId};
 
 /// How many commits early their memory is asked for.
@@ -27,6 +27,9 @@ const MAX_STAGED_BYTES: usize = MAX_BATCH_BYTES / 3;
 pub(super) struct Round {
     pub cache: Arc<Cache>,
     pub space: Arc<Mutex<Space>>,
+    pub notes: Arc<LeafNotes>,
+    /// The batch before this round's.
+    pub last_batch: Lsn,
     pub chunks: Vec<Arc<Chunk>>,
     /// The applier's own rows.
     pub own: Writes,
@@ -60,7 +63,7 @@ impl Round {
     pub async fn plan(&self, lane: usize) -> Result<Planned> {
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let merger = Merger::new(&self.cache, &self.space);
+        let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch);
         let mut spoiled = Spoiled::default();
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
@@ -132,12 +135,12 @@ impl Round {
         commits: &[&'a Commit],
         spoiled: &Spoiled<'a>,
     ) -> Work<'a, Sortable<'a>> {
-        let (rows, grafts, staged, discarded, large_values) = Default::default();
-        let mut work = Work { rows, grafts, staged, discarded, large_values };
-        let mut rows = Vec::with_capacity(commits.len() * 8);
+        let mut work = Work::default();
+        let (mut rows, mut has_blind_hints) = (Vec::with_capacity(commits.len() * 8), false);
         let mut add = |writes: &'a Writes, write: &'a Write| {
             if self.lane_of(write.tree) == lane {
                 rows.push(Sortable::new(writes, write));
+                has_blind_hints |= write.hint.is_blind();
             }
         };
         let mut staged_bytes = 0;
@@ -172,7 +175,7 @@ impl Round {
             }
             same
         });
-        Work { rows, ..work }
+        Work { rows, has_blind_hints, ..work }
     }
 }
 

@@ -4,8 +4,10 @@
 use std::sync::Arc;
 
 use ledgerline_log::{PAGE_SIZE, PageId};
+use rustc_hash::FxHashMap;
 
 use super::Transaction;
+use super::rows::Demand;
 use crate::commit::{Commit, Large, Task, Writes};
 use crate::tree::{Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Stager, Watch};
 use crate::{Error, Result};
@@ -29,7 +31,7 @@ struct Steps([u64; STEPS_IN_FLIGHT]);
 impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<()> {
-        let mut leaves = hinted_leaves(&commit.writes);
+        let mut leaves = needed_leaves(&commit.writes);
         if let Commit { writes, large: Some(large), .. } = commit {
             let mut steps = Steps::default();
             self.build_grafts(writes, large, &mut steps).await?;
@@ -62,7 +64,8 @@ impl Transaction {
             tracing::debug!("building leaves ahead of a commit");
             let mut rest = graft.rows.clone();
             while !rest.is_empty() {
-                let leaves = graft.pack(&mut rest, PAGES_PER_STEP, row);
+                let leaves =
+                    graft.pack(&mut rest, PAGES_PER_STEP, row, self.view.base.cache.first_column);
                 self.log_ahead(leaves, graft.pages.clone(), steps).await?;
             }
         }
@@ -150,11 +153,24 @@ impl Transaction {
     }
 }
 
-/// The leaves in which the writes' keys were found, each once and sorted.
-fn hinted_leaves(writes: &Writes) -> Vec<PageId> {
-    let mut previous = None;
-    let hinted = writes.all().iter().filter_map(|write| write.hint.leaf());
-    let mut leaves: Vec<_> = hinted.filter(|&leaf| previous.replace(leaf) != Some(leaf)).collect();
+/// The leaves that the writes go to, each once and sorted. Those that can be written blind are left out,
+/// unless the writes are so many that even that would hold the applier up.
+fn needed_leaves(writes: &Writes) -> Vec<PageId> {
+    let spares_blind = writes.all().len() < MIN_STAGED_ROWS;
+    let (mut leaves, mut demands) = (Vec::new(), FxHashMap::<PageId, Demand>::default());
+    for write in writes.all() {
+        let Some(leaf) = write.hint.leaf().filter(|leaf| leaves.last() != Some(leaf)) else {
+            continue;
+        };
+        if spares_blind && write.hint.is_blind() {
+            let (row, demand) = (writes.row(write), demands.entry(leaf).or_default());
+            demand.add(row.key, row.value);
+            if demand.is_met_by(write.hint) {
+                continue;
+            }
+        }
+        leaves.push(leaf);
+    }
     leaves.sort_unstable();
     leaves.dedup();
     leaves

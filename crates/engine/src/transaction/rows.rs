@@ -1,9 +1,12 @@
 //! Reading and writing single rows.
 
+use ledgerline_log::PageId;
+use ledgerline_log::page::Cell;
+
 use super::{Isolation, Transaction};
 use crate::commit::{Departure, RowKey};
 use crate::lock::HeldRow;
-use crate::tree::{Hint, lookup, lookup_locked};
+use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked};
 use crate::{
     Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
 };
@@ -20,9 +23,48 @@ pub(super) struct LastRead {
     tree: Option<TreeId>,
     key: crate::Key,
     hint: Hint,
+    /// The leaf of the last blind write, and what the writes to it in a row have asked of it.
+    blind_run: (Option<PageId>, Demand),
+}
+
+/// What some writes ask of a leaf's summary.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    bytes: usize,
+    removals: usize,
+}
+
+impl Demand {
+    pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(value) if External::is_needed(key, value) => {
+                self.bytes += ledgerline_log::PAGE_SIZE
+            }
+            Some(value) => self.bytes += Cell::new(key, value).size(),
+            None => self.removals += 1,
+        }
+    }
+
+    pub fn is_met_by(self, blind: Hint) -> bool {
+        blind.allows(if self.bytes > 0 { self.bytes + HEADROOM } else { 0 }, self.removals)
+    }
 }
 
 impl LastRead {
+    /// Whether the key's leaf must be read before this write, since it may need a split. The wait is
+    /// then the transaction's and not the applier's.
+    #[inline]
+    fn lacks_room(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+        if !self.hint.is_blind() {
+            return false;
+        }
+        if self.blind_run.0 != self.hint.leaf() {
+            self.blind_run = (self.hint.leaf(), Demand::default());
+        }
+        self.blind_run.1.add(key, value);
+        !self.blind_run.1.is_met_by(self.hint)
+    }
+
     #[inline]
     fn set(&mut self, row: RowKey<'_>, hint: Hint) {
         (self.tree, self.hint) = (Some(row.tree), hint);
@@ -119,7 +161,7 @@ impl Transaction {
         if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
         }
-        let newest = self.read_newest(row, true).await?;
+        let newest = self.read_newest(row, Need::Value).await?;
         match newest.source {
             // This lock lets others write, so a page that is ahead of the view may have their value.
             Source::Pages(lsn) if mode == RowLock::KeyShare && lsn > self.view.base.lsn() => {
@@ -153,7 +195,7 @@ impl Transaction {
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
         self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
-        let newest = self.read_newest(row, true).await?;
+        let newest = self.read_newest(row, Need::Value).await?;
         self.depend_on(row, newest.source);
         if newest.value.is_some() {
             self.unlock_rows(held);
@@ -162,6 +204,9 @@ impl Transaction {
         }
         if self.fixed.is_some() {
             Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
+        }
+        if self.last_read.lacks_room(key, Some(value)) {
+            Box::pin(self.read_newest(row, Need::Leaf)).await?;
         }
         self.buffer(row, Some(value), self.last_read.hint)?;
         Ok(None)
@@ -214,7 +259,9 @@ impl Transaction {
         if self.has_run_long(1) {
             self.pause().await?;
         }
-        self.write(RowKey::new(tree, key), value).await
+        let row = RowKey::new(tree, key);
+        let hint = self.hint_for(row, value).await?;
+        self.buffer(row, value, hint.unchecked())
     }
 
     /// The committed value in a snapshot.
@@ -292,9 +339,10 @@ impl Transaction {
         Ok(true)
     }
 
-    /// Also brings the key's leaf into the cache, and leaves its place in `last_read`.
+    /// Also leaves the key's place in `last_read`. The value means nothing unless that is the need.
     #[inline]
-    async fn read_newest(&mut self, row: RowKey<'_>, whole: bool) -> Result<Newest> {
+    async fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> Result<Newest> {
+        let whole = need == Need::Value;
         if let Some(write) = self.writes.find(row, u32::MAX) {
             self.last_read.set(row, write.hint);
             let value = self.writes.row(write).value.filter(|_| whole).map(Blob::from_slice);
@@ -307,10 +355,11 @@ impl Transaction {
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
         let base = &self.view.base;
-        let foreseen = self.foresight.as_ref().and_then(|it| it.resume(base, row.tree, row.key));
-        let found = match foreseen.or_else(|| lookup_locked(base, row.tree, row.key)) {
+        let foreseen =
+            self.foresight.as_ref().and_then(|it| it.resume(need, base, row.tree, row.key));
+        let found = match foreseen.or_else(|| lookup_locked(need, base, row.tree, row.key)) {
             Some(found) => found,
-            None => Box::pin(lookup(base, row.tree, row.key, whole)).await?,
+            None => Box::pin(lookup_for(need, base, row.tree, row.key, whole)).await?,
         };
         self.last_read.set(row, found.hint);
         Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
@@ -318,11 +367,20 @@ impl Transaction {
 
     #[inline]
     async fn write(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<()> {
+        let hint = self.hint_for(row, value).await?;
+        self.buffer(row, value, hint)
+    }
+
+    /// What is read here goes no further, so no reply need wait for it.
+    #[inline]
+    async fn hint_for(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<Hint> {
         if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {
-            // The answer goes no further, so no reply need wait for it.
-            self.read_newest(row, false).await?;
+            self.read_newest(row, Need::Hint).await?;
         }
-        self.buffer(row, value, self.last_read.hint)
+        if self.last_read.lacks_room(row.key, value) {
+            Box::pin(self.read_newest(row, Need::Leaf)).await?;
+        }
+        Ok(self.last_read.hint)
     }
 
     #[inline]
@@ -346,7 +404,7 @@ impl Transaction {
             self.turnover = self.view.base.cache.turnover();
         }
         let holds = self.turnover > 0 && self.writes.all().len() < MAX_HELD_LEAVES;
-        if let Some(leaf) = hint.leaf().filter(|_| holds) {
+        if let Some(leaf) = hint.searched_leaf().filter(|_| holds) {
             self.view.base.cache.hold(leaf);
         }
         if let Some(trees) = &mut self.trees {

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 
 use ledgerline_log::{Page, PageId};
 
-use super::{TreeId, child, route};
+use super::summary::{FirstColumn, Summary};
+use super::{ChildValue, TreeId, child, route};
 use crate::cache::{Ahead, Base};
 use crate::{Error, Key, Result};
 
@@ -33,6 +34,8 @@ struct Expected {
     /// Its keys are at least `low`, and below `high`.
     low: Key,
     high: Option<Key>,
+    /// Its cell in the parent, which may have a summary of it.
+    value: ChildValue,
     ahead: Option<Option<Ahead>>,
 }
 
@@ -50,8 +53,15 @@ pub(crate) async fn check_stretch(
     from: &[u8],
     entries: usize,
 ) -> Result<Stretch> {
-    let root =
-        Expected { id: tree.root(), parent_level: None, low: Key::new(), high: None, ahead: None };
+    let root = Expected {
+        id: tree.root(),
+        parent_level: None,
+        low: Key::new(),
+        high: None,
+        value: ChildValue::new(),
+        ahead: None,
+    };
+    let columns = base.cache.first_column;
     let (mut unread, mut seen) = (VecDeque::from([root]), 0);
     while let Some(mut expected) = unread.pop_front() {
         let leaves = unread.iter_mut().take_while(|next| next.parent_level == Some(1));
@@ -59,8 +69,10 @@ pub(crate) async fn check_stretch(
             leaf.ahead.get_or_insert_with(|| base.read_ahead(leaf.id));
         }
         let verdict = match expected.ahead.take().flatten() {
-            Some(ahead) => ahead.page().await.map(|page| expected.judge(tree, &page, from)),
-            None => base.read(expected.id, |page| expected.judge(tree, page, from)).await,
+            Some(ahead) => {
+                ahead.page().await.map(|page| expected.judge(tree, &page, from, columns))
+            }
+            None => base.read(expected.id, |page| expected.judge(tree, page, from, columns)).await,
         };
         let verdict = match verdict.and_then(|verdict| verdict) {
             Err(Error::Corrupt(_)) => Verdict::Bad("it is malformed, or is not of this tree"),
@@ -92,7 +104,13 @@ pub(crate) async fn check_stretch(
 
 impl Expected {
     /// An inner page's children are given from the one for `from` on.
-    fn judge(&self, tree: TreeId, page: &Page, from: &[u8]) -> Result<Verdict> {
+    fn judge(
+        &self,
+        tree: TreeId,
+        page: &Page,
+        from: &[u8],
+        columns: FirstColumn,
+    ) -> Result<Verdict> {
         tree.check(page, self.parent_level)?;
         page.check()?;
         // The key in an inner page's first cell means nothing.
@@ -106,6 +124,9 @@ impl Expected {
         };
         if keys().any(is_outside) {
             return Ok(Verdict::Bad("it has a key outside the range that its parent gives it"));
+        }
+        if Summary::decode(&self.value)?.is_some_and(|it| !it.is_true_of(page, columns)) {
+            return Ok(Verdict::Bad("its parent's summary of it is untrue"));
         }
         if page.level() == 0 {
             return Ok(Verdict::Leaf { entries: page.len() });
@@ -126,6 +147,7 @@ impl Expected {
                 } else {
                     self.high.clone()
                 },
+                value: ChildValue::from_slice(page.cell(slot).value),
                 ahead: None,
             });
         }

@@ -9,8 +9,8 @@ use ledgerline_log::page::Search;
 use ledgerline_log::{Lsn, Page, PageId};
 use smallvec::SmallVec;
 
-use super::lookup::Found;
-use super::{Hint, MAX_KEY_BYTES, TreeId, child};
+use super::lookup::{Found, Need};
+use super::{HEADROOM, Hint, MAX_KEY_BYTES, TreeId, child};
 use crate::Blob;
 use crate::cache::{Base, Latched};
 
@@ -29,6 +29,7 @@ pub struct Foresight {
 struct Descent {
     tree: TreeId,
     key: Range<usize>,
+    need: Need,
     /// `None` once it has ended, at a leaf or short of one.
     next: Option<PageId>,
     above: Option<u8>,
@@ -56,13 +57,22 @@ impl Held<'_> {
 impl Foresight {
     /// Ignores a key that is already there, or for which there is no room.
     pub fn add(&mut self, tree: TreeId, key: &[u8]) {
+        self.add_for(Need::Value, tree, key);
+    }
+
+    /// The same, for a key that will be written by [`crate::Transaction::write_unlocked`].
+    pub fn add_unchecked(&mut self, tree: TreeId, key: &[u8]) {
+        self.add_for(Need::Hint, tree, key);
+    }
+
+    fn add_for(&mut self, need: Need, tree: TreeId, key: &[u8]) {
         if self.is_full() || key.len() > MAX_KEY_BYTES || self.descent(tree, key).is_some() {
             return;
         }
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
         let (key, next, hint) = (start..self.bytes.len(), Some(tree.root()), Hint::default());
-        self.descents.push(Descent { tree, key, next, above: None, lsn: Lsn::ZERO, hint });
+        self.descents.push(Descent { tree, key, need, next, above: None, lsn: Lsn::ZERO, hint });
     }
 
     pub fn len(&self) -> usize {
@@ -106,6 +116,9 @@ impl Foresight {
                 // A split or a removal is under way, as for `lookup_locked`.
                 Some(Held::Cached(frame)) if frame.reshaped > base.lsn() => {}
                 Some(held) => searches.push((descent, id, held, Search::default())),
+                // Its summary will do, unless the leaf is nearly full.
+                None if descent.hint.is_blind()
+                    && descent.hint.allows(HEADROOM + descent.key.len(), 0) => {}
                 // A newer page may lead to one that storage does not have yet.
                 None => absent.extend((descent.lsn <= base.lsn()).then_some(id)),
             }
@@ -124,8 +137,9 @@ impl Foresight {
         while !searches.is_empty() {
             searches.retain(|(descent, id, held, search)| {
                 let page = held.page();
-                match search.narrow(page, &self.bytes[descent.key.clone()]) {
-                    Some(place) => descent.pass(base, (*id, page), place),
+                let key = &self.bytes[descent.key.clone()];
+                match search.narrow(page, key) {
+                    Some(place) => descent.pass(base, (*id, page), key, place),
                     None => {
                         search.expect(page);
                         return true;
@@ -139,9 +153,20 @@ impl Foresight {
     /// What [`super::lookup_locked`] would find, if the key's descent reached a leaf that has lost
     /// no cell since. The key then still belongs there.
     #[inline]
-    pub(crate) fn resume(&self, base: &Base, tree: TreeId, key: &[u8]) -> Option<Found> {
-        let Descent { hint, lsn, .. } = *self.descent(tree, key)?;
+    pub(crate) fn resume(
+        &self,
+        need: Need,
+        base: &Base,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Option<Found> {
+        let Descent { hint, lsn, need: met, .. } = *self.descent(tree, key)?;
         let leaf = hint.leaf()?;
+        if hint.is_blind() {
+            // A later batch may have inserted the key, and taken that commit out of the overlay.
+            let holds = need == Need::Hint || need == met && base.lsn() == self.as_of;
+            return holds.then_some(Found { value: None, hint, lsn });
+        }
         base.cache.peek(leaf, |frame| {
             let page = Some(&frame.page).filter(|_| frame.reshaped <= self.as_of)?;
             let place = if page.lsn() == hint.lsn { hint.place() } else { page.search(0, key) };
@@ -157,14 +182,28 @@ impl Foresight {
 
 impl Descent {
     #[inline]
-    fn pass(&mut self, base: &Base, (id, page): (PageId, &Page), place: Result<usize, usize>) {
+    fn pass(
+        &mut self,
+        base: &Base,
+        (id, page): (PageId, &Page),
+        key: &[u8],
+        place: Result<usize, usize>,
+    ) {
         self.lsn = self.lsn.max(page.lsn());
         if page.level() == 0 {
             self.hint = Hint::new(id, page, place);
             return;
         }
         self.above = Some(page.level());
-        self.next = child(page, place.unwrap_or_else(|after| after - 1)).ok();
-        self.next.into_iter().for_each(|next| base.cache.expect(next));
+        let slot = place.unwrap_or_else(|after| after - 1);
+        let Ok(next) = child(page, slot) else { return };
+        base.cache.expect(next);
+        self.next = Some(next);
+        if page.level() == 1
+            && let Ok(Some(hint)) =
+                self.need.met_by_summary((page, slot), key, base.cache.first_column)
+        {
+            self.hint = hint;
+        }
     }
 }

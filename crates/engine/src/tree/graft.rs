@@ -13,8 +13,10 @@ use ledgerline_log::PageId;
 use ledgerline_log::page::Cell;
 use parking_lot::Mutex;
 
+use super::blind::summarize;
 use super::split::{Child, FILL_BYTES};
-use super::{External, Records, Row, TreeId, child_bytes};
+use super::summary::{Detail, Encoded, FirstColumn};
+use super::{External, Records, Row, TreeId, child_value};
 use crate::Key;
 
 /// A shorter run is merged in well under a millisecond.
@@ -28,8 +30,8 @@ pub(crate) struct Reservation(pub Mutex<Vec<PageId>>);
 pub(crate) struct Graft {
     /// Among the commit's sorted rows. The rows just outside are the run's two ends.
     pub rows: Range<usize>,
-    /// Each leaf's first key.
-    keys: Vec<Key>,
+    /// Each leaf's first key, and its summary.
+    leaves: Vec<(Key, Encoded)>,
     pub pages: Arc<Reservation>,
 }
 
@@ -47,7 +49,7 @@ impl Graft {
         let gap = |at| {
             let Row { key, value, hint, .. } = row(at);
             let plain = value.is_some_and(|value| !External::is_needed(key, value));
-            hint.leaf().filter(|_| plain && !hint.present).map(|leaf| (leaf, hint.slot))
+            hint.searched_leaf().filter(|_| plain).zip(hint.place().err())
         };
         let (mut grafts, mut start) = (Vec::new(), 0);
         while start < count {
@@ -55,7 +57,7 @@ impl Graft {
             let end = (start + 1..count).find(|&at| gap(at) != first).unwrap_or(count);
             if first.is_some() && end - start >= MIN_GRAFT_ROWS {
                 let rows = start + 1..end - 1;
-                grafts.push(Self { rows, keys: Vec::new(), pages: Arc::default() });
+                grafts.push(Self { rows, leaves: Vec::new(), pages: Arc::default() });
             }
             start = end;
         }
@@ -72,6 +74,7 @@ impl Graft {
         rest: &mut Range<usize>,
         leaves: usize,
         row: impl Fn(usize) -> Row<'r>,
+        columns: FirstColumn,
     ) -> Records {
         let (mut records, mut cells) = (Records::default(), Vec::new());
         for _ in 0..leaves {
@@ -83,7 +86,8 @@ impl Graft {
                 (bytes <= FILL_BYTES).then_some(cell)
             }));
             let Some(first) = cells.first() else { break };
-            self.keys.push(Key::from_slice(first.key));
+            let detail = Detail::without_window(row(rest.start).hint.is_checked());
+            self.leaves.push((Key::from_slice(first.key), summarize(&cells, detail, columns)));
             records.format(PageId(0), row(rest.start).tree.0, 0, &cells);
             rest.start += cells.len();
         }
@@ -92,7 +96,8 @@ impl Graft {
 
     pub(super) fn leaves(&self) -> Vec<Child> {
         let pages = self.pages.0.lock();
-        assert_eq!(pages.len(), self.keys.len(), "leaves are logged before their commit");
-        self.keys.iter().cloned().zip(pages.iter().copied().map(child_bytes)).collect()
+        assert_eq!(pages.len(), self.leaves.len(), "leaves are logged before their commit");
+        let leaves = self.leaves.iter().zip(pages.iter());
+        leaves.map(|((key, summary), &id)| (key.clone(), child_value(id, summary))).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 use ledgerline_log::{Lsn, Page, PageId};
 
+use super::summary::{FirstColumn, Summary};
 use super::{External, Hint, TreeId, child, route};
 use crate::cache::Base;
 use crate::{Blob, Result};
@@ -14,10 +15,43 @@ pub(crate) struct Found {
     pub lsn: Lsn,
 }
 
+/// What a look-up must find out. Unless that is `Leaf`, it spares a leaf that is not cached if the
+/// leaf's summary will do (R14).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The key's place in its leaf.
+    Leaf,
+    /// The key's value, or that it has none.
+    Value,
+    /// Only a hint for a write that does not depend on the old value.
+    Hint,
+}
+
+impl Need {
+    /// A hint for the child in `slot` of a leaves' parent, if its summary meets the need.
+    #[inline]
+    pub(super) fn met_by_summary(
+        self,
+        (parent, slot): (&Page, usize),
+        key: &[u8],
+        columns: FirstColumn,
+    ) -> Result<Option<Hint>> {
+        let Some(summary) = Summary::decode(parent.cell(slot).value)? else { return Ok(None) };
+        let is_met = match self {
+            Self::Leaf => false,
+            Self::Value => summary.proves_absent(key, columns),
+            Self::Hint => true,
+        };
+        Ok(if is_met { Some(Hint::blind(child(parent, slot)?, &summary)) } else { None })
+    }
+}
+
 /// A walk from the root to the leaf for a key.
 struct Descent<'a> {
     tree: TreeId,
     key: &'a [u8],
+    need: Need,
+    columns: FirstColumn,
     next: PageId,
     above: Option<u8>,
     /// Whether `found.value` is only a reference.
@@ -27,8 +61,15 @@ struct Descent<'a> {
 
 impl<'a> Descent<'a> {
     #[inline]
-    fn new(tree: TreeId, key: &'a [u8]) -> Self {
-        Self { tree, key, next: tree.root(), above: None, external: false, found: Found::default() }
+    fn new(base: &Base, tree: TreeId, key: &'a [u8], need: Need) -> Self {
+        let (columns, found) = (base.cache.first_column, Found::default());
+        Self { tree, key, need, columns, next: tree.root(), above: None, external: false, found }
+    }
+
+    /// Whether the parent has answered for a leaf that is not at hand.
+    #[inline]
+    fn can_spare_leaf(&self, base: &Base) -> bool {
+        self.found.hint.is_blind() && !base.cache.glance(self.next, |_| ())
     }
 
     /// Takes in the page `next`. Says whether that was the leaf.
@@ -38,7 +79,14 @@ impl<'a> Descent<'a> {
         self.tree.check(page, self.above)?;
         self.found.lsn = self.found.lsn.max(page.lsn());
         if page.level() > 0 {
-            self.next = child(page, route(page, self.key))?;
+            let slot = route(page, self.key);
+            self.next = child(page, slot)?;
+            if page.level() == 1
+                && let Some(hint) =
+                    self.need.met_by_summary((page, slot), self.key, self.columns)?
+            {
+                self.found.hint = hint;
+            }
             self.above = Some(page.level());
             return Ok(false);
         }
@@ -55,9 +103,27 @@ impl<'a> Descent<'a> {
 }
 
 /// The key as of `base`. Unless `whole`, an external value is not read, and its bytes mean nothing.
-pub(crate) async fn lookup(base: &Base, tree: TreeId, key: &[u8], whole: bool) -> Result<Found> {
-    let mut descent = Descent::new(tree, key);
-    while !base.read(descent.next, |page| descent.step(page)).await?? {}
+pub(crate) fn lookup(
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+    whole: bool,
+) -> impl Future<Output = Result<Found>> {
+    lookup_for(Need::Value, base, tree, key, whole)
+}
+
+/// The same, for any need.
+pub(crate) async fn lookup_for(
+    need: Need,
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+    whole: bool,
+) -> Result<Found> {
+    let mut descent = Descent::new(base, tree, key, need);
+    while !descent.can_spare_leaf(base)
+        && !base.read(descent.next, |page| descent.step(page)).await??
+    {}
     if let Some(value) = descent.found.value.as_mut().filter(|_| descent.external && whole) {
         *value = Box::pin(External::decode(value)?.read(base)).await?;
     }
@@ -70,9 +136,12 @@ pub(crate) async fn lookup(base: &Base, tree: TreeId, key: &[u8], whole: bool) -
 /// That is safe while a batch is half applied, because it gives up at any page that has lost cells
 /// or been formatted since `base`: those are the pages that a split or a removal involves.
 #[inline]
-pub(crate) fn lookup_locked(base: &Base, tree: TreeId, key: &[u8]) -> Option<Found> {
-    let mut descent = Descent::new(tree, key);
+pub(crate) fn lookup_locked(need: Need, base: &Base, tree: TreeId, key: &[u8]) -> Option<Found> {
+    let mut descent = Descent::new(base, tree, key, need);
     loop {
+        if descent.can_spare_leaf(base) {
+            return Some(descent.found);
+        }
         let id = descent.next;
         let at_leaf = match base.top(id) {
             Some(page) => descent.step(page).ok()?,

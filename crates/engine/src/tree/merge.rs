@@ -4,16 +4,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ledgerline_log::page::{CAPACITY, Cell, compare_keys};
+use ledgerline_log::page::{Cell, compare_keys};
 use ledgerline_log::port::MAX_BATCH_BYTES;
-use ledgerline_log::{Page, PageId};
+use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
-use super::plan::{Action, Edit, Edited, used_after, write_in_place};
-use super::split::Child;
+use super::blind::{Effect, Fences};
+use super::plan::{Action, Edit, Edited, changes_keys, used_after, write_in_place};
+use super::split::{Child, Summaries};
 use super::staging::Prepared;
+use super::summary::{Detail, FirstColumn, Summary};
 use super::{
-    Anchored, Candidate, Extent, External, Hint, NO_TREE, Plan, Space, TreeId, child, route,
+    Anchored, Candidate, ChildValue, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space,
+    TreeId, child, inner_cell, route,
 };
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
@@ -33,7 +36,7 @@ pub(crate) struct Row<'a> {
     pub hint: Hint,
 }
 
-pub(crate) trait AsRow {
+pub(crate) trait AsRow: Copy {
     fn as_row(&self) -> Row<'_>;
     /// Asks for the memory that `as_row` needs.
     fn expect(&self);
@@ -48,24 +51,36 @@ pub(super) struct Place {
 impl Place {
     /// Checks the page that a descent to `level` ended at.
     #[inline]
-    fn check(self, page: &Page, level: u8) -> Result<()> {
+    pub fn check(self, page: &Page, level: u8) -> Result<()> {
         self.tree.check(page, (self.id != self.tree.root()).then_some(level + 1))
     }
 }
 
 /// What a page's change asks of its parent.
-struct Lift {
-    tree: TreeId,
+pub(super) struct Lift {
+    pub tree: TreeId,
     /// Leads to the page.
-    key: Key,
-    fate: Fate,
-    new_siblings: Vec<Child>,
+    pub key: Key,
+    /// The parent and the page's slot in it, if they are known already.
+    pub found: Option<(PageId, u16)>,
+    pub fate: Fate,
+    pub new_siblings: Vec<Child>,
 }
 
-enum Fate {
-    Stays,
-    Moved([u8; 4]),
+/// What happens to a page's cell in its parent.
+pub(super) enum Fate {
+    Becomes(ChildValue),
     Gone,
+}
+
+/// The page whose edits are being collected.
+#[derive(Clone, Copy)]
+struct Open<'k> {
+    place: Place,
+    /// Leads to the page.
+    key: &'k [u8],
+    /// Whether some row's writer asked if its key was there.
+    is_checked: bool,
 }
 
 /// Where a row belongs.
@@ -80,12 +95,12 @@ pub(super) struct Spot {
 impl Spot {
     #[inline]
     pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
-        let found = page.search(0, key);
-        Self::at(page, found.unwrap_or_else(|slot| slot), found.is_ok())
+        Self::at(page, page.search(0, key))
     }
 
     #[inline]
-    fn at(page: &Page, slot: usize, present: bool) -> Result<Self> {
+    fn at(page: &Page, place: Result<usize, usize>) -> Result<Self> {
+        let (Ok(slot) | Err(slot), present) = (place, place.is_ok());
         let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
         let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
         Ok(Self { slot: slot as u16, present, external })
@@ -122,18 +137,34 @@ pub(crate) struct Work<'a, R> {
     pub discarded: Vec<Candidate<'a>>,
     /// False if no value needs to be external.
     pub large_values: bool,
+    /// False if every row's transaction read its leaf.
+    pub has_blind_hints: bool,
+}
+
+impl<R> Default for Work<'_, R> {
+    fn default() -> Self {
+        let (rows, grafts, staged, discarded) = Default::default();
+        Self { rows, grafts, staged, discarded, large_values: false, has_blind_hints: false }
+    }
 }
 
 pub(crate) struct Merger<'a> {
-    cache: &'a Arc<Cache>,
+    pub(super) cache: &'a Arc<Cache>,
     pub(super) space: &'a Mutex<Space>,
+    pub(super) notes: &'a LeafNotes,
+    pub(super) columns: FirstColumn,
+    /// The batch before this one.
+    pub(super) last_batch: Lsn,
     pub(super) plan: Plan,
+    pub(super) blind_rows: u64,
     /// Those that go into the leaf being planned.
     pub(super) grafts: VecDeque<Anchored<'a>>,
     freed: Vec<Extent>,
-    lifts: Vec<Lift>,
+    pub(super) lifts: Vec<Lift>,
     /// The leaf that the last descent found, and the lowest key beyond it.
     last_leaf: Option<(Place, Option<Key>)>,
+    /// The last parent of leaves that was looked for.
+    pub(super) last_parent: Option<(Place, Fences)>,
 }
 
 /// Whether `key` belongs to a page that an earlier descent for a lower key found.
@@ -167,9 +198,26 @@ async fn read_frame<R>(
 }
 
 impl<'a> Merger<'a> {
-    pub fn new(cache: &'a Arc<Cache>, space: &'a Mutex<Space>) -> Self {
-        let (plan, grafts, freed, lifts) = Default::default();
-        Self { cache, space, plan, grafts, freed, lifts, last_leaf: None }
+    pub fn new(
+        cache: &'a Arc<Cache>,
+        space: &'a Mutex<Space>,
+        notes: &'a LeafNotes,
+        last_batch: Lsn,
+    ) -> Self {
+        Self {
+            cache,
+            space,
+            notes,
+            columns: cache.first_column,
+            last_batch,
+            plan: Plan::default(),
+            blind_rows: 0,
+            grafts: VecDeque::new(),
+            freed: Vec::new(),
+            lifts: Vec::new(),
+            last_leaf: None,
+            last_parent: None,
+        }
     }
 
     /// Whether the tree has no key from one end of the graft's run to the other, and one leaf is
@@ -204,7 +252,11 @@ impl<'a> Merger<'a> {
     }
 
     pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<Plan> {
-        let Work { rows, grafts, staged, discarded, large_values } = work;
+        let Work { mut rows, grafts, staged, discarded, large_values, has_blind_hints } = work;
+        if has_blind_hints || !self.cache.has_room() {
+            self.log_blind(&mut rows).await?;
+            self.cache.counters.blind_writes.inc_by(self.blind_rows);
+        }
         let mut references = Vec::new();
         for row in if large_values { &rows[..] } else { &[] } {
             let row = row.as_row();
@@ -214,10 +266,9 @@ impl<'a> Merger<'a> {
             }
         }
         self.merge_leaves(&rows, &grafts, &references).await?;
-        if !staged.is_empty() {
-            staged.into_iter().for_each(|candidate| self.link_staged(candidate));
-            self.lifts.sort_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
-        }
+        staged.into_iter().for_each(|candidate| self.link_staged(candidate));
+        // Blind, merged and staged leaves are each in order already, which the sort makes use of.
+        self.lifts.sort_by(|a, b| a.tree.cmp(&b.tree).then_with(|| compare_keys(&a.key, &b.key)));
         for Candidate { staged, leaf, .. } in discarded {
             self.freed.extend(staged.new_pages(leaf).into_iter().map(Extent::single));
         }
@@ -237,22 +288,27 @@ impl<'a> Merger<'a> {
 
     /// Puts what a transaction has prepared for a leaf into the batch.
     fn link_staged(&mut self, Candidate { staged, leaf, key }: Candidate<'_>) {
-        match staged.prepared(leaf) {
-            Prepared::Record(change) => self.plan.unheld.push(leaf.id, change),
-            Prepared::Replacement(mut pages) => {
+        let (fate, new_siblings) = match staged.prepared(leaf) {
+            Prepared::Record(change, value) => {
+                self.plan.unheld.push(leaf.id, change);
+                let Some(value) = value else { return };
+                (Fate::Becomes(value), Vec::new())
+            }
+            Prepared::Replacement(pages) => {
                 staged.new_pages(leaf).into_iter().for_each(|page| self.plan.unheld.stamp(page));
                 self.plan.unheld.disown(leaf.id);
                 self.freed.push(Extent::single(leaf.id));
-                let fate =
-                    if pages.is_empty() { Fate::Gone } else { Fate::Moved(pages.remove(0).1) };
-                self.lifts.push(Lift {
-                    tree: leaf.tree,
-                    key: Key::from_slice(key),
-                    fate,
-                    new_siblings: pages,
-                });
+                replace_with(pages)
             }
-        }
+        };
+        let key = Key::from_slice(key);
+        self.lifts.push(Lift { tree: leaf.tree, key, found: None, fate, new_siblings });
+    }
+
+    /// Whether the lane may log more changes to existing pages.
+    #[inline]
+    pub(super) fn has_room_in_batch(&self) -> bool {
+        self.plan.changes.bytes() + self.plan.unheld.bytes() < MAX_CHANGE_BYTES
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
@@ -283,11 +339,12 @@ impl<'a> Merger<'a> {
                 }
             });
             let Some((place, spot)) = self.locate(row).await? else { continue };
-            if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
-                self.plan_page(previous, key, &edits).await?;
+            if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
+                self.plan_page(previous, &edits).await?;
                 edits.clear();
             }
-            open.get_or_insert((place, row.key));
+            open.get_or_insert(Open { place, key: row.key, is_checked: false }).is_checked |=
+                row.hint.is_checked();
             if grafts.first().is_some_and(|next| next.tree == row.tree && next.ends[0] == row.key) {
                 self.grafts.extend(grafts.split_off_first());
             }
@@ -297,10 +354,11 @@ impl<'a> Merger<'a> {
             }
             push_edits(&mut edits, spot, cell);
         }
-        match open {
-            Some((place, key)) => self.plan_page(place, key, &edits).await,
-            None => Ok(()),
+        if let Some(last) = open {
+            self.plan_page(last, &edits).await?;
         }
+        assert!(grafts.is_empty() && self.grafts.is_empty(), "every graft is linked");
+        Ok(())
     }
 
     /// Asks for the memory of the rows after `index`. False if a leaf is not cached.
@@ -323,28 +381,47 @@ impl<'a> Merger<'a> {
         let lifts = std::mem::take(&mut self.lifts);
         let (mut edits, mut open, mut last) = (Vec::new(), None, None);
         for lift in &lifts {
-            let place = match last.as_ref().filter(|it| still_leads_to(it, lift.tree, &lift.key)) {
-                Some(&(place, _)) => place,
-                None => last.insert(self.descend(lift.tree, &lift.key, level).await?).0,
+            let id = match (lift.found, &last) {
+                (Some((id, _)), _) => id,
+                (None, Some(known)) if still_leads_to(known, lift.tree, &lift.key) => known.0.id,
+                (None, _) => last.insert(self.descend(lift.tree, &lift.key, level).await?).0.id,
             };
-            let search = |page: &Page| place.check(page, level).map(|()| route(page, &lift.key));
-            let slot = read_pinned(self.cache, place.id, search).await?? as u16;
-            if let Some((previous, key)) = open.take_if(|(previous, _)| *previous != place) {
-                self.plan_page(previous, key, &edits).await?;
+            let place = Place { tree: lift.tree, id };
+            if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
+                self.plan_page(previous, &edits).await?;
                 edits.clear();
             }
-            open.get_or_insert((place, &lift.key[..]));
-            match &lift.fate {
-                Fate::Stays => {}
-                Fate::Moved(to) => edits.push(Edit { slot, action: Action::Update(to) }),
-                Fate::Gone => edits.push(Edit { slot, action: Action::Remove }),
-            }
-            for (key, id) in &lift.new_siblings {
-                edits.push(Edit { slot: slot + 1, action: Action::Insert(Cell::new(key, id)) });
+            open.get_or_insert(Open { place, key: &lift.key, is_checked: false });
+
+            let first = edits.len();
+            let edit_parent = |page: &Page| -> Result<()> {
+                place.check(page, level)?;
+                let slot =
+                    lift.found.map_or_else(|| route(page, &lift.key) as u16, |(_, slot)| slot);
+                let action = match &lift.fate {
+                    Fate::Becomes(value) => Action::Update(
+                        &value[..inner_cell(page.cell(slot.into()).key, value).value.len()],
+                    ),
+                    Fate::Gone => Action::Remove,
+                };
+                edits.push(Edit { slot, action });
+                for (key, value) in &lift.new_siblings {
+                    edits.push(Edit {
+                        slot: slot + 1,
+                        action: Action::Insert(inner_cell(key, value)),
+                    });
+                }
+                Ok(())
+            };
+            read_pinned(self.cache, id, edit_parent).await??;
+            for edit in edits[first..].iter().filter(|_| level == 1) {
+                if let Action::Update(value) | Action::Insert(Cell { value, .. }) = edit.action {
+                    self.notes.note_child(value);
+                }
             }
         }
         match open {
-            Some((place, key)) => self.plan_page(place, key, &edits).await,
+            Some(last) => self.plan_page(last, &edits).await,
             None => Ok(()),
         }
     }
@@ -356,7 +433,7 @@ impl<'a> Merger<'a> {
         let place = match self.last_leaf.as_ref().filter(|it| still_leads_to(it, tree, key)) {
             Some(&(place, _)) => place,
             None => {
-                if let Some(id) = hint.leaf()
+                if let Some(id) = hint.searched_leaf()
                     && let Some(spot) =
                         read_frame(self.cache, id, |frame| follow_hint(frame, row)).await?
                 {
@@ -371,8 +448,8 @@ impl<'a> Merger<'a> {
         };
         let search = |page: &Page| {
             place.check(page, 0)?;
-            match hint.leaf() == Some(place.id) && hint.lsn == page.lsn() {
-                true => Spot::at(page, hint.slot.into(), hint.present),
+            match hint.searched_leaf() == Some(place.id) && hint.lsn == page.lsn() {
+                true => Spot::at(page, hint.place()),
                 false => Spot::search(page, key),
             }
         };
@@ -403,65 +480,131 @@ impl<'a> Merger<'a> {
         Ok((Place { tree, id }, end))
     }
 
-    /// `key` leads to the page.
     #[inline]
-    async fn plan_page(&mut self, place: Place, key: &[u8], edits: &[Edit<'_>]) -> Result<()> {
-        let in_place = self.grafts.is_empty()
-            && (place.id == place.tree.root() || self.plan.changes.bytes() < MAX_CHANGE_BYTES);
+    async fn plan_page(&mut self, open: Open<'_>, edits: &[Edit<'_>]) -> Result<()> {
+        enum Next {
+            Nothing,
+            MaintainSummary(Effect),
+            Restructure(Page, Effect),
+        }
+        let Open { place, key, is_checked } = open;
+        let is_root = place.id == place.tree.root();
+        let in_place = self.grafts.is_empty() && (is_root || self.has_room_in_batch());
+        let cache = self.cache;
         let plan = |page: &Page| {
-            if !edits.is_empty() {
-                if !in_place || !(1..=CAPACITY).contains(&used_after(page, edits)) {
-                    return Some(page.clone());
-                }
-                self.plan.changes.change(place.id, |mut change| {
-                    if page.tree() == NO_TREE {
-                        change.format(place.tree.0, 0);
-                    }
-                    write_in_place(page, edits, &mut change);
-                });
+            if edits.is_empty() {
+                return Next::Nothing;
             }
-            None
+            let has_parent_cell = page.level() == 0 && !is_root;
+            let effect = Effect {
+                used_after: used_after(page, edits),
+                changes_keys: changes_keys(edits),
+                is_cold: has_parent_cell && self.is_cold(place.id, page),
+                is_checked,
+            };
+            if !in_place || !(1..=effect.most_bytes()).contains(&effect.used_after) {
+                return Next::Restructure(page.clone(), effect);
+            }
+            self.plan.changes.change(place.id, |mut change| {
+                if page.tree() == NO_TREE {
+                    change.format(place.tree.0, 0);
+                }
+                write_in_place(page, edits, &mut change);
+            });
+            match has_parent_cell && self.must_visit_parent(place.id, page, effect) {
+                true => Next::MaintainSummary(effect),
+                false => Next::Nothing,
+            }
         };
-        match read_pinned(self.cache, place.id, plan).await? {
-            None => Ok(()),
-            Some(page) => Box::pin(self.restructure(place, key, &page, edits, in_place)).await,
+        match read_pinned(cache, place.id, plan).await? {
+            Next::Nothing => Ok(()),
+            Next::MaintainSummary(effect) => {
+                Box::pin(self.maintain_summary(place, key, edits, effect)).await
+            }
+            Next::Restructure(page, effect) => {
+                Box::pin(self.restructure(open, &page, edits, effect, in_place)).await
+            }
         }
     }
 
+    /// Splits, moves or frees a page whose edits cannot simply be logged.
     async fn restructure(
         &mut self,
-        place: Place,
-        key: &[u8],
+        open: Open<'_>,
         page: &Page,
         edits: &[Edit<'_>],
+        effect: Effect,
         in_place: bool,
     ) -> Result<()> {
-        let Place { tree, id } = place;
-        let emptied = used_after(page, edits) == 0;
+        let (place @ Place { tree, id }, emptied) = (open.place, effect.used_after == 0);
+        let summaries = match page.level() {
+            0 => self.summaries_after_split(open, edits, effect).await?,
+            _ => Summaries::None,
+        };
         let (fate, new_siblings) = if id == tree.root() {
             match emptied {
                 true => self.plan.changes.format(id, tree.0, 0, &[]),
-                false => self.grow(tree, page, edits).await?,
+                false => self.grow(tree, page, edits, summaries).await?,
             }
             return Ok(());
         } else if in_place && !emptied {
-            (Fate::Stays, self.split(place, page, edits).await?)
+            let (value, new_siblings) = self.split(place, page, edits, summaries).await?;
+            (Fate::Becomes(value), new_siblings)
         } else {
             self.plan.changes.disown(id);
             self.freed.push(Extent::single(id));
-            let mut pages = self.pack(tree, page.level(), None, Edited::new(page, edits)).await?;
-            (if emptied { Fate::Gone } else { Fate::Moved(pages.remove(0).1) }, pages)
+            replace_with(
+                self.pack(tree, page.level(), None, Edited::new(page, edits), summaries).await?,
+            )
         };
-        self.lifts.push(Lift { tree, key: Key::from_slice(key), fate, new_siblings });
+        self.lifts.push(Lift {
+            tree,
+            key: Key::from_slice(open.key),
+            found: None,
+            fate,
+            new_siblings,
+        });
         Ok(())
     }
+
+    /// A cold leaf hands its window on to the part of it that has the last new key.
+    async fn summaries_after_split<'e>(
+        &mut self,
+        open: Open<'_>,
+        edits: &[Edit<'e>],
+        effect: Effect,
+    ) -> Result<Summaries<'e>> {
+        let mut detail = Detail::without_window(effect.is_checked);
+        if effect.is_cold && effect.is_checked {
+            let edge = self.edge_to(open.place, open.key).await?;
+            if let Some(old @ Detail::Ceiling { .. }) =
+                Summary::decode(&edge.value)?.map(|it| it.detail())
+            {
+                detail = old;
+            }
+        }
+        let inserted = |edit: &Edit<'e>| match edit.action {
+            Action::Insert(cell) => Some(cell.key),
+            _ => None,
+        };
+        Ok(Summaries::Leaves {
+            detail,
+            latest: edits.iter().rev().find_map(inserted).unwrap_or_default(),
+        })
+    }
+}
+
+/// What a parent does for a child that gives way to new pages.
+fn replace_with(mut pages: Vec<Child>) -> (Fate, Vec<Child>) {
+    let fate = if pages.is_empty() { Fate::Gone } else { Fate::Becomes(pages.remove(0).1) };
+    (fate, pages)
 }
 
 /// The row's spot, unless the leaf may have stopped being responsible for the key.
 #[inline]
 fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
     match frame.page.lsn() == hint.lsn {
-        true => Some(Spot::at(&frame.page, hint.slot.into(), hint.present)),
+        true => Some(Spot::at(&frame.page, hint.place())),
         false => (frame.reshaped <= hint.lsn).then(|| Spot::search(&frame.page, key)),
     }
 }

@@ -1,13 +1,15 @@
 //! B+trees: how they lie in pages, how they are read, and how a batch of rows changes them.
 //!
 //! An inner cell holds a child and the lowest key that may be in it; the first cell's key means
-//! nothing. A root never moves. Leaves have no links to their siblings, so a split or an emptied
+//! nothing. A leaf's cell may also hold a summary of it. A root never moves. Leaves have no links to their siblings, so a split or an emptied
 //! leaf touches only the page and its parent.
 
+mod blind;
 mod check;
 mod external;
 mod foresight;
 mod graft;
+mod hint;
 mod lookup;
 mod merge;
 mod plan;
@@ -15,22 +17,26 @@ mod scan;
 mod space;
 mod split;
 mod staging;
+mod summary;
 mod survey;
 
+pub(crate) use blind::{HEADROOM, LeafNotes};
 pub(crate) use check::check_stretch;
 pub use check::{BadPage, Stretch};
 pub(crate) use external::External;
 pub use foresight::Foresight;
 pub(crate) use graft::{Anchored, Graft, Reservation};
-use ledgerline_log::page::CAPACITY;
+pub(crate) use hint::Hint;
+use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
-pub(crate) use lookup::{lookup, lookup_locked};
+pub(crate) use lookup::{Need, lookup, lookup_for, lookup_locked};
 pub(crate) use merge::{AsRow, Merger, Row, Work};
 pub(crate) use plan::{Plan, Records};
 pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use space::{Extent, Space};
 pub(crate) use staging::{Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, Stager, Watch};
+pub use summary::FirstColumn;
 pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};
 
@@ -97,52 +103,6 @@ impl TreeId {
     }
 }
 
-/// Where a key was or would have been, when a transaction looked. It saves the applier a search if
-/// the leaf is unchanged, and often a descent if not.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Hint {
-    lsn: Lsn,
-    /// Zero if there is no hint.
-    leaf: u32,
-    slot: u16,
-    /// Where in the page the change will fall, roughly.
-    offset: u8,
-    present: bool,
-}
-
-const OFFSET_UNIT: usize = ledgerline_log::PAGE_SIZE / 256;
-
-impl Hint {
-    #[inline]
-    pub fn leaf(self) -> Option<PageId> {
-        (self.leaf != 0).then_some(PageId(self.leaf.into()))
-    }
-
-    #[inline]
-    fn new(id: PageId, page: &Page, place: Result<usize, usize>) -> Self {
-        let (Ok(slot) | Err(slot)) = place;
-        let offset = (page.heap_offset(place.ok()) / OFFSET_UNIT) as u8;
-        Self {
-            lsn: page.lsn(),
-            leaf: id.0 as u32,
-            slot: slot as u16,
-            offset,
-            present: place.is_ok(),
-        }
-    }
-
-    #[inline]
-    fn place(self) -> Result<usize, usize> {
-        if self.present { Ok(self.slot.into()) } else { Err(self.slot.into()) }
-    }
-
-    #[inline]
-    pub fn expect_change(self, page: &Page) {
-        let offset = usize::from(self.offset) * OFFSET_UNIT + OFFSET_UNIT / 2;
-        page.expect_change(self.slot.into(), offset, !self.present);
-    }
-}
-
 /// The slot of an inner page that leads to `key`.
 #[inline]
 fn route(page: &Page, key: &[u8]) -> usize {
@@ -154,10 +114,25 @@ fn child(page: &Page, slot: usize) -> Result<PageId, Malformed> {
     if slot >= page.len() {
         return Err(BAD_TREE);
     }
-    let bytes = page.cell(slot).value.try_into().map_err(|_| BAD_TREE)?;
-    Ok(PageId(u32::from_le_bytes(bytes).into()))
+    let bytes = page.cell(slot).value.first_chunk().ok_or(BAD_TREE)?;
+    Ok(PageId(u32::from_le_bytes(*bytes).into()))
 }
 
-fn child_bytes(id: PageId) -> [u8; 4] {
-    (id.0 as u32).to_le_bytes()
+/// The value of an inner cell: the child's id, and then its summary if it has one.
+type ChildValue = smallvec::SmallVec<[u8; 64]>;
+
+const CHILD_ID_BYTES: usize = 4;
+
+#[inline]
+fn child_value(id: PageId, summary: &[u8]) -> ChildValue {
+    let mut value = ChildValue::from_slice(&(id.0 as u32).to_le_bytes());
+    value.extend_from_slice(summary);
+    value
+}
+
+/// Leaves the summary out if the key is too long for both.
+#[inline]
+fn inner_cell<'a>(key: &'a [u8], value: &'a [u8]) -> Cell<'a> {
+    let cell = Cell::new(key, value);
+    if cell.size() <= MAX_CELL_BYTES { cell } else { Cell::new(key, &value[..CHILD_ID_BYTES]) }
 }

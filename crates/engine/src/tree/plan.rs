@@ -119,6 +119,12 @@ impl Edit<'_> {
     }
 }
 
+/// Whether any cell comes or goes.
+#[inline]
+pub(super) fn changes_keys(edits: &[Edit<'_>]) -> bool {
+    edits.iter().any(|edit| !matches!(edit.action, Action::Update(_)))
+}
+
 /// What [`Page::used`] would be after the edits.
 #[inline]
 pub(super) fn used_after(page: &Page, edits: &[Edit<'_>]) -> usize {
@@ -146,6 +152,10 @@ pub(super) fn write_in_place(page: &Page, edits: &[Edit<'_>], change: &mut Chang
 /// Writes edits whose result fits the page. Those that free room go first, so each step fits too.
 #[inline]
 pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'_>) {
+    let update = |change: &mut Change<'_>, slot, old: &[u8], new: &[u8]| match page.level() {
+        0 => change.update(slot, old, new),
+        _ => change.patch(slot, old, new),
+    };
     let grows = |edit: &Edit<'_>, value: &[u8]| value.len() > page.cell(edit.slot()).value.len();
 
     // From the right, so that slots keep their numbers.
@@ -158,7 +168,7 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
         match run[0].action {
             Action::Remove => change.remove(slot..slot + run.len()),
             Action::Update(value) if !grows(&run[0], value) => {
-                change.update(slot, page.cell(slot).value, value);
+                update(change, slot, page.cell(slot).value, value);
             }
             _ => {}
         }
@@ -174,7 +184,7 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
         match run[0].action {
             Action::Remove => removed += 1,
             Action::Update(value) if grows(&run[0], value) => {
-                change.update(slot, page.cell(run[0].slot()).value, value);
+                update(change, slot, page.cell(run[0].slot()).value, value);
             }
             Action::Update(_) => {}
             Action::Insert(_) => {

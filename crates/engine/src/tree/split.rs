@@ -3,9 +3,11 @@
 use ledgerline_log::Page;
 use ledgerline_log::page::{CAPACITY, Cell};
 
+use super::blind::summarize;
 use super::merge::{Merger, Place};
 use super::plan::{Action, Edit, Edited, used_after, write_edits};
-use super::{TreeId, child_bytes};
+use super::summary::{Detail, Encoded};
+use super::{ChildValue, TreeId, child_value, inner_cell};
 use crate::{Key, Result};
 
 /// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
@@ -14,36 +16,65 @@ pub(super) const FILL_BYTES: usize = CAPACITY * 9 / 10;
 const SHORT_KEY_BYTES: usize = 16;
 
 /// A new page, as its parent's cell will hold it.
-pub(super) type Child = (Key, [u8; 4]);
+pub(super) type Child = (Key, ChildValue);
+
+/// How the pages that come out of a split are summarized.
+#[derive(Clone, Copy)]
+pub(super) enum Summaries<'k> {
+    /// They are inner pages.
+    None,
+    /// The leaf that gets the key `latest` is where the next writes are expected. It has the detail
+    /// that the old leaf had, and the others have no window.
+    Leaves { detail: Detail, latest: &'k [u8] },
+}
 
 impl Merger<'_> {
-    /// Keeps the first cells in place, and moves the others to new pages.
+    fn summary_of(&self, cells: &[Cell<'_>], summaries: Summaries<'_>) -> Encoded {
+        let (Summaries::Leaves { detail, latest }, Some(first), Some(last)) =
+            (summaries, cells.first(), cells.last())
+        else {
+            return Encoded::new();
+        };
+        let detail = match (first.key..=last.key).contains(&latest) {
+            true => detail,
+            false => Detail::without_window(detail != Detail::RoomOnly),
+        };
+        summarize(cells, detail, self.columns)
+    }
+
+    /// Keeps the first cells in place, and moves the others to new pages. Returns the old page's new
+    /// value in its parent, and the new pages.
     pub(super) async fn split(
         &mut self,
         place: Place,
         page: &Page,
         edits: &[Edit<'_>],
-    ) -> Result<Vec<Child>> {
+        summaries: Summaries<'_>,
+    ) -> Result<(ChildValue, Vec<Child>)> {
         let total = used_after(page, edits);
         let run_end = ascending_run_end(page, edits);
         let share = if run_end.is_none() { FILL_BYTES.min(total / 2) } else { FILL_BYTES };
 
-        let (mut kept, mut bytes, mut last_key) = (Edited::new(page, edits), 0, None);
+        let (mut kept, mut bytes) = (Edited::new(page, edits), 0);
+        let mut staying = Vec::with_capacity(page.len());
         while run_end.is_none_or(|end| kept.edits_done < end) {
             let mut longer = kept.clone();
             let Some(cell) = longer.next() else { break };
             bytes += cell.size();
-            if bytes > share && last_key.is_some() {
+            if bytes > share && !staying.is_empty() {
                 break;
             }
-            (kept, last_key) = (longer, Some(cell.key));
+            kept = longer;
+            staying.push(cell);
         }
         self.plan.changes.change(place.id, |mut change| {
             // Even if no old cell moves: hints must learn that the page's range has shrunk.
             change.remove(kept.slots_done..page.len());
             write_edits(page, &edits[..kept.edits_done], &mut change);
         });
-        self.pack(place.tree, page.level(), last_key, kept).await
+        let value = child_value(place.id, &self.summary_of(&staying, summaries));
+        let last_key = staying.last().map(|cell| cell.key);
+        Ok((value, self.pack(place.tree, page.level(), last_key, kept, summaries).await?))
     }
 
     /// Moves all of a root's cells down, as many levels as it takes.
@@ -52,17 +83,23 @@ impl Merger<'_> {
         tree: TreeId,
         page: &Page,
         edits: &[Edit<'_>],
+        summaries: Summaries<'_>,
     ) -> Result<()> {
         let mut level = page.level();
-        let mut children = self.pack(tree, level, None, Edited::new(page, edits)).await?;
+        let mut children =
+            self.pack(tree, level, None, Edited::new(page, edits), summaries).await?;
         loop {
             level += 1;
-            let cells: Vec<_> = children.iter().map(|(key, id)| Cell::new(key, id)).collect();
+            let cells: Vec<_> =
+                children.iter().map(|(key, value)| inner_cell(key, value)).collect();
+            if level == 1 {
+                cells.iter().for_each(|cell| self.notes.note_child(cell.value));
+            }
             if cells.iter().map(Cell::size).sum::<usize>() <= CAPACITY {
                 self.plan.changes.format(tree.root(), tree.0, level, &cells);
                 return Ok(());
             }
-            children = self.pack(tree, level, None, cells.into_iter()).await?;
+            children = self.pack(tree, level, None, cells.into_iter(), Summaries::None).await?;
         }
     }
 
@@ -73,6 +110,7 @@ impl Merger<'_> {
         level: u8,
         mut last_key: Option<&'c [u8]>,
         cells: impl Iterator<Item = Cell<'c>>,
+        summaries: Summaries<'_>,
     ) -> Result<Vec<Child>> {
         let (mut children, mut filling, mut cells) = (Vec::new(), Vec::new(), cells.peekable());
         while let Some(first) = cells.next() {
@@ -93,7 +131,8 @@ impl Merger<'_> {
                 Some(last_key) if level == 0 => separator(last_key, first.key),
                 _ => first.key,
             };
-            children.push((Key::from_slice(key), child_bytes(id)));
+            let summary = self.summary_of(&filling, summaries);
+            children.push((Key::from_slice(key), child_value(id, &summary)));
             last_key = filling.last().map(|cell| cell.key);
             if at_anchor(&filling)
                 && let Some(anchored) = self.grafts.pop_front()

@@ -19,10 +19,12 @@ use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
 use ledgerline_log::{Lsn, Page, PageId};
 use rustc_hash::FxHashMap;
 
+use super::blind::summarize;
 use super::merge::{Spot, push_edits};
-use super::plan::{Edit, Edited, used_after, write_in_place};
+use super::plan::{Edit, Edited, changes_keys, used_after, write_in_place};
 use super::split::{Child, FILL_BYTES, separator};
-use super::{External, Records, Reservation, Row, TreeId, child, child_bytes, route};
+use super::summary::{Detail, Encoded, FirstColumn};
+use super::{ChildValue, External, Records, Reservation, Row, TreeId, child, child_value, route};
 use crate::cache::Base;
 use crate::{Error, Key, Result};
 
@@ -61,8 +63,8 @@ pub(crate) struct Staged {
     pub leaves: Vec<StagedLeaf>,
     watch: Arc<Watch>,
     records: Vec<u8>,
-    /// For each new page, the key that its parent's cell will have.
-    separators: Vec<Key>,
+    /// For each new page, the key that its parent's cell will have, and its summary.
+    separators: Vec<(Key, Encoded)>,
     /// The new pages, in the same order.
     pub pages: Arc<Reservation>,
 }
@@ -78,15 +80,16 @@ pub(crate) struct StagedLeaf {
 }
 
 enum Outcome {
-    /// A range of [`Staged::records`].
-    Record(Range<usize>),
+    /// A range of [`Staged::records`], and the leaf's new summary if the old one may not hold.
+    Record(Range<usize>, Option<Box<[u8]>>),
     /// A range of the new pages. It is empty if the leaf loses all its rows.
     Replacement(Range<usize>),
 }
 
 /// What a commit does with a staged leaf that nobody has changed.
 pub(super) enum Prepared<'a> {
-    Record(&'a [u8]),
+    /// With the leaf's new value in its parent, if that changes.
+    Record(&'a [u8], Option<ChildValue>),
     Replacement(Vec<Child>),
 }
 
@@ -102,18 +105,22 @@ impl Staged {
 
     pub(super) fn prepared(&self, leaf: &StagedLeaf) -> Prepared<'_> {
         match &leaf.outcome {
-            Outcome::Record(range) => Prepared::Record(&self.records[range.clone()]),
+            Outcome::Record(range, summary) => {
+                let value = summary.as_ref().map(|summary| child_value(leaf.id, summary));
+                Prepared::Record(&self.records[range.clone()], value)
+            }
             Outcome::Replacement(range) => {
-                let separators = self.separators[range.clone()].iter().cloned();
-                let pages = self.new_pages(leaf).into_iter().map(child_bytes);
-                Prepared::Replacement(separators.zip(pages).collect())
+                let pages = self.separators[range.clone()].iter().zip(self.new_pages(leaf));
+                let children =
+                    pages.map(|((key, summary), id)| (key.clone(), child_value(id, summary)));
+                Prepared::Replacement(children.collect())
             }
         }
     }
 
     pub(super) fn new_pages(&self, leaf: &StagedLeaf) -> Vec<PageId> {
         match &leaf.outcome {
-            Outcome::Record(_) => Vec::new(),
+            Outcome::Record(..) => Vec::new(),
             Outcome::Replacement(range) => self.pages.0.lock()[range.clone()].to_vec(),
         }
     }
@@ -188,7 +195,7 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             };
             let tree = (self.row)(rows.start).tree;
             tree.check(&page, Some(1))?;
-            if let Some(outcome) = self.prepare(&page, rows.clone())? {
+            if let Some(outcome) = self.prepare(&page, rows.clone(), base.cache.first_column)? {
                 self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of: base.lsn(), outcome });
             }
         }
@@ -218,7 +225,14 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
     }
 
     /// `None` if a value that comes or goes is external, since the applier manages those pages.
-    fn prepare(&mut self, page: &Page, rows: Range<usize>) -> Result<Option<Outcome>> {
+    fn prepare(
+        &mut self,
+        page: &Page,
+        rows: Range<usize>,
+        columns: FirstColumn,
+    ) -> Result<Option<Outcome>> {
+        let detail = Detail::without_window((self.row)(rows.start).hint.is_checked());
+        let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
         for Row { key, value, .. } in rows.map(&self.row) {
             let spot = Spot::search(page, key)?;
@@ -234,15 +248,23 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             write_in_place(page, &edits, &mut Change(records));
             let allowed = MAX_RECORD_BYTES * (leaves.len() + 1) / watch.0.len();
             if records.len() <= allowed {
-                return Ok(Some(Outcome::Record(start..records.len())));
+                let summary = (changes_keys(&edits) || used > page.used())
+                    .then(|| summary_of(&Edited::new(page, &edits).collect::<Vec<_>>())[..].into());
+                return Ok(Some(Outcome::Record(start..records.len(), summary)));
             }
             records.truncate(start);
         }
-        Ok(Some(Outcome::Replacement(self.replace(page, &edits, used))))
+        Ok(Some(Outcome::Replacement(self.replace(page, &edits, used, summary_of))))
     }
 
     /// Spreads the edited leaf's `used` bytes evenly over new pages.
-    fn replace(&mut self, page: &Page, edits: &[Edit<'_>], used: usize) -> Range<usize> {
+    fn replace(
+        &mut self,
+        page: &Page,
+        edits: &[Edit<'_>],
+        used: usize,
+        summary_of: impl Fn(&[Cell<'_>]) -> Encoded,
+    ) -> Range<usize> {
         let first = self.staged.separators.len();
         let pages = if used <= CAPACITY { 1 } else { used.div_ceil(FILL_BYTES) };
         let mut cells = Edited::new(page, edits).peekable();
@@ -257,7 +279,7 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
                 filling.push(cell);
             }
             let key = last_key.map_or(first_key, |last_key| separator(last_key, first_key));
-            self.staged.separators.push(Key::from_slice(key));
+            self.staged.separators.push((Key::from_slice(key), summary_of(&filling)));
             last_key = filling.last().map(|cell| cell.key);
 
             if self.unlogged.back().is_none_or(|step| step.len() == PAGES_PER_STEP) {

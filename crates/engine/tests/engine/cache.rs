@@ -8,7 +8,7 @@ use rand::prelude::*;
 
 use crate::{all_rows, begin, commit, tree_with};
 
-const CACHE: Config = Config { cache_bytes: 2 << 20 };
+const CACHE: Config = Config::with_cache(2 << 20);
 /// Of 30 bytes each in a page.
 const ROWS: u64 = 120_000;
 

@@ -1,5 +1,6 @@
 //! The engine through its public interface, on a volume in memory.
 
+mod blind;
 mod cache;
 mod concurrency;
 mod damage;
@@ -19,7 +20,13 @@ use ledgerline_engine::{Config, Direction, Engine, Isolation, Result, Transactio
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// Room for a few dozen pages.
-const TINY_CACHE: Config = Config { cache_bytes: 256 << 10 };
+const TINY_CACHE: Config = with_cache(256 << 10);
+
+/// Takes every key for two columns, the second of which is its last three bytes, so that leaves of any
+/// tree have summaries that speak of keys.
+const fn with_cache(cache_bytes: usize) -> Config {
+    Config { cache_bytes, first_column: |key| Some(key.len().saturating_sub(3).max(1)) }
+}
 
 fn begin(engine: &Arc<Engine>) -> Transaction {
     engine.connect(0).begin(Isolation::ReadCommitted)

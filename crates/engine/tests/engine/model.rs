@@ -181,7 +181,7 @@ async fn every_snapshot_on_every_node_agrees_with_a_map() {
 #[tokio::test]
 async fn a_replica_that_evicts_nothing_agrees_with_a_map() {
     for seed in 100..108 {
-        run(seed, ledgerline_engine::Config { cache_bytes: 256 << 20 }).await;
+        run(seed, with_cache(256 << 20)).await;
     }
 }
 

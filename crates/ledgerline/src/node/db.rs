@@ -55,7 +55,7 @@ impl Db {
         let store = metadata::connect(cluster, host)?;
         let volume = Volume::new(host.clone(), store, volume_config(cluster, node, url));
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
-        let engine_config = ledgerline_engine::Config { cache_bytes };
+        let engine_config = ledgerline_server::engine_config(cache_bytes);
         let engine = Engine::new(host.clone(), engine_config, volume.pages());
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;

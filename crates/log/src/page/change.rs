@@ -1,5 +1,5 @@
-//! What is inside a record: operations that address cells by slot, so that applying one compares
-//! no keys.
+//! What is inside a record. Most operations address cells by slot, so that applying one compares no
+//! keys. The last two name a key instead, and are for a writer that has not read the page.
 //!
 //! Each starts with the varint `slot << 3 | kind`:
 //!
@@ -11,11 +11,14 @@
 //! | remove | a count |
 //! | overwrite | an offset in the value, and as many new bytes as old |
 //! | splice | an offset, the number of old bytes, and the new bytes |
+//! | put | a cell as for "insert one", which replaces any that has its key (the slot is zero) |
+//! | delete | a key, which need not be there (the slot is zero) |
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::edit::{MISFIT, slot_at};
-use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES};
+use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES, compare_keys};
 use crate::prefetch::Wishes;
 use crate::{Lsn, Malformed, prefetch, varint};
 
@@ -25,7 +28,11 @@ const INSERT_MANY: usize = 2;
 const REMOVE: usize = 3;
 const OVERWRITE: usize = 4;
 const SPLICE: usize = 5;
+const PUT: usize = 6;
+const DELETE: usize = 7;
 const KIND_BITS: u32 = 3;
+/// Between two changed stretches of a value, more equal bytes than this pay for a second operation.
+const MOST_REPEATED_BYTES: usize = 8;
 
 /// Appends operations to a record's change. Slots count as the earlier operations left them.
 pub struct Change<'a>(pub &'a mut Vec<u8>);
@@ -71,6 +78,37 @@ impl Change<'_> {
         if old.len() > suffix || new.len() > suffix {
             self.splice(slot, offset..offset + old.len() - suffix, &new[..new.len() - suffix]);
         }
+    }
+
+    /// Like [`Change::update`], for a value that changes in a few places far apart.
+    pub fn patch(&mut self, slot: usize, old: &[u8], new: &[u8]) {
+        if old.len() != new.len() {
+            return self.update(slot, old, new);
+        }
+        let mut start = common_prefix(old, new);
+        while start < new.len() {
+            let mut end = start + 1;
+            let mut equal = common_prefix(&old[end..], &new[end..]);
+            while equal <= MOST_REPEATED_BYTES && end + equal < new.len() {
+                end += equal + 1;
+                equal = common_prefix(&old[end..], &new[end..]);
+            }
+            self.splice(slot, start..end, &new[start..end]);
+            start = end + equal;
+        }
+    }
+
+    /// Gives the key this value, whether or not the page has the key. There must be room for a new
+    /// cell, and an old one must not be external.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.start(PUT, 0);
+        self.cell(Cell::new(key, value));
+    }
+
+    /// Removes the key's cell, if there is one. It must not be external.
+    pub fn delete(&mut self, key: &[u8]) {
+        self.start(DELETE, 0);
+        varint::put_bytes(self.0, key);
     }
 
     /// Replaces the range `old` of the slot's value.
@@ -154,7 +192,7 @@ impl Page {
     fn old_slot(&self, mut change: &[u8]) -> Option<usize> {
         let head = number(&mut change).ok()?;
         let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
-        (kind >= REMOVE && slot < self.len()).then_some(slot)
+        ((REMOVE..=SPLICE).contains(&kind) && slot < self.len()).then_some(slot)
     }
 
     /// Applies one record of the batch `lsn`. After an error the page is of no use.
@@ -178,7 +216,7 @@ impl Page {
         while !change.is_empty() {
             let earlier = undo.len() - start;
             let kind = self.apply_operation(&mut change, Some(Change(undo)))?;
-            shrank |= kind == FORMAT || kind == REMOVE;
+            shrank |= matches!(kind, FORMAT | REMOVE | DELETE);
             // The last operation is undone first.
             undo[start..].rotate_left(earlier);
         }
@@ -242,9 +280,65 @@ impl Page {
                 }
                 self.splice(slot, old, new)?;
             }
-            _ => return Err(Malformed("operation")),
+            PUT => self.put_encoded(input, undo)?,
+            _ => {
+                if let Ok(slot) = self.find_inline(varint::take_bytes(input)?)? {
+                    if let Some(undo) = undo {
+                        self.save_cells(slot..slot + 1, undo)?;
+                    }
+                    self.remove(slot..slot + 1)?;
+                }
+            }
         }
         Ok(kind)
+    }
+
+    fn put_encoded(
+        &mut self,
+        input: &mut &[u8],
+        undo: Option<Change<'_>>,
+    ) -> Result<(), Malformed> {
+        let (key_length, tagged) = (number(input)?, number(input)?);
+        let key = input.split_off(..key_length).ok_or(MISFIT)?;
+        let value = input.split_off(..tagged >> 1).filter(|_| tagged & 1 == 0).ok_or(MISFIT)?;
+        match self.find_inline(key)? {
+            Ok(slot) => {
+                let old = self.heap_place(slot)?.value;
+                if let Some(mut undo) = undo {
+                    undo.splice(slot, 0..value.len(), &self.0[old.clone()]);
+                }
+                self.splice(slot, 0..old.len(), value)
+            }
+            Err(slot) => {
+                let new = self.open_cell(slot, key.len(), value.len(), false)?;
+                self.0[new.key].copy_from_slice(key);
+                self.0[new.value].copy_from_slice(value);
+                if let Some(mut undo) = undo {
+                    undo.remove(slot..slot + 1);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Searches a leaf that may be damaged, answering as [`slice::binary_search`] does. An external
+    /// cell is an error: the writer would have had to free its value's pages.
+    fn find_inline(&self, key: &[u8]) -> Result<Result<usize, usize>, Malformed> {
+        if self.level() > 0 {
+            return Err(MISFIT);
+        }
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = (low + high) / 2;
+            let place = self.place(middle).ok_or(MISFIT)?;
+            match compare_keys(&self.0[place.key], key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Greater => high = middle,
+                Ordering::Equal if place.external => return Err(MISFIT),
+                Ordering::Equal => return Ok(Ok(middle)),
+            }
+        }
+        Ok(Err(low))
     }
 
     fn insert_encoded(

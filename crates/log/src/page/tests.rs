@@ -57,6 +57,42 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
+    fn changes_by_key_keep_a_leaf_in_order_and_can_be_undone(
+        writes in vec((vec(1..4u8, 0..4), proptest::option::of(vec(1..3u8, 0..140))), 1..200),
+    ) {
+        let (mut page, mut model) = (Page::zeroed(), std::collections::BTreeMap::new());
+        for (key, value) in writes {
+            let (before, mut change, mut undo) = (cells(&page), Vec::new(), Vec::new());
+            match &value {
+                Some(value) => Change(&mut change).put(&key, value),
+                None => Change(&mut change).delete(&key),
+            }
+            page.apply_reversibly(Lsn(9), &change, &mut undo).unwrap();
+            match value {
+                Some(value) => model.insert(key, value),
+                None => model.remove(&key),
+            };
+            let wanted = model.iter().map(|(key, value)| (key.clone(), value.clone(), false));
+            prop_assert_eq!(cells(&page), wanted.collect::<Model>());
+            let mut undone = page.clone();
+            undone.apply(Lsn(8), &undo).unwrap();
+            prop_assert_eq!(cells(&undone), before);
+        }
+    }
+
+    #[test]
+    fn a_patch_turns_a_value_into_any_other(old in vec(0..2u8, 0..80), flips in vec(0..80usize, 0..6)) {
+        let mut new = old.clone();
+        for at in flips.into_iter().filter(|&at| at < old.len()) {
+            new[at] ^= 4;
+        }
+        let (mut page, mut change) = (Page::zeroed(), sample_change(true, &old));
+        Change(&mut change).patch(0, &old, &new);
+        page.apply(Lsn(9), &change).unwrap();
+        prop_assert_eq!(page.cell(0).value, &new[..]);
+    }
+
+    #[test]
     fn changes_do_what_they_say_and_can_be_undone(records in vec(vec(operation(), 1..4), 1..60)) {
         let (mut page, mut model) = (Page::zeroed(), Model::new());
         for operations in records {

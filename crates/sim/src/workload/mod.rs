@@ -4,6 +4,7 @@
 //! outside, so it outlives any crash.
 
 mod counters;
+mod entries;
 mod lists;
 mod loads;
 mod pages;
@@ -57,6 +58,7 @@ impl Workloads {
             (0.2, Box::new(rota::Rota::draw(rng))),
             (0.2, Box::new(counters::Counters::default())),
             (0.2, Box::new(loads::Loads::draw(rng))),
+            (0.3, Box::new(entries::Entries::draw(rng))),
             (0.15, Box::new(runs::Runs::default())),
         ];
         let mut chosen: Vec<_> =

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 /// The first byte of the catalog's header. It covers the encoding of rows and keys too. Raise it when
 /// what is already stored would no longer be read, or would mean something else.
-pub const CATALOG_VERSION: u8 = 8;
+pub const CATALOG_VERSION: u8 = 9;
 /// LZ4 cannot expand its input further, so this bounds what a false length can make us allocate.
 const MAX_EXPANSION: usize = 255;
 

@@ -25,6 +25,8 @@ pub(super) struct Recipe {
     tree: TreeId,
     columns: Vec<(Expr, Order)>,
     is_whole: bool,
+    /// The key is an entry of a non-unique index, so nobody will ask whether it is there.
+    is_unchecked: bool,
 }
 
 /// Gathers keys from one or more plans.
@@ -39,7 +41,10 @@ impl Expectations {
         let scope = Scope { params, ..Scope::empty(&cx.env) };
         for recipe in &plan.recipes {
             if recipe.encode(&scope, &mut self.buffer).is_some() {
-                self.keys.add(recipe.tree, &self.buffer);
+                match recipe.is_unchecked {
+                    true => self.keys.add_unchecked(recipe.tree, &self.buffer),
+                    false => self.keys.add(recipe.tree, &self.buffer),
+                }
             }
         }
     }
@@ -65,7 +70,12 @@ impl Recipe {
         let leading: Vec<_> =
             leading.filter_map(|(it, order)| Some((it?.clone(), order))).collect();
         let is_whole = is_whole && columns.next().is_none();
-        (!leading.is_empty()).then_some(Self { tree, columns: leading, is_whole })
+        (!leading.is_empty()).then_some(Self {
+            tree,
+            columns: leading,
+            is_whole,
+            is_unchecked: false,
+        })
     }
 
     /// A null is a variable that has not been set yet.
@@ -125,7 +135,8 @@ fn of_write(write: &WritePlan, recipes: &mut Vec<Recipe>) {
                     });
                     let columns = own.chain(row_key().filter(|_| !index.unique));
                     let is_whole = index.unique || !layout.key.is_empty();
-                    recipes.extend(Recipe::new(index.tree, columns, is_whole));
+                    let recipe = Recipe::new(index.tree, columns, is_whole);
+                    recipes.extend(recipe.map(|it| Recipe { is_unchecked: !index.unique, ..it }));
                 }
             }
         }

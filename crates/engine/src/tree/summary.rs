@@ -1,0 +1,423 @@
+//! What a parent knows about a leaf, so that a write to the leaf can be logged without reading it (R14).
+//!
+//! A summary follows the child's id in the parent's cell. It is changed in the same batch as the leaf,
+//! so it is true at every read point, and it needs no repair after a failover. It may say less than is
+//! true, and a leaf need not have one. It proves three things:
+//!
+//! - **A cell fits,** by a lower bound on the leaf's free bytes.
+//! - **The leaf will not be left empty,** by a lower bound on its cells.
+//! - **A key is absent.** Keys such as `(account, payment)` rise with time in their later columns, which
+//!   we call the suffix. A key is absent if its suffix is above the highest in the leaf. Concurrent
+//!   clients' keys rise only roughly, so a [`Window`] of the latest keys covers those that come late.
+//!
+//! The proof of absence holds whichever columns make the suffix. A poor choice only costs reads.
+//!
+//! ```text
+//! | child 4 | skipped columns 1 | top | room 2 | next 1 | cells 1 | middle | floor | fingerprints |
+//! ```
+//!
+//! `top`, `middle` and `floor` are each a length and so many bytes. The last three fields are the window's.
+
+use std::borrow::Cow;
+
+use ledgerline_log::page::{CAPACITY, Cell, compare_keys};
+use ledgerline_log::{Malformed, Page};
+use smallvec::SmallVec;
+
+use super::CHILD_ID_BYTES;
+
+/// Gives the length of a key's first column, or `None` if it has no whole one. Summaries depend on it,
+/// so it is part of the stored format: a volume must always be opened with the same one.
+pub type FirstColumn = fn(&[u8]) -> Option<usize>;
+
+/// A summary as it is stored. It is empty for a leaf that has none.
+pub(super) type Encoded = SmallVec<[u8; 64]>;
+
+/// Suffixes are cut to this length. Those that agree so far prove nothing against each other.
+const MAX_SUFFIX_BYTES: usize = 24;
+const MAX_SKIPPED_COLUMNS: u8 = 4;
+/// A leading column is skipped while each of its values has at least this many keys, on average.
+const LEAST_KEYS_PER_PREFIX: usize = 4;
+/// Bounds on the keys in each of a window's two generations.
+const MIN_GENERATION: usize = 4;
+const MAX_GENERATION: usize = 128;
+/// A key that comes more than this many generations late is taken for a random one, which no window
+/// of a useful size would cover.
+const MAX_LATE_GENERATIONS: usize = 4;
+const FINGERPRINT_BYTES: usize = 2;
+const BAD_SUMMARY: Malformed = Malformed("summary of a leaf");
+
+/// A leaf that has a summary has no external value, so any of its cells can be replaced or removed
+/// without freeing pages.
+#[derive(Clone)]
+pub(super) struct Summary<'a> {
+    /// The leaf has at least this many free bytes.
+    pub room: u16,
+    /// It has at least this many cells.
+    pub cells: u8,
+    ceiling: Option<Ceiling<'a>>,
+}
+
+#[derive(Clone)]
+struct Ceiling<'a> {
+    /// How many leading columns are not part of the suffix. At least one.
+    skipped: u8,
+    /// No key's suffix is above this.
+    top: &'a [u8],
+    window: Option<Window<'a>>,
+}
+
+/// Fingerprints of the keys that were added last, in a ring of two generations.
+#[derive(Clone)]
+struct Window<'a> {
+    /// A key whose suffix is above this has its fingerprint in the ring.
+    floor: &'a [u8],
+    /// A key whose suffix is above this has it in the generation that was written to last.
+    middle: &'a [u8],
+    /// The place in the ring for the next fingerprint.
+    next: u8,
+    fingerprints: Cow<'a, [u8]>,
+}
+
+/// How much a new summary should say about the keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Detail {
+    /// Nothing, since the tree's writers do not ask whether a key is new.
+    RoomOnly,
+    /// The highest suffix, and a window with so many keys in a generation, if that is not zero.
+    Ceiling { generation: usize },
+}
+
+impl Detail {
+    pub fn without_window(is_checked: bool) -> Self {
+        if is_checked { Self::Ceiling { generation: 0 } } else { Self::RoomOnly }
+    }
+}
+
+impl<'a> Summary<'a> {
+    /// Reads the summary in a parent's cell, if there is one.
+    #[inline]
+    pub fn decode(child: &'a [u8]) -> Result<Option<Self>, Malformed> {
+        match child.get(CHILD_ID_BYTES..) {
+            Some([]) | None => Ok(None),
+            Some(encoded) => Self::take(encoded).map(Some).ok_or(BAD_SUMMARY),
+        }
+    }
+
+    #[inline]
+    fn take(mut input: &'a [u8]) -> Option<Self> {
+        let take_suffix = |input: &mut &'a [u8]| {
+            let length = *input.split_off_first()?;
+            input.split_off(..length.into())
+        };
+        let skipped = *input.split_off_first()?;
+        let top = take_suffix(&mut input)?;
+        let (&[room_low, room_high, next, cells], mut input) = input.split_first_chunk()?;
+        let mut window = None;
+        if !input.is_empty() {
+            let (middle, floor) = (take_suffix(&mut input)?, take_suffix(&mut input)?);
+            let places = input.len() / FINGERPRINT_BYTES;
+            let is_ring = input.len().is_multiple_of(2 * FINGERPRINT_BYTES)
+                && usize::from(next) < places
+                && places <= 2 * MAX_GENERATION;
+            window = Some(is_ring.then_some(Window {
+                floor,
+                middle,
+                next,
+                fingerprints: input.into(),
+            })?);
+        }
+        let ceiling = (skipped > 0).then_some(Ceiling { skipped, top, window });
+        Some(Self { room: u16::from_le_bytes([room_low, room_high]), cells, ceiling })
+    }
+
+    pub fn encode(&self) -> Encoded {
+        let put_suffix = |out: &mut Encoded, suffix: &[u8]| {
+            out.push(suffix.len() as u8);
+            out.extend_from_slice(suffix);
+        };
+        let ceiling = self.ceiling.as_ref();
+        let window = ceiling.and_then(|ceiling| ceiling.window.as_ref());
+        let mut out = Encoded::new();
+        out.push(ceiling.map_or(0, |ceiling| ceiling.skipped));
+        put_suffix(&mut out, ceiling.map_or(&[], |ceiling| ceiling.top));
+        out.extend_from_slice(&self.room.to_le_bytes());
+        out.extend_from_slice(&[window.map_or(0, |window| window.next), self.cells]);
+        if let Some(window) = window {
+            put_suffix(&mut out, window.middle);
+            put_suffix(&mut out, window.floor);
+            out.extend_from_slice(&window.fingerprints);
+        }
+        out
+    }
+
+    /// Summarizes a leaf with exactly these cells, unless one of them is external.
+    pub fn of(cells: &[Cell<'a>], detail: Detail, columns: FirstColumn) -> Option<Self> {
+        if cells.iter().any(|cell| cell.external) {
+            return None;
+        }
+        let ceiling = match detail {
+            Detail::RoomOnly => None,
+            Detail::Ceiling { generation } => Ceiling::of(cells, generation, columns),
+        };
+        let mut summary = Self { room: 0, cells: 0, ceiling };
+        summary.set_size(cells.iter().map(Cell::size).sum(), cells.len());
+        Some(summary)
+    }
+
+    /// Records the leaf's exact size.
+    pub fn set_size(&mut self, used_bytes: usize, cells: usize) {
+        self.room = (CAPACITY - used_bytes) as u16;
+        self.cells = cells.try_into().unwrap_or(u8::MAX);
+    }
+
+    /// True only if the leaf does not have the key.
+    #[inline]
+    pub fn proves_absent(&self, key: &[u8], columns: FirstColumn) -> bool {
+        let Some(ceiling) = &self.ceiling else { return false };
+        let Some(suffix) = suffix_of(key, ceiling.skipped, columns) else { return false };
+        is_above(suffix, ceiling.top)
+            || ceiling.window.as_ref().is_some_and(|window| {
+                is_above(suffix, window.floor) && !window.has(fingerprint(key))
+            })
+    }
+
+    /// Keeps the summary true of a leaf that gains this key. The caller accounts for its size.
+    #[inline]
+    pub fn add_key(&mut self, key: &'a [u8], columns: FirstColumn) {
+        let Some(ceiling) = &mut self.ceiling else { return };
+        let Some(suffix) = suffix_of(key, ceiling.skipped, columns) else {
+            return self.forget_keys();
+        };
+        let top = ceiling.top;
+        ceiling.window.get_or_insert_with(|| Window::above(top)).add(key, suffix, top);
+        ceiling.top = top.max(suffix);
+    }
+
+    pub fn forget_keys(&mut self) {
+        self.ceiling = None;
+    }
+
+    /// The detail that this summary has.
+    pub fn detail(&self) -> Detail {
+        match &self.ceiling {
+            None => Detail::RoomOnly,
+            Some(Ceiling { window, .. }) => {
+                Detail::Ceiling { generation: window.as_ref().map_or(0, Window::generation) }
+            }
+        }
+    }
+
+    /// If `key` is new to `leaf` and came too late for the window, the detail that would suit the leaf
+    /// better: a window that covers such keys twice over, or a smaller one if none could.
+    pub fn detail_for_late(&self, key: &[u8], leaf: &Page, columns: FirstColumn) -> Option<Detail> {
+        let Ceiling { skipped, top, window } = self.ceiling.as_ref()?;
+        let suffix = suffix_of(key, *skipped, columns)?;
+        if is_above(suffix, window.as_ref().map_or(top, |window| window.floor)) {
+            return None;
+        }
+        let is_later = |slot: &usize| {
+            suffix_of(leaf.cell(*slot).key, *skipped, columns).is_some_and(|it| it >= suffix)
+        };
+        let lateness = (0..leaf.len()).filter(is_later).count();
+        let present = window.as_ref().map_or(0, Window::generation).max(MIN_GENERATION);
+        let generation = match lateness <= MAX_LATE_GENERATIONS * present {
+            true => (2 * lateness).next_power_of_two().clamp(present, MAX_GENERATION),
+            false if present > MIN_GENERATION => present / 2,
+            false => return None,
+        };
+        Some(Detail::Ceiling { generation })
+    }
+
+    /// Whether all that the summary says of `leaf` is so.
+    pub fn is_true_of(&self, leaf: &Page, columns: FirstColumn) -> bool {
+        let mut cells = (0..leaf.len()).map(|slot| leaf.cell(slot));
+        usize::from(self.room) + leaf.used() <= CAPACITY
+            && usize::from(self.cells) <= leaf.len()
+            && cells.all(|cell| !cell.external && !self.proves_absent(cell.key, columns))
+    }
+}
+
+impl<'a> Ceiling<'a> {
+    /// `None` unless every key has a suffix. Keys of one column are left out, since new ones either
+    /// go to the end of the tree, which is cached, or follow no order at all.
+    fn of(cells: &[Cell<'a>], generation: usize, columns: FirstColumn) -> Option<Self> {
+        let skipped = columns_to_skip(cells, columns)?;
+        let suffixes = cells.iter().map(|cell| suffix_of(cell.key, skipped, columns));
+        if generation == 0 {
+            let top =
+                suffixes.into_iter().try_fold(&[][..], |top, suffix| Some(top.max(suffix?)))?;
+            return Some(Self { skipped, top, window: None });
+        }
+
+        // The keys with the highest suffixes make the window's first generation.
+        let suffixes = suffixes.zip(cells).map(|(suffix, cell)| Some((suffix?, cell.key)));
+        let mut keys = suffixes.collect::<Option<Vec<_>>>()?;
+        let mut floor = &[][..];
+        if keys.len() > generation {
+            floor = keys.select_nth_unstable_by(generation, |left, right| right.cmp(left)).1.0;
+            keys.truncate(generation);
+        }
+        let mut fingerprints: Vec<u8> = keys.iter().flat_map(|(_, key)| fingerprint(key)).collect();
+        fingerprints.resize(2 * generation * FINGERPRINT_BYTES, 0);
+        let top = keys.iter().map(|&(suffix, _)| suffix).max()?;
+        let (next, fingerprints) = (generation as u8, fingerprints.into());
+        Some(Self {
+            skipped,
+            top,
+            window: Some(Window { floor, middle: floor, next, fingerprints }),
+        })
+    }
+}
+
+impl<'a> Window<'a> {
+    /// The smallest window, for a leaf whose suffixes are all at most `top`.
+    fn above(top: &'a [u8]) -> Self {
+        let fingerprints = Cow::Borrowed(&[0; 2 * MIN_GENERATION * FINGERPRINT_BYTES][..]);
+        Self { floor: top, middle: top, next: 0, fingerprints }
+    }
+
+    fn generation(&self) -> usize {
+        self.fingerprints.len() / (2 * FINGERPRINT_BYTES)
+    }
+
+    #[inline]
+    fn has(&self, fingerprint: [u8; FINGERPRINT_BYTES]) -> bool {
+        self.fingerprints.as_chunks().0.contains(&fingerprint)
+    }
+
+    /// `top` is the highest suffix before this one.
+    #[inline]
+    fn add(&mut self, key: &[u8], suffix: &[u8], top: &'a [u8]) {
+        if !is_above(suffix, self.floor) {
+            return;
+        }
+        let (place, generation) = (usize::from(self.next), self.generation());
+        // The older generation is about to be overwritten, so the floor must cover its keys.
+        if place.is_multiple_of(generation) {
+            self.floor = std::mem::replace(&mut self.middle, top);
+        }
+        self.fingerprints.to_mut().as_chunks_mut().0[place] = fingerprint(key);
+        self.next = ((place + 1) % (2 * generation)) as u8;
+    }
+}
+
+/// Skips the first column, and each further one that only tells a few groups of keys apart, as
+/// `account` does in `(tenant, account, payment)`. At least one column is left.
+fn columns_to_skip(cells: &[Cell<'_>], columns: FirstColumn) -> Option<u8> {
+    let first = cells.first()?.key;
+    prefix_bytes(first, 1, columns)?;
+    let groups_keys = |skipped: &u8| {
+        let prefix = |cell: &Cell<'_>| prefix_bytes(cell.key, *skipped, columns);
+        let differ = |pair: &&[Cell<'_>]| {
+            prefix(&pair[0]).is_none_or(|bytes| !pair[1].key.starts_with(&pair[0].key[..bytes]))
+        };
+        prefix_bytes(first, *skipped, columns).is_some()
+            && (1 + cells.windows(2).filter(differ).count()) * LEAST_KEYS_PER_PREFIX <= cells.len()
+    };
+    Some((2..=MAX_SKIPPED_COLUMNS).take_while(groups_keys).last().unwrap_or(1))
+}
+
+/// The length of the first `count` columns, if something follows them.
+#[inline]
+fn prefix_bytes(key: &[u8], count: u8, columns: FirstColumn) -> Option<usize> {
+    let bytes = (0..count).try_fold(0, |bytes, _| Some(bytes + columns(key.get(bytes..)?)?))?;
+    (bytes < key.len()).then_some(bytes)
+}
+
+#[inline]
+fn suffix_of(key: &[u8], skipped: u8, columns: FirstColumn) -> Option<&[u8]> {
+    let suffix = &key[prefix_bytes(key, skipped, columns)?..];
+    Some(&suffix[..suffix.len().min(MAX_SUFFIX_BYTES)])
+}
+
+#[inline]
+fn is_above(suffix: &[u8], bound: &[u8]) -> bool {
+    compare_keys(suffix, bound).is_gt()
+}
+
+#[inline]
+fn fingerprint(key: &[u8]) -> [u8; FINGERPRINT_BYTES] {
+    (xxhash_rust::xxh3::xxh3_64(key) as u16).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn two_bytes(key: &[u8]) -> Option<usize> {
+        (key.len() >= 2).then_some(2)
+    }
+
+    fn key(columns: &[u16]) -> Vec<u8> {
+        columns.iter().flat_map(|column| column.to_be_bytes()).collect()
+    }
+
+    fn stored(summary: &Summary<'_>) -> Vec<u8> {
+        [&[0; CHILD_ID_BYTES], &summary.encode()[..]].concat()
+    }
+
+    fn summarize(keys: &BTreeSet<Vec<u8>>, generation: usize) -> Vec<u8> {
+        let cells: Vec<_> = keys.iter().take(600).map(|key| Cell::new(key, &[])).collect();
+        stored(&Summary::of(&cells, Detail::Ceiling { generation }, two_bytes).unwrap())
+    }
+
+    #[test]
+    fn no_key_that_was_added_is_ever_proved_absent_and_most_late_ones_are_until_then() {
+        for seed in 0..200 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (generation, lateness) =
+                (*[0, 4, 32, 128].choose(&mut rng).unwrap(), 1 << (seed % 10));
+            let mut keys = BTreeSet::from([key(&[0, 0])]);
+            let (mut child, mut unproved) = (summarize(&keys, generation), 0);
+            for time in 1000..1400 {
+                let new =
+                    key(&[rng.random_range(0..3), 4 * (time - rng.random_range(0..lateness))]);
+                let mut summary = Summary::decode(&child).unwrap().unwrap();
+                unproved +=
+                    usize::from(!keys.contains(&new) && !summary.proves_absent(&new, two_bytes));
+                summary.add_key(&new, two_bytes);
+                child = stored(&summary);
+                keys.insert(new);
+                if rng.random_ratio(1, 50) {
+                    child = summarize(&keys, generation);
+                }
+                let summary = Summary::decode(&child).unwrap().unwrap();
+                assert!(keys.iter().all(|key| !summary.proves_absent(key, two_bytes)), "{seed}");
+            }
+            assert!(2 * usize::from(lateness) > generation || unproved < 8, "{seed}: {unproved}");
+        }
+    }
+
+    #[test]
+    fn the_suffix_starts_at_the_first_column_that_tells_most_keys_apart() {
+        let skipped = |key_of: fn(u16) -> Vec<u8>| {
+            let keys: Vec<_> = (0..100).map(key_of).collect();
+            let cells: Vec<_> = keys.iter().map(|key| Cell::new(key, &[])).collect();
+            columns_to_skip(&cells, two_bytes)
+        };
+        assert_eq!(skipped(|row| key(&[row])), None);
+        assert_eq!(skipped(|row| key(&[row, 7])), Some(1));
+        assert_eq!(skipped(|row| key(&[row / 60, row])), Some(1));
+        assert_eq!(skipped(|row| key(&[1, row / 60, row])), Some(2));
+        assert_eq!(skipped(|row| key(&[row / 60, row, 1])), Some(1));
+    }
+
+    #[test]
+    fn nonsense_is_an_error_or_a_summary_that_can_be_used() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..100_000 {
+            let child: Vec<u8> =
+                (0..rng.random_range(0..30)).map(|_| rng.random_range(0..4)).collect();
+            if let Ok(Some(mut summary)) = Summary::decode(&child) {
+                summary.proves_absent(&[1, 2, 3], two_bytes);
+                summary.add_key(&[1, 2, 3], two_bytes);
+                assert!(!summary.proves_absent(&[1, 2, 3], two_bytes));
+            }
+        }
+    }
+}
