@@ -37,6 +37,8 @@ struct Reads {
     visited: FxHashSet<TreeId>,
     /// The first commit that has not been checked against them.
     unchecked: Option<(Arc<Chunk>, usize)>,
+    /// Whether something that was read is already known to have changed since the snapshot.
+    outdated: bool,
 }
 
 impl Fixed {
@@ -96,6 +98,9 @@ impl Reads {
 
     /// Checks the commits since the last call. If some are forgotten, it must assume the worst.
     fn validate(&mut self) -> Result<()> {
+        if self.outdated {
+            return Err(Error::Serialization);
+        }
         while let Some((chunk, first)) = self.unchecked.take() {
             // In this order: a chunk that has a successor grows no more.
             let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
@@ -112,7 +117,7 @@ impl Reads {
     }
 
     fn is_empty(&self) -> bool {
-        self.visited.is_empty()
+        self.visited.is_empty() && !self.outdated
     }
 
     fn contains(&self, row: RowKey<'_>) -> bool {
@@ -144,6 +149,14 @@ impl Transaction {
         whole_tree.trees.insert(tree);
         whole_tree.visited.insert(tree);
         whole_tree.validate().is_err()
+    }
+
+    /// Keeps a SERIALIZABLE transaction from committing writes, because it has relied on something
+    /// that changed after its snapshot. This is for the catalog, whose reads are not noted.
+    pub fn note_outdated_read(&mut self) {
+        if let Some(reads) = self.fixed.as_mut().and_then(|fixed| fixed.reads.as_mut()) {
+            reads.outdated = true;
+        }
     }
 
     /// Where a read of `tree` is to be noted, if it must be.

@@ -196,6 +196,15 @@ impl Catalog {
         Err(altered_concurrently())
     }
 
+    /// Whether the columns of any of these tables have changed since the transaction's snapshot.
+    #[inline]
+    pub(crate) fn has_outdated_columns(&self, tables: &[Oid]) -> bool {
+        let Some(newest) = self.superseded_by() else { return false };
+        let mut in_snapshot = tables.iter().filter_map(|&oid| self.relation(oid));
+        in_snapshot
+            .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
+    }
+
     /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
     /// through which these tables would be read.
     pub(crate) async fn confirm_readable_in(

@@ -121,6 +121,10 @@ impl Plan {
                 }
             }
         }
+        // Whoever sees the old columns comes before their change in any serial order.
+        if cx.catalog.has_outdated_columns(&self.tables) {
+            cx.txn.note_outdated_read();
+        }
         if self.modifies.is_some() {
             for (oid, _) in self.locks.iter().filter(|(_, mode)| *mode != LockMode::AccessShare) {
                 cx.catalog.confirm_unaltered(*oid)?;
