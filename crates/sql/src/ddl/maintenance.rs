@@ -37,13 +37,15 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
         loop {
             cx.glance_at_catalog().await?;
             let relation = cx.find_relation(Name::of(name)?)?;
-            if locked.replace(relation.oid) == Some(relation.oid) {
-                break;
-            }
             if !is_lockable(&relation) {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
             }
-            for oid in relations_to_lock(cx, &relation, sufficient)? {
+            // This checks the rights, on the last pass too: they may be revoked during the wait.
+            let oids = relations_to_lock(cx, &relation, sufficient)?;
+            if locked.replace(relation.oid) == Some(relation.oid) {
+                break;
+            }
+            for oid in oids {
                 match cx.txn.lock(LockName::Object(oid.into()), mode, wait).await {
                     Err(Error::LockNotAvailable) => {
                         bail!(
