@@ -236,6 +236,12 @@ impl Target {
             if was == is && old_entry == new_entry && !moved {
                 continue;
             }
+            // A change of a unique column conflicts with `FOR KEY SHARE`, as one of the primary key
+            // does. A row that has moved is already locked so.
+            if index.is_candidate_key && old.is_some() && new.is_some() && !moved {
+                let (txn, rows) = (&mut run.cx.txn, self.layout.tree);
+                txn.lock_row(rows, old_key, RowLock::Update, Wait::Block).await.sql()?;
+            }
             // The entry only points elsewhere. A child that waits for it must not find it deleted.
             if [was, is] == [Entry::Unique; 2] && old_entry == new_entry && index.complete {
                 run.cx
