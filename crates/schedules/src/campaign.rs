@@ -92,6 +92,8 @@ impl Campaign {
         if !(1..=self.reports_per_rule).contains(&failures) {
             return Ok(None);
         }
+        // Shrinking can be slow, and a run that is killed meanwhile must not lose the seed.
+        eprintln!("Shrinking seed {seed}");
         shrink(steps, verdict, subject, postgres).await.map(Some)
     }
 }
