@@ -196,6 +196,7 @@ async fn every_metric_in_the_alert_rules_exists_and_logs_are_quiet() {
             None => format!("# TYPE {name} "),
         };
         assert!(scraped.contains(&declared), "no node has {name}");
+        assert!(!scraped.contains(&format!("# TYPE {name} counter")), "{name} needs its _total");
     }
 }
 
