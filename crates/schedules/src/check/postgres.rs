@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::{Verdict, Violation};
-use crate::action::{Action, Effect};
+use crate::action::{Action, Effect, Table};
 use crate::history::{History, results_by_action};
 use crate::run::{Answer, Request, Runner};
 use crate::schedule::Level;
@@ -31,10 +31,11 @@ pub async fn compare(
             return Ok(None);
         }
         let pairs = || ours.iter().zip(&theirs).map(|(&at, (_, answer))| (at, answer));
-        let mut differing = pairs().filter(|&(at, answer)| !agree(&requests[at], answer));
-        if let Some((at, answer)) = differing.next() {
+        let differing = || pairs().filter(|&(at, answer)| !agree(&requests[at], answer));
+        if let Some((at, answer)) = differing().next() {
+            // An allowed difference, such as a failed commit, changes what its waiters answer too.
             verdict.divergence =
-                pairs().find_map(|(at, answer)| allowance(requests, history, at, answer));
+                differing().find_map(|(at, answer)| allowance(requests, history, at, answer));
             let detail = format!("{answer} from: {}", requests[at].step.command.sql());
             let violation = Violation::new("differs-from-postgresql", detail);
             return Ok(verdict.divergence.is_none().then_some(violation));
@@ -67,8 +68,9 @@ fn allowance(
     theirs: &Answer,
 ) -> Option<&'static str> {
     let request = &requests[at];
-    let (sql, level) =
-        (request.step.command.sql(), history.transactions[history.transaction_of[at]].level);
+    let own = history.transaction_of[at];
+    let (sql, level) = (request.step.command.sql(), history.transactions[own].level);
+    let began = history.transactions[own].began;
     let we_say = |code| request.answer.states().any(|state| state == code);
     let they_say = |code| theirs.states().any(|state| state == code);
     let waiters_in =
@@ -90,13 +92,24 @@ fn allowance(
         || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
         || keeps_plan && we_say("42501") && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)))
         || keeps_plan && request.waited() && meanwhile(|it| it.effect == Effect::Rewrites);
+    // PostgreSQL checks an unchanged reference at a row's second update in one transaction.
+    let own_writes_of_children = history.operations.iter().filter(|it| {
+        it.transaction == own
+            && it.ran.first <= request.answered
+            && matches!(it.action.effect, Effect::Writes(Table::Child, _))
+    });
     let has_old_orphans = sql.contains("update")
-        && history.operations.iter().any(|it| it.action.sql.ends_with("references p not valid"));
+        && own_writes_of_children.count() > 1
+        && history.operations.iter().any(|it| {
+            it.ran.first <= request.answered && it.action.sql.ends_with("references p not valid")
+        });
     // A statement keeps the function that it began with, where PostgreSQL may change it midway.
     let function_changed =
         request.waited() && meanwhile(|it| it.effect == Effect::ReplacesFunction);
-    // The two servers may have waited at different actions of one request.
-    let waited_elsewhere = so_far().any(|it| it.waited() && it.step.command.actions().len() > 1);
+    // The two servers may have waited at different actions of one request. A wait that ended before
+    // this transaction began, with the same answer from both, excuses nothing.
+    let waited_elsewhere = so_far()
+        .any(|it| it.waited() && it.answered >= began && it.step.command.actions().len() > 1);
     // The order of rows decides which of them a waiter has already locked or read.
     let never_waits = sql.contains(" skip locked") || sql.contains(" nowait");
     let depends_on_order = never_waits && waiters_in(request.sent) > 0
@@ -119,9 +132,9 @@ fn allowance(
         ("PostgreSQL's outdated catalog", met_old_catalog),
         (
             "DDL after the snapshot",
-            level != Level::ReadCommitted && is_redefined(history, at, request),
+            level != Level::ReadCommitted && is_redefined(history, at, request, theirs),
         ),
-        ("two waiters", (0..=request.answered).any(|round| waiters_in(round) > 1)),
+        ("two waiters", (began..=request.answered).any(|round| waiters_in(round) > 1)),
         ("a function replaced during a wait", function_changed),
         ("another wait", waited_elsewhere || key_locked),
         ("the order of rows", depends_on_order),
@@ -135,14 +148,20 @@ fn has_ddl(request: &Request) -> bool {
 
 /// PostgreSQL applies the latest definitions to an old snapshot. It shows it a rewritten table as
 /// empty, or with the latest rows if it did the rewriting itself. Ledgerline shows it the tables as
-/// they were.
-fn is_redefined(history: &History, at: usize, request: &Request) -> bool {
+/// they were. Other DDL may make a statement fail, or change what a view or `*` shows, but it does
+/// not change the rows that a plain read or write returns.
+fn is_redefined(history: &History, at: usize, request: &Request, theirs: &Answer) -> bool {
     use Effect::*;
+    let depends_on_definitions = !request.answer.states().eq(theirs.states())
+        || request.step.command.actions().iter().any(|action| action.effect == Shows);
     let mut own =
         history.operations.iter().filter(|it| it.transaction == history.transaction_of[at]);
     own.any(|it| it.action.effect == Rewrites)
-        || others_committed(history, at, request)
-            .any(|it| matches!(it.effect, Empties(_) | Cascades | Rewrites | Defines))
+        || others_committed(history, at, request).any(|it| match it.effect {
+            Empties(_) | Cascades | Rewrites => true,
+            Defines => depends_on_definitions,
+            _ => false,
+        })
 }
 
 /// What other transactions committed between the start of a request's transaction and its answer.
