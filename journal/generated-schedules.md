@@ -82,6 +82,75 @@ As a test of the checker we gave it PostgreSQL itself to judge. It reported 49 o
 for each rule: two were table rewrites that a snapshot sees wrongly, one was an internal error after a race between
 DDL, and one broke only the rule that is stricter than PostgreSQL's promise.
 
+## A million schedules
+
+We ran seeds 1,000,000 to 1,999,999 on twenty machines of 8 cores, in 6 to 11 minutes each, with the server and
+the checker of commit 457dbe2. Every schedule was compared with PostgreSQL 15. Ninety broke a rule: 87
+`differs-from-postgresql`, two `no-serial-order`, and one whose rule we do not know. None of the 89 reports shows a
+lost write, a wrong index or a false constraint.
+
+The unknown one was still being shrunk when its machine was stopped, and the tool had not yet printed its seed, as
+it now does. The progress lines put it near seeds 1,944,890 to 1,945,610. Five more runs over that range did not
+bring it back, so it probably depends on timing. That machine printed no summary either.
+
+Someone who wrote neither the generator nor the mends read every report. The verdicts come from that reading.
+
+| Verdict | Reports | What happened | First seed |
+|---|---|---|---|
+| Ours, mended | 2 | A SERIALIZABLE writer read a view's old query after waiting for its replacement, and committed | 1,090,215 |
+| Ours, mended | 14 | `FOR KEY SHARE` did not conflict with a change of a unique column | 1,021,106 |
+| Ours, mended | 4 | `LOCK TABLE` got its lock by a right that was revoked while it waited | 1,123,790 |
+| Ours, not mended | 2 | Above READ COMMITTED, `FOR KEY SHARE` returns the snapshot's row after such a change has committed | 1,461,646 |
+| Harmless | 14 | PostgreSQL locks more than it needs, or fails with `40001` where we skip a locked row or find the parent in place | 1,063,188 |
+| Harmless | 9 | We refuse to change a foreign key's type while it has deferred checks | 1,195,061 |
+| Harmless | 3 | An old orphan under a `NOT VALID` key is updated twice | 1,044,660 |
+| Harmless | 3 | A trigger's function is replaced during a wait | 1,509,077 |
+| Harmless | 2 | A unique index is not built yet | 1,544,018 |
+| Harmless | 2 | A statement has two faults, and the other is reported | 1,223,578 |
+| PostgreSQL's timing | 17 | It takes its snapshot before a wait for a table, and we take ours after it | 1,000,524 |
+| PostgreSQL's timing | 8 | It acts on an outdated cache of its catalog | 1,189,790 |
+| PostgreSQL's timing | 6 | It waits at another point of the request | 1,049,908 |
+| PostgreSQL's fault | 1 | It forgets a deferred check when the column's type is altered, and commits an orphan | 1,617,058 |
+| The checker's fault | 2 | An allowed effect of DDL after the snapshot shows only in a later request, through a held cursor or a sequence | 1,726,576 |
+
+The view had already been mended by 0061e94, for the sake of privileges. Looking for its kin found one that no seed
+had shown: a SERIALIZABLE writer could read a table without a column that had since been added, and commit. Such a
+read now counts as overwritten. Refusing the read would have been simpler, but it would also fail
+transactions that only read, which are right as they are.
+
+A change of a unique column now takes the stronger row lock when it finds that the value differs. Taking it whenever
+the column is assigned would make clients that write back every column wait for each new child. The price is a
+deadlock that PostgreSQL avoids, when the holder of `KEY SHARE` goes on to update the row.
+
+The nineteen machines that printed a summary ran 950,000 schedules of 26,844,887 requests, and replayed 297,100 of
+them serially. PostgreSQL agreed on 22,859,015 requests, or 85%. Of the comparisons, 258,736, or 27%, ended early,
+and after that point only the invariants judged the schedule.
+
+| Why the comparison ended | Schedules |
+|---|---|
+| One server waited and the other did not, or at another point | 166,079 |
+| Our serialization failure | 49,155 |
+| PostgreSQL's serialization failure | 17,786 |
+| A deadlock | 8,379 |
+| Two waiters, between which each server chooses | 8,128 |
+| DDL after the snapshot | 4,760 |
+| PostgreSQL's outdated catalog | 2,405 |
+| A table in use | 975 |
+| Not supported | 822 |
+| Rights checked when preparing | 185 |
+| The order of rows | 46 |
+| An index that failed to build | 16 |
+
+The same reading narrowed five allowances, each of which could have hidden a wrong answer.
+
+- A request on which the servers agreed could excuse another's difference in the same round.
+- Two waiters excused every later difference in the schedule. They now excuse only the transactions that were open.
+- So did a wait in a request of several actions, which is now limited in the same way.
+- Any DDL after the snapshot, even a comment, excused different rows from a plain read or write.
+- A `NOT VALID` key excused any missing `23503` in an update. It now takes two writes of children in one transaction.
+
+The million ran before these changes, so the wider allowances may have hidden differences from it.
+
 ## Wrong guesses
 
 - The first version took the restricted role with `SET LOCAL ROLE` around each statement, and in 25,000 schedules
