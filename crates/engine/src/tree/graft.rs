@@ -13,9 +13,8 @@ use ledgerline_log::PageId;
 use ledgerline_log::page::Cell;
 use parking_lot::Mutex;
 
-use super::blind::summarize;
 use super::split::{Child, FILL_BYTES};
-use super::summary::{Detail, Encoded, FirstColumn};
+use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{External, Records, Row, TreeId, child_value};
 use crate::Key;
 

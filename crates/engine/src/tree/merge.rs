@@ -9,14 +9,14 @@ use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
-use super::blind::{Effect, Fences};
-use super::plan::{Action, Edit, Edited, changes_keys, used_after, write_in_place};
-use super::split::{Child, Summaries};
+use super::parents::{Fate, Fences, Lift, replace_with};
+use super::plan::{Edit, Spot, changes_keys, push_edits, used_after, write_in_place};
 use super::staging::Prepared;
-use super::summary::{Detail, FirstColumn, Summary};
+use super::summary::FirstColumn;
+use super::upkeep::Effect;
 use super::{
-    Anchored, Candidate, ChildValue, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space,
-    TreeId, child, inner_cell, route,
+    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId, child,
+    route,
 };
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
@@ -56,73 +56,14 @@ impl Place {
     }
 }
 
-/// What a page's change asks of its parent.
-pub(super) struct Lift {
-    pub tree: TreeId,
-    /// Leads to the page.
-    pub key: Key,
-    /// The parent and the page's slot in it, if they are known already.
-    pub found: Option<(PageId, u16)>,
-    pub fate: Fate,
-    pub new_siblings: Vec<Child>,
-}
-
-/// What happens to a page's cell in its parent.
-pub(super) enum Fate {
-    Becomes(ChildValue),
-    Gone,
-}
-
 /// The page whose edits are being collected.
 #[derive(Clone, Copy)]
-struct Open<'k> {
-    place: Place,
+pub(super) struct Open<'k> {
+    pub place: Place,
     /// Leads to the page.
-    key: &'k [u8],
+    pub key: &'k [u8],
     /// Whether some row's writer asked if its key was there.
-    is_checked: bool,
-}
-
-/// Where a row belongs.
-#[derive(Clone, Copy)]
-pub(super) struct Spot {
-    slot: u16,
-    present: bool,
-    /// What the cell that is there refers to.
-    pub external: Option<External>,
-}
-
-impl Spot {
-    #[inline]
-    pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
-        Self::at(page, page.search(0, key))
-    }
-
-    #[inline]
-    fn at(page: &Page, place: Result<usize, usize>) -> Result<Self> {
-        let (Ok(slot) | Err(slot), present) = (place, place.is_ok());
-        let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
-        let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
-        Ok(Self { slot: slot as u16, present, external })
-    }
-}
-
-/// Adds what leaves `cell` at the spot, or no cell at all.
-#[inline]
-pub(super) fn push_edits<'a>(edits: &mut Vec<Edit<'a>>, spot: Spot, cell: Option<Cell<'a>>) {
-    let mut push = |action| edits.push(Edit { slot: spot.slot, action });
-    match (cell, spot.present) {
-        (None, false) => {}
-        (None, true) => push(Action::Remove),
-        (Some(cell), false) => push(Action::Insert(cell)),
-        (Some(cell), true) if cell.external == spot.external.is_some() => {
-            push(Action::Update(cell.value));
-        }
-        (Some(cell), true) => {
-            push(Action::Insert(cell));
-            push(Action::Remove);
-        }
-    }
+    pub is_checked: bool,
 }
 
 /// What one lane merges in one round.
@@ -159,7 +100,7 @@ pub(crate) struct Merger<'a> {
     pub(super) blind_rows: u64,
     /// Those that go into the leaf being planned.
     pub(super) grafts: VecDeque<Anchored<'a>>,
-    freed: Vec<Extent>,
+    pub(super) freed: Vec<Extent>,
     pub(super) lifts: Vec<Lift>,
     /// The leaf that the last descent found, and the lowest key beyond it.
     last_leaf: Option<(Place, Option<Key>)>,
@@ -169,7 +110,11 @@ pub(crate) struct Merger<'a> {
 
 /// Whether `key` belongs to a page that an earlier descent for a lower key found.
 #[inline]
-fn still_leads_to((place, end): &(Place, Option<Key>), tree: TreeId, key: &[u8]) -> bool {
+pub(super) fn still_leads_to(
+    (place, end): &(Place, Option<Key>),
+    tree: TreeId,
+    key: &[u8],
+) -> bool {
     place.tree == tree && end.as_ref().is_none_or(|end| compare_keys(key, end).is_lt())
 }
 
@@ -377,55 +322,6 @@ impl<'a> Merger<'a> {
             != Some(false)
     }
 
-    async fn merge_parents(&mut self, level: u8) -> Result<()> {
-        let lifts = std::mem::take(&mut self.lifts);
-        let (mut edits, mut open, mut last) = (Vec::new(), None, None);
-        for lift in &lifts {
-            let id = match (lift.found, &last) {
-                (Some((id, _)), _) => id,
-                (None, Some(known)) if still_leads_to(known, lift.tree, &lift.key) => known.0.id,
-                (None, _) => last.insert(self.descend(lift.tree, &lift.key, level).await?).0.id,
-            };
-            let place = Place { tree: lift.tree, id };
-            if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
-                self.plan_page(previous, &edits).await?;
-                edits.clear();
-            }
-            open.get_or_insert(Open { place, key: &lift.key, is_checked: false });
-
-            let first = edits.len();
-            let edit_parent = |page: &Page| -> Result<()> {
-                place.check(page, level)?;
-                let slot =
-                    lift.found.map_or_else(|| route(page, &lift.key) as u16, |(_, slot)| slot);
-                let action = match &lift.fate {
-                    Fate::Becomes(value) => Action::Update(
-                        &value[..inner_cell(page.cell(slot.into()).key, value).value.len()],
-                    ),
-                    Fate::Gone => Action::Remove,
-                };
-                edits.push(Edit { slot, action });
-                for (key, value) in &lift.new_siblings {
-                    edits.push(Edit {
-                        slot: slot + 1,
-                        action: Action::Insert(inner_cell(key, value)),
-                    });
-                }
-                Ok(())
-            };
-            read_pinned(self.cache, id, edit_parent).await??;
-            for edit in edits[first..].iter().filter(|_| level == 1) {
-                if let Action::Update(value) | Action::Insert(Cell { value, .. }) = edit.action {
-                    self.notes.note_child(value);
-                }
-            }
-        }
-        match open {
-            Some(last) => self.plan_page(last, &edits).await,
-            None => Ok(()),
-        }
-    }
-
     /// `None` if the tree has been freed.
     #[inline]
     async fn locate(&mut self, row: Row<'_>) -> Result<Option<(Place, Spot)>> {
@@ -458,7 +354,12 @@ impl<'a> Merger<'a> {
 
     /// The page at `level` that leads to `key`, and the lowest key beyond it. Only the root and the
     /// pages above that one are read.
-    async fn descend(&self, tree: TreeId, key: &[u8], level: u8) -> Result<(Place, Option<Key>)> {
+    pub(super) async fn descend(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        level: u8,
+    ) -> Result<(Place, Option<Key>)> {
         let (mut id, mut above, mut end) = (tree.root(), None, None);
         while above != Some(level + 1) {
             let step = |page: &Page| -> Result<_> {
@@ -481,7 +382,7 @@ impl<'a> Merger<'a> {
     }
 
     #[inline]
-    async fn plan_page(&mut self, open: Open<'_>, edits: &[Edit<'_>]) -> Result<()> {
+    pub(super) async fn plan_page(&mut self, open: Open<'_>, edits: &[Edit<'_>]) -> Result<()> {
         enum Next {
             Nothing,
             MaintainSummary(Effect),
@@ -526,78 +427,6 @@ impl<'a> Merger<'a> {
             }
         }
     }
-
-    /// Splits, moves or frees a page whose edits cannot simply be logged.
-    async fn restructure(
-        &mut self,
-        open: Open<'_>,
-        page: &Page,
-        edits: &[Edit<'_>],
-        effect: Effect,
-        in_place: bool,
-    ) -> Result<()> {
-        let (place @ Place { tree, id }, emptied) = (open.place, effect.used_after == 0);
-        let summaries = match page.level() {
-            0 => self.summaries_after_split(open, edits, effect).await?,
-            _ => Summaries::None,
-        };
-        let (fate, new_siblings) = if id == tree.root() {
-            match emptied {
-                true => self.plan.changes.format(id, tree.0, 0, &[]),
-                false => self.grow(tree, page, edits, summaries).await?,
-            }
-            return Ok(());
-        } else if in_place && !emptied {
-            let (value, new_siblings) = self.split(place, page, edits, summaries).await?;
-            (Fate::Becomes(value), new_siblings)
-        } else {
-            self.plan.changes.disown(id);
-            self.freed.push(Extent::single(id));
-            replace_with(
-                self.pack(tree, page.level(), None, Edited::new(page, edits), summaries).await?,
-            )
-        };
-        self.lifts.push(Lift {
-            tree,
-            key: Key::from_slice(open.key),
-            found: None,
-            fate,
-            new_siblings,
-        });
-        Ok(())
-    }
-
-    /// A cold leaf hands its window on to the part of it that has the last new key.
-    async fn summaries_after_split<'e>(
-        &mut self,
-        open: Open<'_>,
-        edits: &[Edit<'e>],
-        effect: Effect,
-    ) -> Result<Summaries<'e>> {
-        let mut detail = Detail::without_window(effect.is_checked);
-        if effect.is_cold && effect.is_checked {
-            let edge = self.edge_to(open.place, open.key).await?;
-            if let Some(old @ Detail::Ceiling { .. }) =
-                Summary::decode(&edge.value)?.map(|it| it.detail())
-            {
-                detail = old;
-            }
-        }
-        let inserted = |edit: &Edit<'e>| match edit.action {
-            Action::Insert(cell) => Some(cell.key),
-            _ => None,
-        };
-        Ok(Summaries::Leaves {
-            detail,
-            latest: edits.iter().rev().find_map(inserted).unwrap_or_default(),
-        })
-    }
-}
-
-/// What a parent does for a child that gives way to new pages.
-fn replace_with(mut pages: Vec<Child>) -> (Fate, Vec<Child>) {
-    let fate = if pages.is_empty() { Fate::Gone } else { Fate::Becomes(pages.remove(0).1) };
-    (fate, pages)
 }
 
 /// The row's spot, unless the leaf may have stopped being responsible for the key.

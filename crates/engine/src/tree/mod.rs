@@ -12,6 +12,7 @@ mod graft;
 mod hint;
 mod lookup;
 mod merge;
+mod parents;
 mod plan;
 mod scan;
 mod space;
@@ -19,8 +20,9 @@ mod split;
 mod staging;
 mod summary;
 mod survey;
+mod upkeep;
 
-pub(crate) use blind::{HEADROOM, LeafNotes};
+pub(crate) use blind::HEADROOM;
 pub(crate) use check::check_stretch;
 pub use check::{BadPage, Stretch};
 pub(crate) use external::External;
@@ -39,6 +41,7 @@ pub(crate) use staging::{Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, S
 pub use summary::FirstColumn;
 pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};
+pub(crate) use upkeep::LeafNotes;
 
 /// Leaves room in a cell for the reference to an external value.
 pub const MAX_KEY_BYTES: usize = 2700;

@@ -6,6 +6,8 @@ use std::ops::Range;
 use ledgerline_log::page::{Cell, Change};
 use ledgerline_log::{Lsn, Page, PageId, Record};
 
+use super::External;
+use crate::Result;
 use crate::cache::Cache;
 
 /// Some of a batch's records, by what the writer's cache does with them.
@@ -116,6 +118,48 @@ impl Edit<'_> {
     #[inline]
     fn slot(&self) -> usize {
         self.slot.into()
+    }
+}
+
+/// Where a row belongs.
+#[derive(Clone, Copy)]
+pub(super) struct Spot {
+    slot: u16,
+    present: bool,
+    /// What the cell that is there refers to.
+    pub external: Option<External>,
+}
+
+impl Spot {
+    #[inline]
+    pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
+        Self::at(page, page.search(0, key))
+    }
+
+    #[inline]
+    pub fn at(page: &Page, place: Result<usize, usize>) -> Result<Self> {
+        let (Ok(slot) | Err(slot), present) = (place, place.is_ok());
+        let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
+        let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
+        Ok(Self { slot: slot as u16, present, external })
+    }
+}
+
+/// Adds what leaves `cell` at the spot, or no cell at all.
+#[inline]
+pub(super) fn push_edits<'a>(edits: &mut Vec<Edit<'a>>, spot: Spot, cell: Option<Cell<'a>>) {
+    let mut push = |action| edits.push(Edit { slot: spot.slot, action });
+    match (cell, spot.present) {
+        (None, false) => {}
+        (None, true) => push(Action::Remove),
+        (Some(cell), false) => push(Action::Insert(cell)),
+        (Some(cell), true) if cell.external == spot.external.is_some() => {
+            push(Action::Update(cell.value));
+        }
+        (Some(cell), true) => {
+            push(Action::Insert(cell));
+            push(Action::Remove);
+        }
     }
 }
 

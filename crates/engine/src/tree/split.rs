@@ -3,11 +3,12 @@
 use ledgerline_log::Page;
 use ledgerline_log::page::{CAPACITY, Cell};
 
-use super::blind::summarize;
-use super::merge::{Merger, Place};
+use super::merge::{Merger, Open, Place};
+use super::parents::{Fate, Lift, replace_with};
 use super::plan::{Action, Edit, Edited, used_after, write_edits};
-use super::summary::{Detail, Encoded};
-use super::{ChildValue, TreeId, child_value, inner_cell};
+use super::summary::{Detail, Encoded, Summary, summarize};
+use super::upkeep::Effect;
+use super::{ChildValue, Extent, TreeId, child_value, inner_cell};
 use crate::{Key, Result};
 
 /// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
@@ -20,7 +21,7 @@ pub(super) type Child = (Key, ChildValue);
 
 /// How the pages that come out of a split are summarized.
 #[derive(Clone, Copy)]
-pub(super) enum Summaries<'k> {
+enum Summaries<'k> {
     /// They are inner pages.
     None,
     /// The leaf that gets the key `latest` is where the next writes are expected. It has the detail
@@ -29,6 +30,72 @@ pub(super) enum Summaries<'k> {
 }
 
 impl Merger<'_> {
+    /// Splits, moves or frees a page whose edits cannot simply be logged.
+    pub(super) async fn restructure(
+        &mut self,
+        open: Open<'_>,
+        page: &Page,
+        edits: &[Edit<'_>],
+        effect: Effect,
+        in_place: bool,
+    ) -> Result<()> {
+        let (place @ Place { tree, id }, emptied) = (open.place, effect.used_after == 0);
+        let summaries = match page.level() {
+            0 => self.summaries_after_split(open, edits, effect).await?,
+            _ => Summaries::None,
+        };
+        let (fate, new_siblings) = if id == tree.root() {
+            match emptied {
+                true => self.plan.changes.format(id, tree.0, 0, &[]),
+                false => self.grow(tree, page, edits, summaries).await?,
+            }
+            return Ok(());
+        } else if in_place && !emptied {
+            let (value, new_siblings) = self.split(place, page, edits, summaries).await?;
+            (Fate::Becomes(value), new_siblings)
+        } else {
+            self.plan.changes.disown(id);
+            self.freed.push(Extent::single(id));
+            replace_with(
+                self.pack(tree, page.level(), None, Edited::new(page, edits), summaries).await?,
+            )
+        };
+        self.lifts.push(Lift {
+            tree,
+            key: Key::from_slice(open.key),
+            found: None,
+            fate,
+            new_siblings,
+        });
+        Ok(())
+    }
+
+    /// A cold leaf hands its window on to the part of it that has the last new key.
+    async fn summaries_after_split<'e>(
+        &mut self,
+        open: Open<'_>,
+        edits: &[Edit<'e>],
+        effect: Effect,
+    ) -> Result<Summaries<'e>> {
+        let mut detail = Detail::without_window(effect.is_checked);
+        if effect.is_cold && effect.is_checked {
+            let edge = self.edge_to(open.place, open.key).await?;
+            if let Some(old @ Detail::Ceiling { .. }) =
+                Summary::decode(&edge.value)?.map(|it| it.detail())
+            {
+                detail = old;
+            }
+        }
+        let inserted = |edit: &Edit<'e>| match edit.action {
+            Action::Insert(cell) => Some(cell.key),
+            _ => None,
+        };
+        Ok(Summaries::Leaves {
+            detail,
+            latest: edits.iter().rev().find_map(inserted).unwrap_or_default(),
+        })
+    }
+
     fn summary_of(&self, cells: &[Cell<'_>], summaries: Summaries<'_>) -> Encoded {
         let (Summaries::Leaves { detail, latest }, Some(first), Some(last)) =
             (summaries, cells.first(), cells.last())
@@ -44,7 +111,7 @@ impl Merger<'_> {
 
     /// Keeps the first cells in place, and moves the others to new pages. Returns the old page's new
     /// value in its parent, and the new pages.
-    pub(super) async fn split(
+    async fn split(
         &mut self,
         place: Place,
         page: &Page,
@@ -78,7 +145,7 @@ impl Merger<'_> {
     }
 
     /// Moves all of a root's cells down, as many levels as it takes.
-    pub(super) async fn grow(
+    async fn grow(
         &mut self,
         tree: TreeId,
         page: &Page,
@@ -104,7 +171,7 @@ impl Merger<'_> {
     }
 
     /// Fills new pages with `cells`, which follow `last_key`, and puts grafts in their places.
-    pub(super) async fn pack<'c>(
+    async fn pack<'c>(
         &mut self,
         tree: TreeId,
         level: u8,

@@ -19,11 +19,9 @@ use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
 use ledgerline_log::{Lsn, Page, PageId};
 use rustc_hash::FxHashMap;
 
-use super::blind::summarize;
-use super::merge::{Spot, push_edits};
-use super::plan::{Edit, Edited, changes_keys, used_after, write_in_place};
+use super::plan::{Edit, Edited, Spot, changes_keys, push_edits, used_after, write_in_place};
 use super::split::{Child, FILL_BYTES, separator};
-use super::summary::{Detail, Encoded, FirstColumn};
+use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{ChildValue, External, Records, Reservation, Row, TreeId, child, child_value, route};
 use crate::cache::Base;
 use crate::{Error, Key, Result};

@@ -238,6 +238,11 @@ impl<'a> Summary<'a> {
     }
 }
 
+/// The summary of a leaf with exactly these cells.
+pub(super) fn summarize(cells: &[Cell<'_>], detail: Detail, columns: FirstColumn) -> Encoded {
+    Summary::of(cells, detail, columns).map_or_else(Encoded::new, |summary| summary.encode())
+}
+
 impl<'a> Ceiling<'a> {
     /// `None` unless every key has a suffix. Keys of one column are left out, since new ones either
     /// go to the end of the tree, which is cached, or follow no order at all.

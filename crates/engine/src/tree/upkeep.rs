@@ -1,0 +1,173 @@
+//! Keeping the summaries of cached leaves true as those leaves change (R14).
+//!
+//! Revising a summary costs a record for the parent, which is worth it only for a leaf that will be
+//! evicted before its next write. Any other leaf loses its summary once, and then costs nothing more.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use ledgerline_log::page::CAPACITY;
+use ledgerline_log::{Page, PageId};
+
+use super::merge::{Merger, Place, read_pinned};
+use super::parents::Edge;
+use super::plan::{Action, Edit, Edited};
+use super::summary::{Detail, Encoded, FirstColumn, Summary, summarize};
+use super::{CHILD_ID_BYTES, HEADROOM, child_value};
+use crate::Result;
+
+/// A leaf that changed within so many batches is sure to stay cached, so it is spared a summary.
+const HOT_BATCHES: u64 = 2;
+const WORDS_PER_BLOCK: usize = 4096;
+const PAGES_PER_BLOCK: usize = WORDS_PER_BLOCK * 64;
+
+/// What one term's applier has learned about leaves. No other writer can make it untrue.
+pub(crate) struct LeafNotes {
+    /// A bit for each leaf that is known to have no summary, which spares its changes a visit to its
+    /// parent. Blocks are allocated when first needed.
+    unsummarized: Box<[OnceLock<Box<[AtomicU64]>>]>,
+    /// Page ids are dense, so this tells the volume's size.
+    highest_leaf: AtomicU32,
+}
+
+impl Default for LeafNotes {
+    fn default() -> Self {
+        let unsummarized = (0..(1 << 32) / PAGES_PER_BLOCK).map(|_| OnceLock::new()).collect();
+        Self { unsummarized, highest_leaf: AtomicU32::new(0) }
+    }
+}
+
+impl LeafNotes {
+    #[inline]
+    fn bit(&self, leaf: PageId) -> (&AtomicU64, u64) {
+        let (block, place) = (leaf.0 as usize / PAGES_PER_BLOCK, leaf.0 as usize % PAGES_PER_BLOCK);
+        let zeros = || (0..WORDS_PER_BLOCK).map(|_| AtomicU64::new(0)).collect();
+        (&self.unsummarized[block].get_or_init(zeros)[place / 64], 1 << (place % 64))
+    }
+
+    #[inline]
+    fn is_unsummarized(&self, leaf: PageId) -> bool {
+        let (word, bit) = self.bit(leaf);
+        word.load(Relaxed) & bit != 0
+    }
+
+    /// Must be told of every value that is written to a leaf's cell in its parent.
+    #[inline]
+    pub(super) fn note_child(&self, value: &[u8]) {
+        let leaf = u32::from_le_bytes(*value.first_chunk().expect("a child's value has its id"));
+        let (word, bit) = self.bit(PageId(leaf.into()));
+        let is_unsummarized = value.len() == CHILD_ID_BYTES;
+        if (word.load(Relaxed) & bit != 0) != is_unsummarized {
+            word.fetch_xor(bit, Relaxed);
+        }
+        self.note_leaf(PageId(leaf.into()));
+    }
+
+    #[inline]
+    fn note_leaf(&self, leaf: PageId) {
+        if self.highest_leaf.load(Relaxed) < leaf.0 as u32 {
+            self.highest_leaf.fetch_max(leaf.0 as u32, Relaxed);
+        }
+    }
+}
+
+/// What a batch's edits do to a leaf, as far as its summary cares.
+#[derive(Clone, Copy)]
+pub(super) struct Effect {
+    pub used_after: usize,
+    /// Cells come or go.
+    pub changes_keys: bool,
+    /// The leaf is likely to leave the cache before it is written to again.
+    pub is_cold: bool,
+    /// Some row's writer asked whether its key was there.
+    pub is_checked: bool,
+}
+
+impl Effect {
+    /// Whether a summary that was true of `leaf` may no longer be.
+    #[inline]
+    pub fn outdates_summary(self, leaf: &Page) -> bool {
+        self.changes_keys || self.used_after > leaf.used()
+    }
+
+    /// The most that the leaf may hold without being split.
+    #[inline]
+    pub fn most_bytes(self) -> usize {
+        if self.is_cold && self.changes_keys { CAPACITY - HEADROOM } else { CAPACITY }
+    }
+}
+
+impl Merger<'_> {
+    /// Only a volume that is larger than the cache is worth the records that keep summaries up to date.
+    #[inline]
+    pub(super) fn is_cold(&self, id: PageId, leaf: &Page) -> bool {
+        self.notes.note_leaf(id);
+        self.notes.highest_leaf.load(Relaxed) as usize > self.cache.capacity_in_pages()
+            && leaf.lsn().0 + HOT_BATCHES <= self.last_batch.0
+    }
+
+    /// Whether a leaf that is changed in place needs [`Self::maintain_summary`].
+    #[inline]
+    pub(super) fn must_visit_parent(&self, id: PageId, leaf: &Page, effect: Effect) -> bool {
+        effect.outdates_summary(leaf)
+            && (effect.is_cold && effect.changes_keys || !self.notes.is_unsummarized(id))
+    }
+
+    /// Brings the summary of a leaf that is changed in place up to date if the leaf is cold, and
+    /// otherwise removes it.
+    pub(super) async fn maintain_summary(
+        &mut self,
+        place: Place,
+        key: &[u8],
+        edits: &[Edit<'_>],
+        effect: Effect,
+    ) -> Result<()> {
+        let (edge, columns) = (self.edge_to(place, key).await?, self.columns);
+        let old = Summary::decode(&edge.value)?;
+        let mut summary = Encoded::new();
+        if effect.is_cold && (effect.changes_keys || old.is_some()) {
+            let revise = |leaf: &Page| revised(old.clone(), leaf, edits, effect, columns);
+            summary = read_pinned(self.cache, place.id, revise).await?;
+        }
+        let value = child_value(place.id, &summary);
+        match value == edge.value {
+            true => self.notes.note_child(&value),
+            false => self.set_edge(key, Edge { value, ..edge }),
+        }
+        Ok(())
+    }
+}
+
+/// The summary of `leaf` after edits that fit it. It takes a pass over the leaf only if there was none
+/// before, or if the old one's window should change its size.
+fn revised<'s>(
+    old: Option<Summary<'s>>,
+    leaf: &Page,
+    edits: &[Edit<'s>],
+    effect: Effect,
+    columns: FirstColumn,
+) -> Encoded {
+    let afresh = |detail| summarize(&Edited::new(leaf, edits).collect::<Vec<_>>(), detail, columns);
+    let Some(mut summary) = old else { return afresh(Detail::without_window(effect.is_checked)) };
+    if !effect.is_checked {
+        summary.forget_keys();
+    }
+    let mut cells = leaf.len();
+    for edit in edits {
+        match edit.action {
+            Action::Update(_) => {}
+            Action::Remove => cells -= 1,
+            Action::Insert(cell) if cell.external => return Encoded::new(),
+            Action::Insert(cell) => {
+                if let Some(detail) = summary.detail_for_late(cell.key, leaf, columns) {
+                    return afresh(detail);
+                }
+                summary.add_key(cell.key, columns);
+                cells += 1;
+            }
+        }
+    }
+    summary.set_size(effect.used_after, cells);
+    summary.encode()
+}
