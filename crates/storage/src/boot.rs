@@ -346,7 +346,9 @@ impl Process {
         replayed.journal.secure_last_frame(&store).await?;
         orders_files.secure(&self.host, orders.generation).await?;
         files::synced(&self.host, self.disk.sync_names().await).await;
-        store.remove_stray_files().await?;
+        let interrupted = copy::find_interrupted(&store).await?;
+        store.remove_stray_files(&Vec::from_iter(interrupted.iter().map(|it| it.number))).await?;
+        *store.interrupted_copies.lock() = interrupted;
 
         let store = Arc::new(store);
         Ok((store.clone(), Node::new(store, boot, orders, orders_files, replayed.journal, headers)))
@@ -383,7 +385,11 @@ fn spawn_tasks(store: &Arc<Store>) {
     // Commits wait for a flush when the journal is full, and for a copy when a group is short.
     runtime.spawn_dedicated("flusher", Priority::Foreground, Box::pin(flush::run(store.clone())));
     runtime.spawn_dedicated("copier", Priority::Foreground, Box::pin(copy::run(store.clone())));
-    runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor::run(store.clone())));
+    let pins = Arc::<donor::Pins>::default();
+    for _ in 0..runtime.cores().clamp(2, donor::MOST_THREADS) {
+        let donor = donor::run(store.clone(), pins.clone());
+        runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor));
+    }
     runtime.spawn_dedicated("merger", Priority::Background, Box::pin(merge::run(store.clone())));
     runtime.spawn_dedicated("scrubber", Priority::Background, Box::pin(scrub::run(store.clone())));
 }

@@ -103,7 +103,7 @@ pub fn peer_inbox(store: &Arc<Store>) -> Inbox {
             && let Ok(answer @ (PeerAnswer::Chunk { call, .. } | PeerAnswer::Declined { call })) =
                 codec::decode(bytes)
         {
-            return store.calls.complete(call, answer);
+            return store.calls.complete(reply.from, call, answer);
         }
         let (weight, limit) = (message.len() + MESSAGE_OVERHEAD, store.limits.queue_bytes);
         store.events.offer(Event::Reply(reply), weight, limit).ok();

@@ -18,6 +18,8 @@ use crate::layer::{LayerInfo, StripeShape};
 /// else. It covers the log records and pages inside them (`docs/formats.md`).
 pub const DISK_VERSION: u8 = 4;
 pub const IDENTITY: &str = "identity";
+/// Ends the name of a small file until it has been synced.
+const DRAFT_SUFFIX: &str = ".new";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
 
@@ -86,6 +88,17 @@ impl Identity {
         format!("{:016x}-parity-{number:08}", self.id.0)
     }
 
+    /// The plan of a copy that is filling the layer file of this number.
+    pub fn copy_file(&self, number: u64) -> String {
+        format!("{:016x}-copy-{number:08}", self.id.0)
+    }
+
+    pub fn copy_file_number(&self, name: &str) -> Option<u64> {
+        let (owner, rest) = split_name(name)?;
+        let number = rest.strip_prefix("copy-").filter(|_| owner == self.id)?;
+        number.trim_end_matches(DRAFT_SUFFIX).parse().ok()
+    }
+
     pub fn scrub_file(&self) -> String {
         format!("{:016x}-scrub", self.id.0)
     }
@@ -101,7 +114,7 @@ impl Identity {
 /// The disk that a file belongs to, if it is a storage node's file at all.
 pub fn owner(name: &str) -> Option<NodeId> {
     let (owner, rest) = split_name(name)?;
-    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "scrub"];
+    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "copy-", "scrub"];
     kinds.iter().any(|kind| rest.starts_with(kind)).then_some(owner)
 }
 
@@ -176,7 +189,7 @@ pub async fn replace_small(
     value: &(impl Serialize + Sync),
 ) -> io::Result<u64> {
     let bytes = seal(value);
-    let draft = format!("{name}.new");
+    let draft = format!("{name}{DRAFT_SUFFIX}");
     let file = disk.create(&draft).await?;
     file.write_at(0, &bytes).await?;
     synced(host, file.sync().await).await;

@@ -40,5 +40,6 @@ pub mod formats {
     pub use crate::background::scrub::ScrubPlace;
     pub use crate::files::{DISK_VERSION, Identity, Manifest};
     pub use crate::orders::Orders;
+    pub use crate::peer::copy::CopyPlan;
     pub use crate::peer::{PeerAnswer, PeerAsk};
 }

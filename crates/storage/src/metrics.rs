@@ -17,6 +17,8 @@ pub struct Metrics {
     pub manifest_written: Counter,
     pub pages_folded: Counter,
     pub copies: Counter,
+    pub copies_resumed: Counter,
+    pub donated_bytes: Counter,
     pub reads: Histogram,
     pub reads_refused: Counter,
     pub blocks_read: Counter,
@@ -53,6 +55,9 @@ impl Metrics {
             manifest_written: written("manifest"),
             pages_folded: all.counter("storage_pages_folded", "Page images made from records"),
             copies: all.counter("storage_copies", "Copies of a peer's layers that were installed"),
+            copies_resumed: all
+                .counter("storage_copies_resumed", "Times that a copy went on after a break"),
+            donated_bytes: all.counter("storage_donated_bytes", "Bytes of layers sent to peers"),
             reads: all.histogram("storage_read_seconds", "Time to rebuild a page"),
             reads_refused: all.counter("storage_reads_refused", "Page reads refused"),
             blocks_read: all.counter("storage_blocks_read", "Blocks opened to rebuild pages"),

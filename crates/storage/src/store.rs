@@ -19,6 +19,7 @@ use crate::journal::{Place, Ring};
 use crate::layer::Layer;
 use crate::metrics::Metrics;
 use crate::node::Event;
+use crate::peer::copy::Interrupted;
 use crate::peer::{Calls, CopyJob, Donation};
 use crate::queue::Queue;
 use crate::read::Query;
@@ -75,6 +76,8 @@ pub struct Store {
     pub queries: Queue<Query>,
     pub donations: Queue<Donation>,
     pub copy_jobs: Queue<CopyJob>,
+    /// Copies of an earlier boot, until the copier takes them over.
+    pub interrupted_copies: Mutex<Vec<Interrupted>>,
     pub calls: Calls,
     pub copy_bytes_per_second: AtomicU64,
     pub copied_bytes: AtomicU64,
@@ -120,6 +123,7 @@ impl Store {
             queries: Queue::default(),
             donations: Queue::default(),
             copy_jobs: Queue::default(),
+            interrupted_copies: Mutex::default(),
             calls: Calls::default(),
             copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
             copied_bytes: AtomicU64::new(0),
@@ -170,12 +174,18 @@ impl Store {
         self.disk.remove(&self.identity.parity_file(number)).await.ok();
     }
 
-    /// Removes what a flush, merge or copy of an earlier boot left behind. Only at start.
-    pub async fn remove_stray_files(&self) -> io::Result<()> {
+    pub async fn is_installed(&self, file: u64) -> bool {
+        self.installed.lock().await.files.contains(&file)
+    }
+
+    /// Removes what a flush, merge or copy of an earlier boot left behind, except the files `kept`.
+    /// Only at start.
+    pub async fn remove_stray_files(&self, kept: &[u64]) -> io::Result<()> {
         let installed = self.installed.lock().await;
+        self.next_file.fetch_max(kept.iter().max().map_or(0, |last| last + 1), SeqCst);
         for name in self.disk.list().await? {
             let number = self.identity.layer_file_number(&name);
-            if number.is_some_and(|number| !installed.files.contains(&number)) {
+            if number.is_some_and(|it| !installed.files.contains(&it) && !kept.contains(&it)) {
                 self.disk.remove(&name).await?;
             }
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_small, replace_small};
+use crate::files::{read_small, replace_small, synced};
 use crate::layer::{Layer, LayerFile, ReadFrom, Unsound};
 use crate::store::Store;
 
@@ -37,7 +37,7 @@ pub struct ScrubPlace {
 struct Scrubber {
     store: Arc<Store>,
     place: ScrubPlace,
-    /// When the place was last saved, if it has been since the pass began or resumed.
+    /// When the place was last saved, or else when the pass began or resumed.
     saved: Instant,
     /// When the next stripe should be read, if the pass is to keep its pace.
     due: Instant,
@@ -124,8 +124,10 @@ impl Scrubber {
                     if !std::mem::replace(&mut layers_verified, true) {
                         self.verify_layers(file).await;
                     }
-                    // The next pass tries again.
-                    file.restore_record(&*store.disk, &store.identity, stripe).await.ok();
+                    // After an error the next pass tries again.
+                    if file.restore_record(&*store.disk, &store.identity, stripe).await.is_ok() {
+                        synced(&store.host, store.disk.sync_names().await).await;
+                    }
                 }
             }
             store.segments().values().for_each(|segment| store.check_for_damage(segment));

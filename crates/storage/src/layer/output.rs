@@ -8,14 +8,15 @@ use std::time::Duration;
 use ledgerline_host::{Counter, File, Instant};
 
 use super::LayerFile;
-use super::parity::Encoder;
+use super::parity::{Encoder, Stripe};
 use crate::Limits;
 use crate::files::synced;
 use crate::store::Store;
 
 const STEPS_PER_SYNC: u64 = 4;
-/// Work that has fallen behind syncs less often, and does not rest.
-const STEPS_PER_HURRIED_SYNC: u64 = 32;
+/// Work that has fallen behind does not rest, and syncs less often. It has the disk start on each
+/// step at once, so a sync still has little to wait for.
+const STEPS_PER_HURRIED_SYNC: u64 = 256;
 /// After each sync the disk is left to the journal for as long as the sync took, up to this. So the
 /// busier the disk is, the less of it background work takes.
 const MAX_REST: Duration = Duration::from_millis(20);
@@ -92,6 +93,65 @@ impl<'s> Output<'s> {
         })
     }
 
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Goes on, in place of a new file, with one that an earlier boot was writing. That is kept as
+    /// far as it has parity records, which shows that it was synced.
+    pub async fn take_over(&mut self, number: u64) -> io::Result<()> {
+        let Store { disk, identity, .. } = self.store;
+        let layers = disk.open(&identity.layer_file(number)).await?;
+        let parity = disk.open(&identity.parity_file(number)).await?;
+        let whole_stripes = layers.size().await? / identity.stripe.stripe_bytes();
+        let (mut next, mut record) = (Stripe::whole(identity.stripe, number, 0), Vec::new());
+        record.resize(next.checksums_bytes(), 0);
+        while next.number < whole_stripes
+            && parity.read_at(next.record_offset(), &mut record).await.is_ok()
+            && next.checksums(&record).is_some()
+        {
+            next.number += 1;
+        }
+        self.number = number;
+        self.rewind(Files { layers, parity }, next).await
+    }
+
+    /// Drops all but the first `length` bytes.
+    pub async fn truncate(&mut self, length: u64) -> io::Result<()> {
+        let files = match self.files.clone() {
+            Some(files) if length < self.written => files,
+            _ => {
+                self.buffer.truncate((length - self.written) as usize);
+                return Ok(());
+            }
+        };
+        // The last stripe is written again, since its record is of more than it now holds.
+        self.encoder.finish();
+        self.sync(&files).await?;
+        let shape = self.store.identity.stripe;
+        let last = Stripe::whole(shape, self.number, length / shape.stripe_bytes());
+        let (file, mut kept) = (self.layer_file(files.clone()), Vec::new());
+        let read = file.read_checked(last.offset()..length, &mut kept).await;
+        read.map_err(|_| io::ErrorKind::InvalidData)?;
+        self.rewind(files, last).await?;
+        self.buffer = kept;
+        Ok(())
+    }
+
+    /// Cuts both files off where `next` starts.
+    async fn rewind(&mut self, files: Files, next: Stripe) -> io::Result<()> {
+        self.files = Some(files.clone());
+        // The records go first, so that none outlives the bytes that it vouches for.
+        files.parity.truncate(next.record_offset()).await?;
+        synced(&self.store.host, files.parity.sync().await).await;
+        files.layers.truncate(next.offset()).await?;
+        (self.written, self.synced) = (next.offset(), next.offset());
+        self.parity_written = next.record_offset();
+        self.encoder = Encoder::new(next.shape, self.number, next.number);
+        self.buffer.clear();
+        Ok(())
+    }
+
     pub fn limits(&self) -> &Limits {
         &self.store.limits
     }
@@ -114,9 +174,13 @@ impl<'s> Output<'s> {
         while self.is_ahead() && !(self.hurried)() && !self.store.is_stopped() {
             self.store.host.sleep(ALLOWANCE_TICK).await;
         }
+        let start = self.written;
         // Whole steps only, so that no block of the disk is written twice.
         let files = self.write(self.buffer.len() / step * step).await?;
         let hurried = (self.hurried)();
+        if hurried {
+            files.layers.write_back(start..self.written);
+        }
         let steps = if hurried { STEPS_PER_HURRIED_SYNC } else { STEPS_PER_SYNC };
         if self.written - self.synced >= steps * step as u64 {
             let host = &self.store.host;
@@ -175,8 +239,12 @@ impl<'s> Output<'s> {
         self.encoder.finish();
         self.sync(&files).await?;
         synced(&self.store.host, files.parity.sync().await).await;
+        Ok(self.layer_file(files))
+    }
+
+    fn layer_file(&self, files: Files) -> Arc<LayerFile> {
         let layers = (files.layers, self.written);
-        Ok(LayerFile::new(&self.store.identity, self.number, layers, Some(files.parity)))
+        LayerFile::new(&self.store.identity, self.number, layers, Some(files.parity))
     }
 
     /// Removes a file that will not be installed.

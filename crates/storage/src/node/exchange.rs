@@ -92,7 +92,7 @@ impl Node {
             Ok(offer @ PeerAnswer::Offer { call, durable, .. }) => {
                 // Before the layers come, since none may be above the node's durable point.
                 self.raise_durable(durable, Lsn::ZERO);
-                self.store.calls.complete(call, offer);
+                self.store.calls.complete(reply.from, call, offer);
             }
             _ => {}
         }

@@ -154,7 +154,10 @@ impl Holes {
     pub fn damaged(&mut self, group: GroupId) {
         let damaged = self.store.segment(group).is_some_and(|it| it.stack().damaged().is_some());
         if damaged && !self.repairs.contains_key(&group) {
-            tracing::warn!("a layer of group {} has a bad block; fetching it from a peer", group.0);
+            tracing::warn!(
+                "a layer of group {} cannot be mended; fetching it from a peer",
+                group.0
+            );
             self.store.metrics.bad_layers.inc();
             let due = self.store.host.now();
             self.repairs.insert(group, Repair { tries: 0, due });
@@ -338,8 +341,11 @@ impl Holes {
             self.suspect(source);
             return false;
         };
+        let peers = self.peers.get(&segment.group).cloned().unwrap_or_default();
+        let others = peers.into_iter().filter(|&id| id != source.id);
+        let others = others.filter_map(|id| self.peer(id)).collect();
         self.copying.insert(segment.group);
-        self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, damaged });
+        self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, others, damaged });
         true
     }
 }

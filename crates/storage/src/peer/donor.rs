@@ -6,16 +6,23 @@ use std::time::Duration;
 
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::{GroupId, Lsn};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use super::{CopyStep, PeerAnswer, answer};
-use crate::layer::Layer;
+use super::{CopyStep, Offered, PeerAnswer, answer};
+use crate::layer::{Layer, Unsound};
 use crate::store::Store;
 
-/// A pin keeps merged layers on the disk, so it does not long outlive a copy that has died.
-const PIN_LIFE: Duration = Duration::from_secs(10);
+/// Long enough for a copy's node to restart and go on. A pin keeps merged layers on the disk, so it
+/// should not outlive a copy that has died by more.
+const PIN_LIFE: Duration = Duration::from_secs(60);
+/// A copy that has not read for this long no longer counts as load.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
 const MAX_PINS: usize = 1024;
 const MAX_CHUNK_BYTES: u32 = 4 << 20;
 pub const MAX_WAITING: usize = 1024;
+/// Reads block their thread, and a disk gives its full rate only to several at once.
+pub const MOST_THREADS: usize = 4;
 
 pub struct Donation {
     pub link: Link,
@@ -23,44 +30,50 @@ pub struct Donation {
     pub step: CopyStep,
 }
 
+/// What the donor's threads share: the layers that are being copied, by each copy's own number.
+#[derive(Default)]
+pub struct Pins(Mutex<BTreeMap<u64, Pin>>);
+
 struct Pin {
     group: GroupId,
-    layers: Vec<Arc<Layer>>,
+    layers: Vec<Arc<Pinned>>,
     used: Instant,
+    /// False while the copy has only asked for an offer.
+    was_read: bool,
 }
 
-pub async fn run(store: Arc<Store>) {
-    let mut pins = BTreeMap::<u64, Pin>::new();
+struct Pinned {
+    layer: Arc<Layer>,
+    /// Whether the layer's own checksums hold. It is found out only if the parity file is damaged.
+    verified: OnceCell<bool>,
+}
+
+pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
     while !store.is_stopped() {
-        let next = match pins.is_empty() {
+        let idle = pins.0.lock().is_empty();
+        let next = match idle {
             true => store.donations.pop().await,
-            false => store.host.timeout(PIN_LIFE, store.donations.pop()).await.flatten(),
+            false => store.host.timeout(PIN_LIFE / 4, store.donations.pop()).await.flatten(),
         };
         let now = store.host.now();
-        pins.retain(|_, pin| now.since(pin.used) < PIN_LIFE);
+        pins.release(|_, pin| now.since(pin.used) >= PIN_LIFE);
         let Some(Donation { link, call, step }) = next else { continue };
         let given = match step {
             CopyStep::Open { pin, group, after, until } => {
-                if !pins.contains_key(&pin) && pins.len() < MAX_PINS {
-                    let layers = choose(&store, group, after, until);
-                    pins.extend(layers.map(|layers| (pin, Pin { group, layers, used: now })));
-                }
-                pins.get(&pin).map(|pin| PeerAnswer::Offer {
-                    call,
-                    durable: store.known().durable,
-                    layers: pin.layers.iter().map(|layer| layer.info).collect(),
-                })
+                let offer = pins.open(&store, pin, group, (after, until));
+                let durable = store.known().durable;
+                offer.map(|(layers, serving)| PeerAnswer::Offer { call, durable, layers, serving })
             }
-            CopyStep::Read { pin, layer, offset, length } => match pins.get_mut(&pin) {
-                Some(pin) => {
-                    pin.used = now;
-                    let bytes = read(&store, pin, layer, offset, length).await;
+            CopyStep::Read { pin, file, offset, length } => match pins.find(now, pin, file, offset)
+            {
+                Some((group, pinned)) => {
+                    let bytes = read(&store, group, &pinned, offset, length).await;
                     bytes.map(|bytes| PeerAnswer::Chunk { call, bytes: bytes.into() })
                 }
                 None => None,
             },
             CopyStep::Close { pin } => {
-                pins.remove(&pin);
+                pins.release(|&number, _| number == pin);
                 continue;
             }
         };
@@ -68,27 +81,90 @@ pub async fn run(store: Arc<Store>) {
     }
 }
 
-fn choose(store: &Store, group: GroupId, after: Lsn, until: Lsn) -> Option<Vec<Arc<Layer>>> {
+impl Pins {
+    /// The pin's sound layers, chosen now if it is new, and how many other copies are reading.
+    fn open(
+        &self,
+        store: &Store,
+        number: u64,
+        group: GroupId,
+        range: (Lsn, Lsn),
+    ) -> Option<(Vec<Offered>, u32)> {
+        let (mut pins, now) = (self.0.lock(), store.host.now());
+        if !pins.contains_key(&number) && pins.len() < MAX_PINS {
+            let layers = choose(store, group, range)?;
+            pins.insert(number, Pin { group, layers, used: now, was_read: false });
+        }
+        let reading = |pin: &Pin| pin.was_read && now.since(pin.used) < ACTIVE_FOR;
+        let serving = pins.iter().filter(|&(&other, pin)| other != number && reading(pin)).count();
+        let pin = pins.get_mut(&number)?;
+        pin.used = now;
+        let sound = pin.layers.iter().map(|it| &it.layer).take_while(|layer| !layer.is_damaged());
+        let describe =
+            |it: &Arc<Layer>| Offered { info: it.info, file: it.file.number, offset: it.offset };
+        Some((sound.map(describe).collect(), serving as u32))
+    }
+
+    /// The pinned layer that has this byte of this file.
+    fn find(
+        &self,
+        now: Instant,
+        number: u64,
+        file: u64,
+        offset: u64,
+    ) -> Option<(GroupId, Arc<Pinned>)> {
+        let mut pins = self.0.lock();
+        let pin = pins.get_mut(&number)?;
+        (pin.used, pin.was_read) = (now, true);
+        let byte = offset..offset.checked_add(1)?;
+        let holds = |it: &&Arc<Pinned>| it.layer.file.number == file && it.layer.overlaps(&byte);
+        Some((pin.group, pin.layers.iter().find(holds)?.clone()))
+    }
+
+    fn release(&self, which: impl FnMut(&u64, &mut Pin) -> bool) {
+        // Closing a removed file can take a while, so the pins are dropped after the lock.
+        let released: Vec<_> = self.0.lock().extract_if(.., which).collect();
+        drop(released);
+    }
+}
+
+fn choose(store: &Store, group: GroupId, (after, until): (Lsn, Lsn)) -> Option<Vec<Arc<Pinned>>> {
     let stack = store.segment(group)?.stack();
     let wanted = stack.layers().iter().filter(|it| it.info.upto > after && it.info.after < until);
-    let sound: Vec<_> = wanted.take_while(|layer| !layer.is_damaged()).cloned().collect();
+    let pin =
+        |layer: &Arc<Layer>| Arc::new(Pinned { layer: layer.clone(), verified: OnceCell::new() });
+    let sound: Vec<_> = wanted.take_while(|layer| !layer.is_damaged()).map(pin).collect();
     (!sound.is_empty()).then_some(sound)
 }
 
-async fn read(store: &Store, pin: &Pin, layer: u32, offset: u64, length: u32) -> Option<Vec<u8>> {
-    let layer = pin.layers.get(layer as usize)?;
-    if length > MAX_CHUNK_BYTES || offset.checked_add(length.into())? > layer.info.bytes {
+/// Gives only bytes that have just been checked, since the copy does not check them again.
+async fn read(
+    store: &Store,
+    group: GroupId,
+    pinned: &Pinned,
+    offset: u64,
+    length: u32,
+) -> Option<Vec<u8>> {
+    let layer = &*pinned.layer;
+    let end = offset.checked_add(length.into())?;
+    if length > MAX_CHUNK_BYTES || end > layer.offset + layer.info.bytes {
         return None;
     }
     let mut bytes = Vec::new();
-    let start = layer.offset + offset;
-    let read = match layer.file.read_checked(start..start + u64::from(length), &mut bytes).await {
-        Ok(()) => Ok(()),
-        Err(_) => layer.read(offset, length as usize, &mut bytes).await,
+    let sound = match layer.file.read_checked(offset..end, &mut bytes).await {
+        Ok(()) => true,
+        Err(Unsound::Unmendable(_)) => false,
+        Err(Unsound::NoRecord) => {
+            let verify = async || layer.verify(store.limits.step_bytes, |_| async {}).await.is_ok();
+            *pinned.verified.get_or_init(verify).await
+                && layer.read(offset - layer.offset, length as usize, &mut bytes).await.is_ok()
+        }
     };
-    if read.is_err() {
-        store.check_for_damage(&*store.segment(pin.group)?);
+    if !sound {
+        layer.mark_damaged();
+        store.check_for_damage(&*store.segment(group)?);
         return None;
     }
+    store.metrics.donated_bytes.inc_by(length.into());
     Some(bytes)
 }

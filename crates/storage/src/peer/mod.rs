@@ -32,22 +32,11 @@ pub enum PeerAsk {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CopyStep {
     /// Pin the layers that hold any of `after < lsn <= until`.
-    Open {
-        pin: u64,
-        group: GroupId,
-        after: Lsn,
-        until: Lsn,
-    },
-    Read {
-        pin: u64,
-        layer: u32,
-        offset: u64,
-        length: u32,
-    },
+    Open { pin: u64, group: GroupId, after: Lsn, until: Lsn },
+    /// Bytes of one pinned layer, by their place in the source's file.
+    Read { pin: u64, file: u64, offset: u64, length: u32 },
     /// Has no answer.
-    Close {
-        pin: u64,
-    },
+    Close { pin: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,7 +47,9 @@ pub enum PeerAnswer {
     Offer {
         call: u64,
         durable: Lsn,
-        layers: Vec<LayerInfo>,
+        layers: Vec<Offered>,
+        /// The other copies that the source is serving.
+        serving: u32,
     },
     Chunk {
         call: u64,
@@ -67,6 +58,16 @@ pub enum PeerAnswer {
     Declined {
         call: u64,
     },
+}
+
+/// A layer, and where its source has it. Two offers of one source that are equal are of the same
+/// bytes, so a copy can go on from where it stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Offered {
+    pub info: LayerInfo,
+    pub file: u64,
+    pub offset: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,7 +115,11 @@ pub fn answer(store: &Store, link: &Link, answer: &PeerAnswer) {
 
 /// The steps of copies that are waiting for an answer.
 #[derive(Default)]
-pub struct Calls(Mutex<BTreeMap<u64, oneshot::Sender<PeerAnswer>>>);
+pub struct Calls {
+    waiting: Mutex<BTreeMap<u64, oneshot::Sender<PeerAnswer>>>,
+    /// How many steps each peer has answered, which tells a busy one from a silent one.
+    answers: Mutex<BTreeMap<NodeId, u64>>,
+}
 
 /// Forgets a call when it ends, however it ends.
 struct OpenCall<'a>(&'a Calls, u64);
@@ -128,16 +133,21 @@ impl Drop for OpenCall<'_> {
 impl Calls {
     fn open(&self, call: u64) -> (OpenCall<'_>, oneshot::Receiver<PeerAnswer>) {
         let (sender, receiver) = oneshot::channel();
-        self.0.lock().insert(call, sender);
+        self.waiting.lock().insert(call, sender);
         (OpenCall(self, call), receiver)
     }
 
     fn close(&self, call: u64) -> Option<oneshot::Sender<PeerAnswer>> {
-        self.0.lock().remove(&call)
+        self.waiting.lock().remove(&call)
     }
 
-    pub fn complete(&self, call: u64, answer: PeerAnswer) {
+    fn answers_from(&self, peer: NodeId) -> u64 {
+        self.answers.lock().get(&peer).copied().unwrap_or(0)
+    }
+
+    pub fn complete(&self, from: NodeId, call: u64, answer: PeerAnswer) {
         if let Some(caller) = self.close(call) {
+            *self.answers.lock().entry(from).or_default() += 1;
             caller.send(answer).ok();
         }
     }

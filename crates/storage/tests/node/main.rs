@@ -2,6 +2,7 @@
 
 mod bad_blocks;
 mod chaos;
+mod copies;
 mod disks;
 mod fencing;
 mod fleet;

@@ -1,0 +1,142 @@
+//! Copies of layers that are interrupted, and where they get their bytes.
+
+use std::time::Duration;
+
+use ledgerline_storage::inspect;
+
+use crate::fleet::{Fleet, simulate};
+
+const NEWCOMER: usize = 0;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Gives the sources a few stripes for each group, and says how many bytes the first has to give.
+async fn fill(fleet: &mut Fleet, sources: &[usize]) -> u64 {
+    // With the floor left behind no record is folded away, so the layers grow.
+    fleet.commit(4000, sources).await;
+    for &node in sources {
+        fleet.until_flushed(node).await;
+    }
+    fleet.sim.sleep(3 * SECOND).await;
+    let disk = fleet.machines[sources[0]].process().unwrap().disk();
+    let bytes = inspect(&*disk, false).await.unwrap().segments.iter().map(|it| it.bytes).sum();
+    fleet.copy_budget = bytes / 20;
+    bytes
+}
+
+/// Lets the newcomer copy under its budget until it has about half of `bytes`.
+async fn copy_half(fleet: &mut Fleet, bytes: u64) -> u64 {
+    loop {
+        fleet.catch_up(NEWCOMER, fleet.durable, false);
+        fleet.sim.sleep(SECOND / 10).await;
+        let copied = fleet.fresh_ack(NEWCOMER).await.health.copied_bytes;
+        if copied >= bytes / 2 {
+            return copied;
+        }
+    }
+}
+
+/// Says how many bytes the newcomer has fetched in this boot.
+async fn finish(fleet: &mut Fleet) -> u64 {
+    fleet.until_caught_up(NEWCOMER, false).await;
+    let head = fleet.durable;
+    fleet.check_pages(NEWCOMER, head).await;
+    fleet.sim.sleep(3 * SECOND).await;
+    let disk = fleet.machines[NEWCOMER].process().unwrap().disk();
+    assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
+    assert_eq!(fleet.metric(NEWCOMER, "storage_mended_blocks"), 0);
+    assert_eq!(fleet.files(NEWCOMER, "copy"), [""; 0]);
+    fleet.fresh_ack(NEWCOMER).await.health.copied_bytes
+}
+
+#[test]
+fn a_copy_waits_for_a_silent_source_and_fetches_nothing_twice() {
+    simulate(1, 2, async |fleet| {
+        let bytes = fill(fleet, &[1]).await;
+        copy_half(fleet, bytes).await;
+        let source = fleet.machines[1].clone();
+        source.pause();
+        fleet.sim.sleep(6 * SECOND).await;
+        source.resume();
+        assert_eq!(finish(fleet).await, bytes);
+    });
+}
+
+#[test]
+fn a_copy_goes_on_after_its_source_has_restarted_and_forgotten_it() {
+    simulate(2, 2, async |fleet| {
+        let bytes = fill(fleet, &[1]).await;
+        copy_half(fleet, bytes).await;
+        fleet.machines[1].power_off();
+        fleet.sim.sleep(SECOND).await;
+        fleet.start_and_admit(1).await;
+        assert_eq!(finish(fleet).await, bytes);
+        assert!(fleet.metric(NEWCOMER, "storage_copies_resumed") > 0);
+    });
+}
+
+#[test]
+fn a_copy_goes_on_after_its_pin_has_expired() {
+    simulate(3, 2, async |fleet| {
+        let bytes = fill(fleet, &[1]).await;
+        copy_half(fleet, bytes).await;
+        let newcomer = fleet.machines[NEWCOMER].clone();
+        newcomer.pause();
+        fleet.sim.sleep(120 * SECOND).await;
+        newcomer.resume();
+        assert_eq!(finish(fleet).await, bytes);
+    });
+}
+
+#[test]
+fn a_copy_goes_on_after_its_own_node_has_restarted() {
+    for seed in 0..6 {
+        simulate(seed, 2, async |fleet| {
+            let bytes = fill(fleet, &[1]).await;
+            let before = copy_half(fleet, bytes).await;
+            let power_cut = seed % 2 == 1;
+            if power_cut {
+                fleet.machines[NEWCOMER].power_off();
+            } else {
+                fleet.machines[NEWCOMER].kill();
+            }
+            fleet.start_and_admit(NEWCOMER).await;
+            let after = finish(fleet).await;
+            assert!(fleet.metric(NEWCOMER, "storage_copies_resumed") > 0);
+            assert!(before + after < bytes + bytes / 4, "{before} + {after} of {bytes}");
+        });
+    }
+}
+
+#[test]
+fn copies_draw_on_every_source_and_outlive_all_but_one() {
+    for seed in 0..6 {
+        simulate(seed, 4, async |fleet| {
+            let bytes = fill(fleet, &[1, 2, 3]).await;
+            copy_half(fleet, bytes).await;
+            assert!((1..=3).all(|source| fleet.metric(source, "storage_donated_bytes") > 0));
+            fleet.machines[1].power_off();
+            fleet.machines[2].power_off();
+            finish(fleet).await;
+        });
+    }
+}
+
+#[test]
+fn a_source_never_passes_on_a_bad_block() {
+    for (seed, step) in [(1, 4096 + 64), (2, 64), (3, 1000)] {
+        simulate(seed, 3, async |fleet| {
+            fill(fleet, &[1, 2]).await;
+            // The damage can be mended, cannot be, or is in the parity file too.
+            let drive = fleet.machines[1].drive();
+            let hit =
+                |name: &str| name.contains("layers") || (seed == 3 && name.contains("parity"));
+            for (name, size) in drive.files().into_iter().filter(|(name, _)| hit(name)) {
+                let step = if name.contains("parity") { 16 } else { step };
+                (0..size).step_by(step).for_each(|offset| drive.flip_bit(&name, offset, 1));
+            }
+            fleet.copy_budget = u64::MAX;
+            finish(fleet).await;
+            assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+        });
+    }
+}
