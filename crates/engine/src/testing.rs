@@ -41,6 +41,7 @@ struct Nodes {
     replicas: Vec<Weak<Engine>>,
     durable: Lsn,
     stalled: bool,
+    short_of_room: bool,
     /// Appended, and not yet durable.
     in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
 }
@@ -115,6 +116,16 @@ impl MemoryVolume {
         self.settle();
     }
 
+    pub fn set_short_of_room(&self, short: bool) {
+        self.nodes.lock().short_of_room = short;
+    }
+
+    /// How many pages have cells or are in a tree, and so take room in storage.
+    pub fn pages_with_contents(&self) -> usize {
+        let store = self.store.0.lock();
+        store.values().filter(|it| !it.newest.is_empty() || it.newest.tree() != 0).count()
+    }
+
     /// How many pages have ever been written.
     pub fn pages(&self) -> usize {
         self.store.0.lock().len()
@@ -170,6 +181,10 @@ impl Log for EpochLog {
 
     fn pace(&self) -> Duration {
         Duration::from_micros(200)
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.0.nodes.lock().short_of_room
     }
 }
 

@@ -91,6 +91,10 @@ pub trait Log: Send + Sync {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint;
     /// The shortest interval between batches that this fleet takes well under sustained load.
     fn pace(&self) -> Duration;
+    /// Whether storage is so nearly full that it has room only for what shrinks the volume.
+    fn is_short_of_room(&self) -> bool {
+        false
+    }
 }
 
 /// What the volume tells the engine. Calls never overlap, and must not wait for I/O.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_log::page::starts_afresh;
+use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, Malformed, PageId, Record, prefetch};
 use smallvec::SmallVec;
 
@@ -47,7 +47,10 @@ impl Cache {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
             // Free room is better used to be warm for readers, and for taking over.
-            let wanted = starts_afresh(record.change) && self.has_room() && !self.is_closed();
+            let wanted = starts_afresh(record.change)
+                && !frees_page(record.change)
+                && self.has_room()
+                && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
         if let Err(error) = self.add_record(entry, (lsn, record.change), scratch) {

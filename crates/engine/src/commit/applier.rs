@@ -207,6 +207,13 @@ impl Applier {
                 tree.into_iter().for_each(|tree| plan.changes.disown(tree.root()));
                 extents.into_iter().for_each(|extent| space.free(extent));
             }
+            Task::Erase(pages) => {
+                for page in pages {
+                    if space.hold_if_free(page).await? {
+                        plan.unheld.disown(page);
+                    }
+                }
+            }
             Task::Prebuild { leaves, pages } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let records =

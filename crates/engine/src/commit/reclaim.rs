@@ -2,21 +2,27 @@
 //!
 //! A tree is listed as doomed when it is created, struck off when its creator commits, and listed
 //! again by the commit that drops it. So whatever a rollback or a crash leaves behind is on the list.
+//!
+//! Storage knows nothing of the bitmaps, so the freed pages are then erased, each by a record of two
+//! bytes. That comes after they are freed, since a tree must stay whole while it is on the list. A
+//! crash in between leaves their old contents on the disks until the pages are used again.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ledgerline_log::Malformed;
+use ledgerline_log::{Malformed, PageId};
 use tokio::sync::mpsc;
 
 use super::{RowKey, Task, Writer, Writes};
 use crate::cache::Base;
-use crate::tree::{Direction, Hint, KeyRange, Rows, Scan, list_pages, lookup};
+use crate::tree::{Direction, Extent, Hint, KeyRange, Rows, Scan, list_pages, lookup};
 use crate::{Error, Result, TreeId};
 
 /// Keeps one commit's changes to the bitmaps small. A crash between the commits of a tree this
 /// large leaks the rest of its pages.
 const MAX_EXTENTS_PER_COMMIT: usize = 1 << 20;
+/// Erasing a cached page saves its contents for older snapshots, which other commits wait for.
+const ERASED_PAGES_PER_COMMIT: usize = 512;
 const RETRY: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(
@@ -85,6 +91,17 @@ async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result
         let task = Task::Free { tree: root.take(), extents: extents.to_vec() };
         writer.room().await?;
         writer.progress.applied(writer.order_task(task, writes)?).await?;
+    }
+    erase(writer, &extents).await
+}
+
+async fn erase(writer: &Arc<Writer>, extents: &[Extent]) -> Result<()> {
+    let pages = extents.iter().flat_map(|it| it.first.0..it.first.0 + u64::from(it.pages));
+    let pages: Vec<_> = pages.map(PageId).collect();
+    for pages in pages.chunks(ERASED_PAGES_PER_COMMIT) {
+        writer.room().await?;
+        let commit = writer.order_task(Task::Erase(pages.to_vec()), Writes::default())?;
+        writer.progress.applied(commit).await?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::port::Log;
-use ledgerline_log::{Epoch, Lsn};
+use ledgerline_log::{Epoch, Lsn, PageId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -40,6 +40,8 @@ pub(crate) struct Writer {
     pub term: u64,
     pub epoch: Epoch,
     pub host: Host,
+    /// Only the applier appends to it.
+    pub log: Arc<dyn Log>,
     pub progress: Progress,
     pub sequences: Sequences,
     pub departures: Box<super::Departures>,
@@ -79,6 +81,8 @@ pub(crate) enum Task {
         tree: Option<TreeId>,
         extents: Vec<Extent>,
     },
+    /// Empties those of these pages that are still free, so that storage can drop their contents.
+    Erase(Vec<PageId>),
     /// Logs new leaves that a later commit will link.
     Prebuild {
         leaves: Records,
@@ -150,6 +154,7 @@ impl Writer {
             epoch: first.epoch(),
             departures: Box::new(super::Departures::new()),
             host: host.clone(),
+            log: log.clone(),
             progress: Progress::new(cut.base.lsn()),
             sequences: Sequences::default(),
             counters,

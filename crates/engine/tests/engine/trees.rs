@@ -64,6 +64,34 @@ async fn pages_come_back_after_a_drop_a_rollback_and_a_crash() {
 }
 
 #[tokio::test]
+async fn a_dropped_tree_is_erased_but_not_for_old_snapshots_or_where_its_pages_are_used_again() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let mut loader = begin(&writer);
+    let mut tree = fill(&mut loader).await;
+    commit(loader).await;
+    let (first, one_tree) = (tree, volume.pages_with_contents());
+    let mut old = volume.replica().connect(0).begin(Isolation::RepeatableRead);
+    old.statement().unwrap();
+
+    for refill in [true, true, false] {
+        let mut dropper = begin(&writer);
+        dropper.drop_tree(tree).await.unwrap();
+        commit(dropper).await;
+        if refill {
+            let mut loader = begin(&writer);
+            tree = fill(&mut loader).await;
+            commit(loader).await;
+            assert_eq!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().len(), 10_000);
+        }
+    }
+    while volume.pages_with_contents() > one_tree / 20 {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(all_rows(&mut old, first).await.unwrap().len(), 10_000);
+}
+
+#[tokio::test]
 async fn a_row_goes_to_the_right_leaf_after_a_split_that_moved_no_old_row() {
     let writer = MemoryVolume::new().writer();
     let (tree, large) = (tree_with(&writer, &[]).await, "v".repeat(2_500));

@@ -6,6 +6,7 @@ mod copies;
 mod disks;
 mod fencing;
 mod fleet;
+mod freed_pages;
 mod fuzz;
 mod holder;
 mod holes;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_log::page::sample_change;
+use ledgerline_log::page::{Change, sample_change};
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, Page, PageId, Record, Slice};
 use ledgerline_protocol::message::Shipment;
 use ledgerline_simhost::Rng;
@@ -93,6 +93,22 @@ impl Model {
             page.apply(lsn, &change).unwrap();
             changes.insert(id, change);
         }
+        self.push(changes)
+    }
+
+    /// Empties the pages, as the writer does those of a dropped table.
+    pub fn free(&mut self, pages: impl Iterator<Item = PageId>) -> Shipment {
+        let mut change = Vec::new();
+        Change(&mut change).format(0, 0);
+        let changes: BTreeMap<_, _> = pages.map(|page| (page, change.clone())).collect();
+        for &id in changes.keys() {
+            self.pages.entry(id).or_insert_with(Page::zeroed).apply(self.next, &change).unwrap();
+        }
+        self.push(changes)
+    }
+
+    fn push(&mut self, changes: BTreeMap<PageId, Vec<u8>>) -> Shipment {
+        let lsn = self.next;
         let (mut slices, mut count) = (Vec::new(), 0);
         for group in groups() {
             let mut records = Vec::new();
