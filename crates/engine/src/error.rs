@@ -60,6 +60,9 @@ pub enum Error {
     Cancelled,
 
     // Do not try again.
+    /// 53100
+    #[error("the storage nodes' disks are nearly full")]
+    DiskFull,
     /// 54000
     #[error("{what} exceeds the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },

@@ -16,6 +16,7 @@ pub mod lease;
 pub mod membership;
 pub mod message;
 pub mod metadata;
+pub mod outlook;
 pub mod placement;
 pub mod quorum;
 pub mod reads;

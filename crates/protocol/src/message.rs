@@ -186,6 +186,12 @@ pub struct Health {
     pub stored_bytes: u64,
     /// Received from peers since this boot.
     pub copied_bytes: u64,
+    /// The size of its segments' layers, which is what other nodes would copy in its place.
+    pub live_bytes: u64,
+    /// How fast it can take a copy that commits wait for, or zero if it cannot tell yet.
+    pub copy_bytes_per_second: u64,
+    /// The disk has no more free space than it needs in order to give some back.
+    pub short_of_room: bool,
 }
 
 /// Step 2 of recovery: store the epoch, and only then answer with a [`Report`].

@@ -16,7 +16,7 @@ use crate::{Layout, NodeId};
 
 /// How long a group that cannot commit waits for its voters, and any group for a silent newcomer.
 /// Longer than a restart takes.
-const URGENT_GRACE: Duration = Duration::from_secs(2);
+pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
 /// Evening out the load is never pressing, so it keeps few copies under way.

@@ -96,6 +96,10 @@ pub struct FleetStatus {
     /// How far the volume can grow without the metadata store, beyond this epoch's highest page.
     #[serde(default)]
     pub headroom_bytes: u64,
+    /// Some group could commit only by filling a disk that is nearly full, so nothing may grow the
+    /// volume.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub short_of_room: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

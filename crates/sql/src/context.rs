@@ -197,6 +197,11 @@ pub fn engine_error(cause: Error) -> SqlError {
         Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
         Error::Deadlock => state::DEADLOCK_DETECTED,
         Error::Overloaded => state::INSUFFICIENT_RESOURCES,
+        Error::DiskFull => {
+            return error!(DISK_FULL, "{cause}").with_hint(
+                "DELETE, TRUNCATE and DROP still work. Free some data, or add storage nodes.",
+            );
+        }
         Error::SnapshotTooOld => state::SNAPSHOT_TOO_OLD,
         Error::Unavailable { .. } => state::IO_ERROR,
         Error::LockNotAvailable | Error::LockTimeout => state::LOCK_NOT_AVAILABLE,

@@ -13,7 +13,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use tokio::sync::oneshot;
 
-use crate::background::{flush, merge, scrub};
+use crate::background::{flush, merge, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
@@ -391,5 +391,6 @@ fn spawn_tasks(store: &Arc<Store>) {
         runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor));
     }
     runtime.spawn_dedicated("merger", Priority::Background, Box::pin(merge::run(store.clone())));
+    runtime.spawn_dedicated("room", Priority::Foreground, Box::pin(room::run(store.clone())));
     runtime.spawn_dedicated("scrubber", Priority::Background, Box::pin(scrub::run(store.clone())));
 }

@@ -28,6 +28,7 @@ mod segment;
 mod stack;
 mod store;
 mod tail;
+mod throughput;
 
 pub use boot::{StartError, start};
 pub use config::{Config, Limits};

@@ -25,6 +25,10 @@ impl Stack {
         self.0.last().map_or(Lsn::ZERO, |layer| layer.info.upto)
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|layer| layer.info.bytes).sum()
+    }
+
     pub fn folded(&self) -> Lsn {
         self.0.iter().map(|layer| layer.info.folded).max().unwrap_or_default()
     }

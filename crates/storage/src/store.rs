@@ -25,6 +25,7 @@ use crate::queue::Queue;
 use crate::read::Query;
 use crate::segment::Segment;
 use crate::stack::Stack;
+use crate::throughput::Throughput;
 
 /// How soon a write that the disk refused is tried again.
 pub const WRITE_RETRY: Duration = Duration::from_millis(100);
@@ -81,6 +82,10 @@ pub struct Store {
     pub calls: Calls,
     pub copy_bytes_per_second: AtomicU64,
     pub copied_bytes: AtomicU64,
+    /// Of copies that commits waited for, and of all writes to layer files.
+    pub urgent_copies: Throughput,
+    pub layer_writes: Throughput,
+    pub short_of_room: AtomicBool,
     /// The journal or some tail has grown past its share.
     pub flush_wanted: Notify,
     pub journal_freed: Notify,
@@ -127,6 +132,9 @@ impl Store {
             calls: Calls::default(),
             copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
             copied_bytes: AtomicU64::new(0),
+            urgent_copies: Throughput::default(),
+            layer_writes: Throughput::default(),
+            short_of_room: AtomicBool::new(false),
             flush_wanted: Notify::new(),
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),
@@ -260,6 +268,8 @@ impl Store {
             layers += stack.layers().len();
             files.extend(stack.layers().iter().map(|layer| (layer.file.number, layer.file.bytes)));
         }
+        let live: u64 = self.segments().values().map(|segment| segment.stack().bytes()).sum();
+        self.metrics.live_bytes.set(live as i64);
         self.metrics.layers.set(layers as i64);
         self.metrics.layer_file_bytes.set(files.values().sum::<u64>() as i64);
         self.metrics.journal_used_bytes.set(self.ring.lock().used() as i64);

@@ -10,6 +10,7 @@ mod stewardship;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -87,6 +88,7 @@ struct Appender {
     /// Bounded by the engine (R3).
     batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
     pace: Arc<Mutex<Duration>>,
+    short_of_room: Arc<AtomicBool>,
 }
 
 impl Log for Appender {
@@ -101,6 +103,10 @@ impl Log for Appender {
     fn pace(&self) -> Duration {
         *self.pace.lock()
     }
+
+    fn is_short_of_room(&self) -> bool {
+        self.short_of_room.load(Relaxed)
+    }
 }
 
 struct Holding<'a> {
@@ -114,6 +120,7 @@ struct Holding<'a> {
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
     pace: Arc<Mutex<Duration>>,
+    short_of_room: Arc<AtomicBool>,
     /// Present while the engine is the writer.
     publisher: Option<Publisher>,
     /// The read point of each batch in flight, and when it was appended.
@@ -158,6 +165,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         inputs,
         batches,
         pace: Arc::default(),
+        short_of_room: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
         retention: Retention::new(config.snapshot_log_bytes),
@@ -398,6 +406,7 @@ impl Holding<'_> {
             tails: Mutex::new(cut),
             batches: self.batches.clone(),
             pace: self.pace.clone(),
+            short_of_room: self.short_of_room.clone(),
         };
         self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
         self.replica.compute.leased(self.lease_end);
@@ -432,6 +441,7 @@ impl Holding<'_> {
 
     fn report(&mut self, now: Instant) {
         let fleet = self.holder.status(now);
+        self.short_of_room.store(fleet.short_of_room, Relaxed);
         let epoch = self.holder.state().epoch;
         let replicas =
             self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());

@@ -131,6 +131,16 @@ impl Transaction {
         self.writer().map(|_| ())
     }
 
+    /// Call before each write that may grow the volume. The engine itself refuses none, because
+    /// dropping a tree has to write too.
+    #[inline]
+    pub fn check_room(&self) -> Result<()> {
+        match &self.writer {
+            Some(writer) if writer.log.is_short_of_room() => Err(Error::DiskFull),
+            _ => Ok(()),
+        }
+    }
+
     /// That of the writer to which it is bound, even if that has been deposed.
     pub fn epoch(&self) -> Option<ledgerline_log::Epoch> {
         self.writer.as_ref().map(|writer| writer.epoch)

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::layout::WRITE_QUORUM;
+use ledgerline_protocol::outlook;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
 use super::observer::{Records, Sighting};
@@ -61,6 +62,8 @@ pub(super) fn status(
         nodes,
         groups: Groups { total, by_copies, copies: Some(copies) },
         repair: holder.and_then(|db| db.repair.clone()),
+        zone_and_node: fleet.map(|fleet| outlook::after_zone_and_node(&fleet.storage).into()),
+        short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
         events: events(&seen),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
     };
@@ -293,6 +296,7 @@ impl NodeView {
             StorageState::DiskFull => (Some(Trouble::DiskFull), "disk full, "),
             _ if lost => (Some(Trouble::DiskLost), "data lost, "),
             StorageState::Away { .. } => (Some(Trouble::CutOff), "not heard by the writer, "),
+            _ if disk.health.short_of_room => (Some(Trouble::NearlyFull), "disk nearly full, "),
             _ if disk.slow => (Some(Trouble::Slow), "slow, "),
             _ if disk.draining => (None, "draining, "),
             _ => (None, ""),

@@ -70,6 +70,10 @@ pub(super) fn problems(
         };
         problems.push(problem(sentence(error), remedy));
     }
+    if status.short_of_room {
+        let remedy = "DELETE, TRUNCATE and DROP still work. See DiskFull in the runbook.";
+        problems.push(problem("Inserts and updates are refused for lack of disk space.", remedy));
+    }
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
@@ -205,6 +209,9 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         (Trouble::CutOff, _) => ("Not heard by the writer", rebuilt),
         (Trouble::DiskFull, _) => {
             ("Disk full", "It acknowledges nothing until space is freed, then catches up.")
+        }
+        (Trouble::NearlyFull, _) => {
+            ("Disk nearly full", "Grow it, add storage nodes to its zone, or drop some data.")
         }
         (Trouble::DiskLost, _) => {
             ("Disk found empty, old or damaged", "Its segments are being rebuilt from peers.")

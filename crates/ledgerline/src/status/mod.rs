@@ -11,6 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Context;
+use ledgerline_protocol::outlook::Outlook;
 use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +98,35 @@ impl Repair {
     }
 }
 
+/// What it would cost to lose a zone and one more storage node now.
+#[derive(Clone, Serialize)]
+pub struct ZoneAndNode {
+    /// How long commits would wait. Absent if that is unknown, or until a node returned.
+    pub wait_seconds: Option<u64>,
+    pub summary: String,
+}
+
+impl From<Outlook> for ZoneAndNode {
+    fn from(outlook: Outlook) -> Self {
+        let (wait_seconds, wait) = match outlook {
+            Outlook::Wait { time, node, bytes, bytes_per_second } => {
+                let seconds = time.as_secs_f64().ceil() as u64;
+                let (bytes, rate) = (render::size(bytes), render::size(bytes_per_second));
+                let time = render::span(seconds);
+                (Some(seconds), format!("for about {time} ({bytes} of {node} at {rate}/s)"))
+            }
+            Outlook::NoSpare { zone } => {
+                (None, format!("until a node returned (zone {zone} has none to spare)"))
+            }
+            Outlook::Unmeasured => (None, "for a copy, whose speed is not known yet".to_owned()),
+        };
+        Self {
+            wait_seconds,
+            summary: format!("losing a zone and a node would stop commits {wait}"),
+        }
+    }
+}
+
 #[derive(Clone, Serialize)]
 pub struct Status {
     pub health: Health,
@@ -111,6 +141,10 @@ pub struct Status {
     pub nodes: Vec<NodeView>,
     pub groups: Groups,
     pub repair: Option<Repair>,
+    /// Absent while no node holds the epoch.
+    pub zone_and_node: Option<ZoneAndNode>,
+    /// Statements that would grow the volume are being refused.
+    pub short_of_room: bool,
     pub events: Vec<Event>,
     pub traffic: Vec<Second>,
 }
@@ -156,6 +190,7 @@ pub enum Trouble {
     /// It answers here, but the writer does not hear it.
     CutOff,
     DiskFull,
+    NearlyFull,
     DiskLost,
     Slow,
     /// A database node that should serve, and does not let a client in.

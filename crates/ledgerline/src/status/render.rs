@@ -50,6 +50,8 @@ impl Status {
             by_copies.map(|(copies, groups)| format!("{groups} with {copies} copies")).collect();
         rows.extend((!groups.is_empty()).then(|| ["groups".to_owned(), groups.join(", ")]));
         rows.extend(self.repair.iter().map(|repair| ["repair".to_owned(), repair.summary.clone()]));
+        let outlook = self.zone_and_node.iter().filter(|_| self.writable);
+        rows.extend(outlook.map(|outlook| ["outlook".to_owned(), outlook.summary.clone()]));
         rows
     }
 

@@ -8,6 +8,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Holder, Phase};
 use crate::NodeId;
+use crate::layout::{Seats, WRITE_QUORUM};
 use crate::recovery::{Shortfall, short_groups};
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
@@ -47,6 +48,7 @@ impl Holder {
         };
         let (floor, relays, blockage) = (self.floor, self.relays.is_some(), self.blockage(now));
         let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);
+        let short_of_room = layout.groups.iter().any(|seats| self.is_short_of_room(now, seats));
         FleetStatus {
             recovery_step,
             durable,
@@ -56,7 +58,17 @@ impl Holder {
             storage,
             blockage,
             headroom_bytes,
+            short_of_room,
         }
+    }
+
+    /// Whether the group has voters enough to commit, but not without those that are nearly full.
+    fn is_short_of_room(&self, now: Instant, seats: &Seats) -> bool {
+        let voters = seats.iter().map(|seat| seat.voter.node);
+        let answering = voters.filter(|&node| self.roster.answers(now, node));
+        let has_room = |&node: &_| self.roster.get(node).is_some_and(|it| !it.health.short_of_room);
+        answering.clone().count() >= WRITE_QUORUM
+            && answering.filter(has_room).count() < WRITE_QUORUM
     }
 
     fn storage_status(&self, now: Instant, id: NodeId) -> StorageStatus {

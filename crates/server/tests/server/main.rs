@@ -17,5 +17,6 @@ mod schedules;
 mod scripts;
 mod seating;
 mod security;
+mod short_of_room;
 mod stale_catalogs;
 mod verify;

@@ -196,6 +196,7 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
         }
         key.clone_into(&mut previous);
         refuse_if_compressible(key)?;
+        run.cx.txn.check_room().sql()?;
         run.cx.txn.write_unlocked(index.tree, key, Some(row_key)).await.sql()?;
         run.cx.txn.spill(index.tree).await.sql()?;
         run.cx.breathe().await?;

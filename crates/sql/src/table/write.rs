@@ -91,6 +91,7 @@ impl Target {
         row: &[Value],
         arbiters: &[TreeId],
     ) -> Result<Option<Box<Conflict>>> {
+        run.cx.txn.check_room().sql()?;
         let tree = self.layout.tree;
         self.layout.encode_value(row, &mut writing.value);
         if self.layout.key.is_empty() {
@@ -155,6 +156,7 @@ impl Target {
         old: &[Value],
         new: &[Value],
     ) -> Result<()> {
+        run.cx.txn.check_room().sql()?;
         let tree = self.layout.tree;
         self.layout.encode_value(new, &mut writing.value);
         writing.moved_key.clear();

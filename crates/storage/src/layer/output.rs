@@ -198,8 +198,10 @@ impl<'s> Output<'s> {
             Some(files) => files,
             None => self.create().await?,
         };
+        let started = self.store.host.now();
         files.layers.write_at(self.written, &self.buffer[..length]).await?;
         self.encoder.add(&self.buffer[..length]);
+        self.store.layer_writes.add(length as u64, self.store.host.now().since(started));
         self.written += length as u64;
         self.written_metric.inc_by(length as u64);
         self.buffer.drain(..length);
@@ -220,7 +222,9 @@ impl<'s> Output<'s> {
 
     /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
+        let started = self.store.host.now();
         synced(&self.store.host, files.layers.sync().await).await;
+        self.store.layer_writes.add(0, self.store.host.now().since(started));
         self.synced = self.written;
         let records = self.encoder.take_records();
         if !records.is_empty() {

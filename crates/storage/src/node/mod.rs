@@ -240,6 +240,12 @@ impl Node {
             stored_bytes: store.metrics.layer_file_bytes.get() as u64
                 + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),
+            live_bytes: store.metrics.live_bytes.get() as u64,
+            // Until there has been a real copy, the disk is taken for the limit, and not the link.
+            copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
+                .or(store.layer_writes.bytes_per_second())
+                .unwrap_or(0),
+            short_of_room: store.short_of_room.load(Relaxed),
         }
     }
 }

@@ -140,17 +140,39 @@ fn the_position_does_not_move_before_this_boot_is_admitted() {
 
 #[test]
 fn a_full_disk_is_reported_and_acknowledges_nothing_until_there_is_room() {
-    simulate(8, 1, async |fleet| {
-        fleet.machines[0].drive().change_conditions(|disk| disk.full = true);
-        let batch = fleet.model.extend();
-        fleet.send(0, fleet.append(vec![batch]));
-        assert!(fleet.fresh_ack(0).await.health.disk_full);
-        assert!(fleet.fence(0).await.batches.is_empty());
-        assert!(!fleet.has(0, fleet.model.head()));
-        fleet.machines[0].drive().change_conditions(|disk| disk.full = false);
-        fleet.until_it_has(0, fleet.model.head()).await;
-        fleet.churn(1000, &[0]).await;
-        assert!(!fleet.last_ack(0).health.disk_full);
+    for seed in 0..20 {
+        simulate(seed, 1, async |fleet| {
+            let (drive, copy_on_write) = (fleet.machines[0].drive().clone(), seed % 2 == 1);
+            drive.change_conditions(|disk| (disk.full, disk.copy_on_write) = (true, copy_on_write));
+            let batch = fleet.model.extend();
+            fleet.send(0, fleet.append(vec![batch]));
+            assert!(fleet.fresh_ack(0).await.health.disk_full);
+            let reported = !fleet.fence(0).await.batches.is_empty();
+            if reported || fleet.has(0, fleet.model.head()) {
+                // A refused write may lengthen the journal, and the frame may then fit in that.
+                assert!(!copy_on_write);
+                let synced = drive.image().read(&fleet.files(0, "journal")[0]).unwrap();
+                assert!(synced.iter().any(|&byte| byte != 0));
+                let disk = fleet.machines[0].process().unwrap().disk();
+                let segments = inspect(&*disk, false).await.unwrap().segments;
+                assert_eq!(segments[0].complete, fleet.model.head());
+            }
+            drive.change_conditions(|disk| disk.full = false);
+            fleet.until_it_has(0, fleet.model.head()).await;
+            fleet.churn(1000, &[0]).await;
+            assert!(!fleet.last_ack(0).health.disk_full);
+        });
+    }
+}
+
+#[test]
+fn a_disk_is_reported_as_short_of_room_before_any_write_has_failed() {
+    simulate(13, 1, async |fleet| {
+        for short in [true, false] {
+            fleet.machines[0].drive().change_conditions(|disk| disk.full = short);
+            while fleet.fresh_ack(0).await.health.short_of_room != short {}
+            assert!(!fleet.last_ack(0).health.disk_full);
+        }
     });
 }
 

@@ -54,6 +54,7 @@ impl News {
             StorageState::Away { silent_for } if silent_for >= QUIET_FOR => "not answering",
             StorageState::DiskFull => "out of disk space",
             StorageState::DiskLost => "disk lost",
+            _ if node.health.short_of_room => "nearly out of disk space",
             _ if node.draining => "being drained",
             _ if node.slow => "slow to fsync",
             _ => WELL,

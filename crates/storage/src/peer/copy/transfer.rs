@@ -154,6 +154,11 @@ impl Transfer<'_> {
             self.output.spill().await.map_err(Stop::Disk)?;
             let now = store.host.now();
             let took = now.since(std::mem::replace(&mut last_chunk, now));
+            if segment.urgent.load(Relaxed) {
+                // Copies that run together each see only their share of the node's time.
+                let copies = copier.load.copies().max(1) as u32;
+                store.urgent_copies.add(length.into(), took / copies);
+            }
             self.invested = if ends_layer { Duration::ZERO } else { self.invested + took };
         }
     }

@@ -1,0 +1,30 @@
+//! What clients may do while storage is nearly full.
+
+use crate::node::Node;
+
+#[tokio::test]
+async fn nothing_may_grow_the_volume_and_everything_that_shrinks_it_works() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2);
+                 CREATE TABLE u AS TABLE t; CREATE TABLE v AS TABLE t; CREATE INDEX i ON v (n)";
+    client.batch_execute(setup).await.unwrap();
+
+    node.volume.set_short_of_room(true);
+    for grows in [
+        "INSERT INTO t VALUES (3, 3)",
+        "UPDATE t SET n = 0",
+        "CREATE TABLE w AS TABLE t",
+        "CREATE INDEX ON t (n)",
+        "ALTER TABLE t ALTER n TYPE text",
+    ] {
+        let error = client.batch_execute(grows).await.expect_err(grows);
+        assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{grows}");
+    }
+    let shrinks =
+        "SELECT * FROM t; DELETE FROM t WHERE id = 1; DROP INDEX i; TRUNCATE u; DROP TABLE v";
+    client.batch_execute(shrinks).await.unwrap();
+
+    node.volume.set_short_of_room(false);
+    client.batch_execute("INSERT INTO t VALUES (3, 3)").await.unwrap();
+}
