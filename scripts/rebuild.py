@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Times how long commits wait when a zone and a node are lost, against the disk's own rate.
+
+The volume is one group. Its third zone is stopped before it is filled, so that the disk holds four
+copies and not six. Each run then kills a node that has one of the four, and times the next commit.
+All nodes share one disk, so runs alternate: with the sources' files in the kernel's cache, as if they
+were on other machines, and with those files evicted.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from benchmark_rig import output
+
+ROW_BYTES = 896
+ROWS_PER_INSERT = 50_000
+LOADERS = 4
+RANDOM_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(ROW_BYTES // 64))
+# Longer than the wait for a flush, so that all the log is in layers and their merges are over.
+QUIET_SECONDS = 8
+
+
+class Cluster:
+    def __init__(self, args, folder):
+        self.binary, self.folder = args.binary, Path(folder, "cluster")
+        shape = f"--port {args.port} --groups 1 --group-mb {4 * args.mb} --storage-nodes 9 --replicas 0 --cache-mb 512"
+        self.run("up", "--detach", *shape.split())
+        self.dsn = self.status()["dsn"]
+
+    def run(self, *words):
+        return output(self.binary, *words, "--dir", self.folder)
+
+    def status(self):
+        answer = subprocess.run([self.binary, "status", "--json", "--dir", self.folder], stdout=subprocess.PIPE)
+        return json.loads(answer.stdout)
+
+    def sql(self, text):
+        return output("psql", self.dsn, "-XAtqc", text)
+
+    def storage(self, zones):
+        return [it for it in self.status()["nodes"] if it["role"] == "storage" and it["zone"] in zones and it["up"]]
+
+    def layer_files(self):
+        return list(self.folder.glob("data/*/*-layers-*"))
+
+    def wait_until_quiet(self):
+        written = None
+        while written != (written := total(self.storage("ab"), "storage_written_bytes_total")):
+            time.sleep(QUIET_SECONDS)
+
+
+def total(nodes, name):
+    """Summed over the nodes, and over any labels."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    pages = [direct.open(node["http"] + "metrics").read().decode() for node in nodes]
+    return sum(float(value) for page in pages for value in re.findall(rf"^ledgerline_{name}(?:{{.*}})? (\S+)", page, re.M))
+
+
+def fill(cluster, megabytes):
+    def load(loader):
+        cluster.sql(f"CREATE TABLE ballast_{loader} (id bigint PRIMARY KEY, weight bytea)")
+        for first in range(0, megabytes * 10**6 // ROW_BYTES // LOADERS, ROWS_PER_INSERT):
+            start = loader * 10**10 + first
+            rows = f"generate_series({start}::bigint, {start + ROWS_PER_INSERT - 1}) g"
+            cluster.sql(f"INSERT INTO ballast_{loader} SELECT g, {RANDOM_ROW} FROM {rows}")
+
+    cluster.sql("CREATE TABLE probe (at timestamptz)")
+    with ThreadPoolExecutor(LOADERS) as pool:
+        list(pool.map(load, range(LOADERS)))
+
+
+def set_cached(files, cached):
+    for path in files:
+        with open(path, "rb", buffering=0) as file:
+            while cached and file.read(8 << 20):
+                pass
+            if not cached:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def disk_rate(cluster, cached):
+    """In MB/s: the better of two ways in which `dd` can make a durable copy of the largest file."""
+    source, rates = max(cluster.layer_files(), key=lambda path: path.stat().st_size), []
+    target = cluster.folder / "dd"
+    for way in ["oflag=direct"], []:
+        set_cached([source], cached)
+        began = time.time()
+        output("dd", f"if={source}", f"of={target}", "bs=8M", "conv=fdatasync", "status=none", *way)
+        rates.append(target.stat().st_size / (time.time() - began) / 1e6)
+        target.unlink()
+    return max(rates)
+
+
+def lose_a_node(cluster, cached):
+    disk = disk_rate(cluster, cached)
+    set_cached(cluster.layer_files(), cached)
+    victim, *heirs = sorted(cluster.storage("a"), key=lambda node: -node["segments"])
+    foretold = (cluster.status().get("zone_and_node") or {}).get("wait_seconds")
+    copied = lambda: total(heirs, 'storage_written_bytes_total{by="copy"}') / 1e6
+    before, killed, first_byte = copied(), time.time(), None
+    os.kill(victim["pid"], signal.SIGKILL)
+    with ThreadPoolExecutor() as pool:
+        commit = pool.submit(lambda: (cluster.sql("INSERT INTO probe VALUES (now())"), time.time())[1])
+        while not commit.done():
+            first_byte = first_byte or (time.time() if copied() > before else None)
+            time.sleep(0.02)
+    resumed, megabytes = commit.result(), copied() - before
+    rate = megabytes / (resumed - (first_byte or killed))
+    print(f"{'cached' if cached else 'evicted'}: commits waited {resumed - killed:.1f} s (status said {foretold}); "
+          f"{megabytes:.0f} MB at {rate:.0f} MB/s, {rate / disk:.0%} of the disk's {disk:.0f}", flush=True)
+    shutil.rmtree(victim["data_dir"])
+    cluster.run("start", victim["name"])
+    cluster.wait_until_quiet()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", default="target/release/ledgerline")
+    parser.add_argument("--mb", type=int, default=10_000, help="the segment's size; the disk needs about eight times this")
+    parser.add_argument("--runs", type=int, default=4)
+    parser.add_argument("--port", type=int, default=5440)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder:
+        cluster = Cluster(args, folder)
+        try:
+            for node in cluster.storage("c"):
+                os.kill(node["pid"], signal.SIGKILL)
+            began = time.time()
+            fill(cluster, args.mb)
+            cluster.wait_until_quiet()
+            print(f"filled in {time.time() - began:.0f} s", flush=True)
+            for run in range(args.runs):
+                lose_a_node(cluster, cached=run % 2 == 0)
+        finally:
+            cluster.run("down")
+
+
+if __name__ == "__main__":
+    main()
