@@ -1,5 +1,6 @@
-//! A clock over the cache's buckets. It packs a page that has not been used for a pass or two, and
-//! drops one that has stayed packed for many.
+//! A clock over the cache's buckets. A frame that has not been used for some passes (`usage.rs`) is
+//! packed, or dropped at once if packing would not pay (`admission.rs`). A page that has stayed packed
+//! for many passes is dropped.
 //!
 //! The bound is soft: a page with changes that are not yet durable (R6), or one that the applier
 //! has pinned, stays whatever the cache's size. So nobody ever waits for room, and half-served
@@ -11,6 +12,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::behind::Behind;
+use super::packed::Packed;
+use super::usage::Class;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
@@ -19,37 +22,29 @@ pub(super) const SWEEP_BUCKETS: usize = u64::BITS as usize;
 const SWEEPS_PER_PAGE: usize = 16;
 /// One call for room turns the clock at most this often. Later calls do what it leaves undone.
 const MAX_PASSES_FOR_ROOM: usize = 16;
-/// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
-/// if it takes less. About what a read from storage costs, in packings and unpackings.
-const STORAGE_PASSES: usize = 48;
-/// Passes for which a leaf waits for the applier, which would otherwise unpack every leaf of every
-/// commit on its own, and so fall further behind.
-const WRITE_PASSES: u8 = 16;
 /// The applier leaves this fraction of the bound to readers, who make room for their own misses.
 const READERS_SHARE: usize = 32;
-/// Frames keep this fraction of the cache.
+/// Frames keep this fraction of the cache, not counting the *sheltered* ones: inner pages, and those
+/// that are held. So however many those are, a pass takes long enough for a hot leaf to be used in it.
 const LEAST_FRAMES_SHARE: usize = 12;
+/// Sheltered frames leave this fraction of the cache to the others.
+const UNSHELTERED_SHARE: usize = 4;
 /// Packed pages are looked at in one pass of so many, or in each once frames are down to their share.
-const PACKED_STRIDE: usize = 8;
+pub(super) const PACKED_STRIDE: usize = 8;
 
-impl Frame {
-    /// What a use of the page earns it.
-    #[inline]
-    pub(super) fn full_credit(&self) -> u8 {
-        match (self.dense, self.page.level()) {
-            (true, _) => STORAGE_PASSES as u8,
-            (false, 0) => 1,
-            (false, _) => 8,
-        }
-    }
+/// One move of the clock's hand.
+struct Sweep {
+    ages_frames: bool,
+    ages_packed: bool,
+    freed_bytes: usize,
+    sheltered_frames: usize,
+}
 
-    /// The write that it was held for has been applied.
-    #[inline]
-    pub(super) fn release(&mut self) {
-        if !self.dense && self.page.level() == 0 {
-            *self.credit.get_mut() = 0;
-        }
-    }
+/// What becomes of a frame that the hand comes to.
+enum Verdict {
+    Keep,
+    Pack(Packed),
+    Drop,
 }
 
 /// Of the bits that are set.
@@ -66,11 +61,7 @@ impl Cache {
 
     /// A transaction has written to this leaf, so the applier will soon want it.
     pub fn hold(&self, leaf: PageId) {
-        self.peek(leaf, |frame| {
-            if frame.credit.load(Relaxed) < WRITE_PASSES {
-                frame.credit.store(WRITE_PASSES, Relaxed);
-            }
-        });
+        self.peek(leaf, |frame| frame.usage.hold_for_applier());
     }
 
     /// Whether a page could be added without evicting another.
@@ -108,25 +99,23 @@ impl Cache {
     fn sweep(&self) -> usize {
         let hand = self.tally.hand.fetch_add(SWEEP_BUCKETS, Relaxed);
         let (passes, first) = (hand / self.buckets, hand & (self.buckets - 1));
+        if first == 0 {
+            self.tally.sheltered.store(self.tally.sheltered_so_far.swap(0, Relaxed), Relaxed);
+        }
         let Some(shelf) = self.shelves[first / SHELF_BUCKETS].get() else { return 0 };
-        let frames = self.tally.frames.load(Relaxed);
-        let ages_frames = frames * PAGE_SIZE * LEAST_FRAMES_SHARE > self.capacity;
+        let ages_frames = self.frames_exceed_their_share();
         let ages_packed =
             !ages_frames || (passes + first / SWEEP_BUCKETS).is_multiple_of(PACKED_STRIDE);
+        let mut sweep = Sweep { ages_frames, ages_packed, freed_bytes: 0, sheltered_frames: 0 };
 
         let framed = &shelf.framed[first % SHELF_BUCKETS / SWEEP_BUCKETS];
         let marked = framed.load(Relaxed);
         let buckets = &shelf.buckets[first % SHELF_BUCKETS..][..SWEEP_BUCKETS];
         let due = || places_of(if ages_packed { u64::MAX } else { marked });
         due().for_each(|at| prefetch::for_writing(&buckets[at]));
-        let mut freed = 0;
         for at in due() {
             let Some(mut bucket) = buckets[at].try_write() else { continue };
-            bucket.retain(|entry| match entry.state {
-                State::Ready(_) | State::Behind(_) if ages_frames => self.age(entry, &mut freed),
-                State::Packed(_) if ages_packed => self.age(entry, &mut freed),
-                _ => true,
-            });
+            bucket.retain(|entry| self.age(entry, &mut sweep));
             if bucket.len() <= 1 {
                 bucket.shrink_to_fit();
             }
@@ -135,69 +124,96 @@ impl Cache {
                 framed.fetch_and(!(1 << at), Relaxed);
             }
         }
-        freed
+        self.tally.sheltered_so_far.fetch_add(sweep.sheltered_frames, Relaxed);
+        sweep.freed_bytes
+    }
+
+    fn frames_exceed_their_share(&self) -> bool {
+        let (frames, pages) = (self.tally.frames.load(Relaxed), self.capacity_in_pages());
+        let sheltered = self.tally.sheltered.load(Relaxed).min(pages - pages / UNSHELTERED_SHARE);
+        frames.saturating_sub(sheltered) * LEAST_FRAMES_SHARE > pages
     }
 
     /// Says whether the entry stays.
-    fn age(&self, entry: &mut Entry, freed: &mut usize) -> bool {
-        match &mut entry.state {
-            State::Loading(_) => true,
-            State::Behind(behind) => {
-                let credit = behind.frame().credit.get_mut();
-                if *credit > 0 {
-                    *credit -= 1;
-                    return true;
-                }
-                // A record that does not fit leaves the page of no use.
-                if self.bring_up(entry).is_err() {
-                    self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
-                    *freed += self.count_eviction(0);
-                    return false;
-                }
-                self.age(entry, freed)
-            }
-            State::Ready(frame) => {
-                let credit = frame.credit.get_mut();
-                if *credit > 0 {
-                    *credit -= 1;
-                    return true;
-                }
-                let round = self.round.load(Acquire);
-                if round % 2 == 1 && *frame.pinned.get_mut() == round {
-                    return true;
-                }
-                if frame.dense {
-                    let stays = frame.page.lsn() > self.durable();
-                    if !stays {
-                        *freed += self.count_eviction(0);
-                    }
-                    return stays;
-                }
-                match self.pack(entry.id, frame) {
-                    Some(mut packed) => {
-                        let looks =
-                            STORAGE_PASSES * PAGE_SIZE / packed.chain.size() / PACKED_STRIDE;
-                        packed.credit = looks.try_into().unwrap_or(u8::MAX);
-                        *freed += self.count_eviction(packed.chain.size());
-                        entry.state = State::Packed(packed);
-                    }
-                    None => {
-                        frame.dense = true;
-                        *frame.credit.get_mut() = frame.full_credit();
-                    }
-                }
+    fn age(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
+        let usage = match &mut entry.state {
+            State::Loading(_) => return true,
+            State::Packed(packed) => return !sweep.ages_packed || self.age_packed(packed, sweep),
+            State::Behind(behind) => &mut behind.frame().usage,
+            State::Ready(frame) => &mut frame.usage,
+        };
+        // A hold runs down in every pass, or those that are never released would pile up.
+        let ages = sweep.ages_frames || usage.is_held();
+        if !ages || usage.survive_pass() {
+            sweep.sheltered_frames += usize::from(usage.is_held() || usage.class == Class::Inner);
+            return true;
+        }
+        self.evict_frame(entry, sweep)
+    }
+
+    /// Says whether the entry stays, as it does if it is packed or cannot go yet.
+    fn evict_frame(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
+        // A record that does not fit leaves the page of no use.
+        if self.bring_up(entry).is_err() {
+            self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
+            sweep.freed_bytes += self.count_eviction(0);
+            return false;
+        }
+        let State::Ready(frame) = &mut entry.state else { unreachable!("it has a frame") };
+        match self.judge(entry.id, frame) {
+            Verdict::Keep => true,
+            Verdict::Pack(packed) => {
+                sweep.freed_bytes += self.count_eviction(packed.chain.size());
+                entry.state = State::Packed(packed);
                 true
             }
-            State::Packed(packed) => {
-                if packed.credit > 0 || packed.lsn > self.durable() {
-                    packed.credit = packed.credit.saturating_sub(1);
-                    return true;
+            Verdict::Drop => {
+                if frame.usage.class == Class::Probation {
+                    self.admission.remember(entry.id);
                 }
-                self.chunks.free(&packed.chain);
-                *freed += packed.chain.size();
+                sweep.freed_bytes += self.count_eviction(0);
                 false
             }
         }
+    }
+
+    /// For a frame whose credit has run out.
+    fn judge(&self, id: PageId, frame: &mut Frame) -> Verdict {
+        let round = self.round.load(Acquire);
+        if round % 2 == 1 && *frame.pinned.get_mut() == round {
+            return Verdict::Keep;
+        }
+        // Its transaction may be slow rather than gone, and a read would then hold up the applier.
+        let is_awaited = frame.usage.is_held_for_applier();
+        let is_worth_packing = match frame.usage.class {
+            Class::Probation => is_awaited || self.admission.packing_pays(),
+            Class::Proven | Class::Inner => true,
+            Class::Dense => false,
+        };
+        if is_worth_packing {
+            if let Some(packed) = self.pack(id, frame) {
+                return Verdict::Pack(packed);
+            }
+            if frame.usage.class == Class::Proven || is_awaited {
+                frame.usage.mark_dense();
+                return Verdict::Keep;
+            }
+        }
+        if frame.page.lsn() > self.durable() { Verdict::Keep } else { Verdict::Drop }
+    }
+
+    /// Says whether the page stays.
+    fn age_packed(&self, packed: &mut Packed, sweep: &mut Sweep) -> bool {
+        if packed.credit > 0 || packed.lsn > self.durable() {
+            packed.credit = packed.credit.saturating_sub(1);
+            return true;
+        }
+        if packed.is_on_probation {
+            self.admission.count_loss();
+        }
+        self.chunks.free(&packed.chain);
+        sweep.freed_bytes += packed.chain.size();
+        false
     }
 
     /// The page has been given a frame, under its bucket's latch.

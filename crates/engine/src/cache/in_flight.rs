@@ -98,6 +98,7 @@ impl Cache {
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else { return };
         let applied = match &mut entry.state {
             State::Ready(frame) => {
+                frame.usage.note_write();
                 self.apply_to(frame, (lsn, self.undo.take_turn()), record.change)
             }
             _ => self.add_record(entry, (lsn, record.change), scratch),

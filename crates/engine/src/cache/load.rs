@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::in_flight::LateRecord;
+use super::usage::Class;
 use super::{Cache, Entry, Frame, State};
 use crate::{Error, Result, wait_until};
 
@@ -207,11 +208,13 @@ impl Cache {
         let Some(index) = bucket.iter().position(is_ours) else { return };
         let State::Loading(mut load) = bucket.swap_remove(index).state else { return };
         let frame = page.and_then(|page| {
-            let mut frame = Frame::new(page, load.pinned);
+            let class = if self.admission.recall(id) { Class::Proven } else { Class::Probation };
+            let mut frame = Frame { pinned: load.pinned.into(), ..Frame::new(page, class) };
             // A record that is in both lists is applied once, as the page then has its LSN.
             for (lsn, change) in miss.in_flight.iter().chain(&load.missed) {
                 self.apply_to(&mut frame, (*lsn, self.undo.take_turn()), change)?;
             }
+            frame.usage.hold_for_reader();
             Ok(frame)
         });
         match frame {

@@ -1,7 +1,8 @@
 //! The page cache. A cached page has every applied batch in it; records change it in place.
-//! Once it is full, the pages that were used least lately are packed, and only later dropped.
+//! Once it is full, the pages that were used least lately are packed or dropped.
 //! [`Base`] reads pages as they were at some earlier point.
 
+mod admission;
 mod base;
 mod behind;
 mod chunks;
@@ -11,11 +12,13 @@ mod in_flight;
 mod load;
 mod packed;
 mod undo;
+mod usage;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
+use admission::Admission;
 pub(crate) use base::{Ahead, Base};
 use behind::Behind;
 use chunks::Chunks;
@@ -31,6 +34,7 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockW
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
+use usage::{Class, Usage};
 
 use crate::engine::Counters;
 use crate::{Config, FirstColumn, Padded};
@@ -81,24 +85,18 @@ pub(crate) struct Frame {
     undo: Link,
     /// The last round of the applier that needed the page.
     pinned: AtomicU32,
-    /// How many more passes of the clock the page survives.
-    credit: AtomicU8,
-    /// Packing it saved too little.
-    dense: bool,
+    usage: Usage,
 }
 
 impl Frame {
-    fn new(page: Page, pinned: u32) -> Self {
-        let (reshaped, pinned) = (page.lsn(), AtomicU32::new(pinned));
-        Self { page, reshaped, undo: Link::NONE, pinned, credit: AtomicU8::new(1), dense: false }
+    fn new(page: Page, leaf_class: Class) -> Self {
+        let (reshaped, usage) = (page.lsn(), Usage::new(&page, leaf_class));
+        Self { page, reshaped, undo: Link::NONE, pinned: AtomicU32::new(0), usage }
     }
 
     #[inline]
     pub fn touch(&self) {
-        let credit = self.full_credit();
-        if self.credit.load(Relaxed) < credit {
-            self.credit.store(credit, Relaxed);
-        }
+        self.usage.touch();
     }
 }
 
@@ -115,6 +113,7 @@ pub(crate) struct Cache {
     capacity: usize,
     undo: Undo,
     chunks: Chunks,
+    admission: Admission,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
     closed: AtomicBool,
     miss_source: Padded<Mutex<MissSource>>,
@@ -141,6 +140,10 @@ struct Tally {
     waiting_bytes: AtomicUsize,
     /// The clock's next bucket.
     hand: AtomicUsize,
+    /// The frames that are inner pages or are held, as the clock's last whole pass counted them.
+    sheltered: AtomicUsize,
+    /// The same count, for the pass that is under way.
+    sheltered_so_far: AtomicUsize,
 }
 
 impl Cache {
@@ -166,6 +169,7 @@ impl Cache {
             capacity,
             undo: Undo::new(undo_bytes),
             chunks: Chunks::new(capacity),
+            admission: Admission::new(buckets),
             closed: AtomicBool::new(false),
             durable_lsn: AtomicU64::new(durable.lsn().0),
             miss_source: Padded(Mutex::new(MissSource::new(durable))),
@@ -301,7 +305,7 @@ impl Cache {
             bucket.iter_mut().find(|entry| entry.id == record.page)
         {
             let applied = self.apply_to(frame, (lsn, turn), record.change);
-            frame.release();
+            frame.usage.note_write();
             drop(bucket);
             if let Err(error) = applied {
                 self.halt_on_misfit(record.page, error);
@@ -327,7 +331,8 @@ impl Cache {
     ) -> Result<(), Malformed> {
         let mut page = Page::zeroed();
         page.apply(lsn, record.change)?;
-        bucket.push(Entry { id: record.page, state: State::Ready(Frame::new(page, 0)) });
+        let frame = Frame::new(page, Class::Probation);
+        bucket.push(Entry { id: record.page, state: State::Ready(frame) });
         self.count_frame(record.page);
         Ok(())
     }
@@ -365,6 +370,7 @@ impl Cache {
             let target = (turn, &mut frame.page, &mut frame.undo);
             if self.undo.apply(target, lsn, change)? {
                 frame.reshaped = lsn;
+                frame.usage.note_level(&frame.page);
             }
         }
         Ok(())
@@ -377,7 +383,9 @@ impl Cache {
             return self.apply_to(frame, (lsn, self.undo.take_turn()), change);
         }
         (frame.reshaped, frame.undo) = (lsn, Link::NONE);
-        frame.page.apply(lsn, change)
+        frame.page.apply(lsn, change)?;
+        frame.usage.note_level(&frame.page);
+        Ok(())
     }
 
     /// Gives the bucket's latch back with the page neither packed nor behind.

@@ -4,7 +4,9 @@
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, varint};
 
 use super::chunks::{Chain, MAX_CHAIN_BYTES};
+use super::evict::PACKED_STRIDE;
 use super::undo::Link;
+use super::usage::{Class, STORAGE_PASSES};
 use super::{Cache, Frame};
 
 /// A page that packs to more than this is not worth the trouble.
@@ -26,6 +28,16 @@ pub(super) struct Packed {
     page_end: u16,
     /// How many more looks of the clock it survives.
     pub credit: u8,
+    /// It is a leaf that has not been wanted a second time.
+    pub is_on_probation: bool,
+}
+
+impl Packed {
+    /// The smaller it is, the longer it is worth its room.
+    pub fn renew_credit(&mut self) {
+        let looks = usize::from(STORAGE_PASSES) * PAGE_SIZE / self.chain.size() / PACKED_STRIDE;
+        self.credit = looks.try_into().unwrap_or(u8::MAX);
+    }
 }
 
 impl Cache {
@@ -37,7 +49,11 @@ impl Cache {
     fn keep(&self, id: PageId, frame: &Frame, page: &[u8]) -> Packed {
         let header = [frame.reshaped.0, frame.undo.0].map(u64::to_le_bytes);
         let chain = self.chunks.write(id, &[header.as_flattened(), page]);
-        Packed { page_end: chain.len() as u16, chain, lsn: frame.page.lsn(), credit: 0 }
+        let (page_end, lsn) = (chain.len() as u16, frame.page.lsn());
+        let is_on_probation = frame.usage.class == Class::Probation;
+        let mut packed = Packed { chain, lsn, page_end, credit: 0, is_on_probation };
+        packed.renew_credit();
+        packed
     }
 
     /// The frame that is to take the packed page's place.
@@ -46,6 +62,9 @@ impl Cache {
         let frame = self.frame_of(packed)?;
         self.chunks.free(&packed.chain);
         self.count_frame(id);
+        if packed.is_on_probation {
+            self.admission.count_return();
+        }
         Ok(frame)
     }
 
@@ -55,8 +74,11 @@ impl Cache {
             let [reshaped, undo] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
             let page = Page::unpack(&bytes[HEADER_BYTES..])?;
             let mut lsn = page.lsn();
-            let mut frame =
-                Frame { reshaped: Lsn(reshaped), undo: Link(undo), ..Frame::new(page, 0) };
+            let mut frame = Frame {
+                reshaped: Lsn(reshaped),
+                undo: Link(undo),
+                ..Frame::new(page, Class::Proven)
+            };
             while !waiting.is_empty() {
                 lsn.0 += varint::take(&mut waiting)?;
                 self.catch_up(&mut frame, lsn, varint::take_bytes(&mut waiting)?)?;
@@ -89,7 +111,7 @@ impl Cache {
         self.apply_to(&mut frame, (lsn, self.undo.take_turn()), change)?;
         self.chunks.free(&packed.chain);
         let new = frame.page.pack(|page| self.keep(id, &frame, page));
-        *packed = Packed { credit: packed.credit, ..new };
+        *packed = Packed { credit: packed.credit, is_on_probation: packed.is_on_probation, ..new };
         Ok(())
     }
 }

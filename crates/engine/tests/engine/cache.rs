@@ -11,6 +11,7 @@ use crate::{all_rows, begin, commit, tree_with};
 const CACHE: Config = Config::with_cache(2 << 20);
 /// Of 30 bytes each in a page.
 const ROWS: u64 = 120_000;
+const ROWS_PER_WIDE_LEAF: u64 = 5;
 
 fn value(version: u8) -> [u8; 18] {
     let mut value = *b"like all the rest ";
@@ -22,14 +23,18 @@ async fn loaded_writer(volume: &Arc<MemoryVolume>, rows: &[Vec<u8>]) -> (Arc<Eng
     let engine = volume.replica_with(CACHE);
     volume.promote(&engine);
     let tree = tree_with(&engine, &[]).await;
+    fill(&engine, tree, rows).await;
+    (engine, tree)
+}
+
+async fn fill(engine: &Arc<Engine>, tree: TreeId, rows: &[Vec<u8>]) {
     for (step, rows) in rows.chunks(1000).enumerate() {
-        let mut transaction = begin(&engine);
+        let mut transaction = begin(engine);
         for (at, row) in rows.iter().enumerate() {
             transaction.put(tree, &((step * 1000 + at) as u64).to_be_bytes(), row).await.unwrap();
         }
         commit(transaction).await;
     }
-    (engine, tree)
 }
 
 async fn read(transaction: &mut Transaction, tree: TreeId, key: u64) -> Vec<u8> {
@@ -81,4 +86,81 @@ async fn pages_that_do_not_pack_are_dropped_to_keep_within_the_bound() {
     }
     assert!(engine.stats().cache_misses > 1000);
     assert!(engine.stats().cached_bytes <= CACHE.cache_bytes as u64);
+}
+
+/// Rows that fill a leaf in fives. Those of one leaf are alike, so leaves pack well.
+fn wide_rows(leaves: usize) -> Vec<Vec<u8>> {
+    (0..leaves * ROWS_PER_WIDE_LEAF as usize).map(|_| vec![b'x'; 1500]).collect()
+}
+
+async fn wide_tree(engine: &Arc<Engine>, leaves: usize) -> TreeId {
+    let tree = tree_with(engine, &[]).await;
+    fill(engine, tree, &wide_rows(leaves)).await;
+    tree
+}
+
+#[tokio::test]
+async fn leaves_that_are_read_once_are_not_packed_and_push_out_no_hot_or_inner_page() {
+    const COLD_LEAVES: u64 = 8000;
+    const HOT_LEAVES: u64 = 30;
+    let volume = MemoryVolume::new();
+    let (engine, cold) = loaded_writer(&volume, &wide_rows(COLD_LEAVES as usize)).await;
+    let hot = wide_tree(&engine, HOT_LEAVES as usize).await;
+    let mut rng = StdRng::seed_from_u64(3);
+    let mut run = async |rounds: u64| {
+        let before = engine.stats();
+        for round in 0..rounds {
+            let key = rng.random_range(0..COLD_LEAVES * ROWS_PER_WIDE_LEAF);
+            read(&mut begin(&engine), cold, key).await;
+            read(&mut begin(&engine), hot, round % HOT_LEAVES * ROWS_PER_WIDE_LEAF).await;
+        }
+        let after = engine.stats();
+        (after.cache_misses - before.cache_misses, after.cache_unpacks - before.cache_unpacks)
+    };
+    run(10_000).await;
+    let (misses, unpacks) = run(5000).await;
+    assert!(misses <= 5000 && unpacks < 300, "{misses} misses and {unpacks} unpackings");
+}
+
+#[tokio::test]
+async fn packing_resumes_when_the_leaves_in_use_would_fit_again() {
+    let (engine, tree) = loaded_writer(&MemoryVolume::new(), &wide_rows(8000)).await;
+    let mut rng = StdRng::seed_from_u64(4);
+    let mut misses_over = async |leaves: u64| {
+        let before = engine.stats().cache_misses;
+        for _ in 0..8000 {
+            read(&mut begin(&engine), tree, rng.random_range(0..leaves * ROWS_PER_WIDE_LEAF)).await;
+        }
+        engine.stats().cache_misses - before
+    };
+    assert!(misses_over(8000).await > 6000);
+    misses_over(400).await;
+    let misses = misses_over(400).await;
+    assert!(misses < 100, "{misses} misses");
+}
+
+#[tokio::test]
+async fn a_leaf_that_was_written_is_not_read_again_however_many_others_are_meanwhile() {
+    let (engine, tree) = loaded_writer(&MemoryVolume::new(), &wide_rows(8000)).await;
+    let mut rng = StdRng::seed_from_u64(5);
+    let mut read_elsewhere = async |count: usize| {
+        for _ in 0..count {
+            let key = rng.random_range(1000..8000) * ROWS_PER_WIDE_LEAF;
+            read(&mut begin(&engine), tree, key).await;
+        }
+    };
+    read_elsewhere(5000).await;
+    let mut open = Vec::new();
+    for leaf in 0..60 {
+        let (mut transaction, key) = (begin(&engine), leaf * 2 * ROWS_PER_WIDE_LEAF);
+        read(&mut transaction, tree, key).await;
+        transaction.put(tree, &key.to_be_bytes(), &[b'y'; 1500]).await.unwrap();
+        open.push(transaction);
+    }
+    read_elsewhere(1000).await;
+    let before = engine.stats().cache_misses;
+    for transaction in open {
+        commit(transaction).await;
+    }
+    assert_eq!(engine.stats().cache_misses, before);
 }

@@ -1,0 +1,85 @@
+//! Which leaves on probation are worth packing.
+//!
+//! When the data is a few times the cache, most leaves are wanted again before a packed copy would
+//! be dropped, and all should be packed. When it is far larger, hardly any is. Packing them would then
+//! cost more than their misses do, and would push out the leaves that are wanted again.
+//!
+//! So the cache keeps a score of how leaves on probation fare, and packs them only while enough come
+//! back. It also remembers the ids of those that it drops, as the *ghost list* of 2Q and ARC does. One
+//! that is missed while it is still remembered counts as having come back, and is proven.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicIsize, AtomicU16, Ordering::Relaxed};
+
+use ledgerline_log::PageId;
+
+use crate::Padded;
+
+/// Packing pays if one leaf comes back for this many that do not.
+const LOSSES_PER_RETURN: isize = 3;
+/// The score stays within the count of ghosts over this, so that it soon follows a new workload.
+const SCORE_SHARE: usize = 16;
+const NO_GHOST: u16 = 0;
+
+pub(super) struct Admission {
+    /// A dropped page's tag, at the place that its id selects, until another page takes the place.
+    /// Allocated when first needed, so that a cache in which all fits pays nothing.
+    ghosts: OnceLock<Box<[AtomicU16]>>,
+    /// A power of two.
+    places: usize,
+    /// Not negative while packing pays. Updates may be lost in a race, which only slows it.
+    score: Padded<AtomicIsize>,
+}
+
+impl Admission {
+    /// `places` should be about the number of packed pages that the cache could hold.
+    pub fn new(places: usize) -> Self {
+        Self { ghosts: OnceLock::new(), places, score: Padded::default() }
+    }
+
+    pub fn packing_pays(&self) -> bool {
+        self.score.load(Relaxed) >= 0
+    }
+
+    /// A leaf on probation has been dropped without being packed.
+    pub fn remember(&self, id: PageId) {
+        let ghosts =
+            self.ghosts.get_or_init(|| (0..self.places).map(|_| NO_GHOST.into()).collect());
+        let (place, tag) = self.ghost_of(id);
+        ghosts[place].store(tag, Relaxed);
+        self.count_loss();
+    }
+
+    /// Whether a page that was missed is remembered. It is then forgotten.
+    pub fn recall(&self, id: PageId) -> bool {
+        let Some(ghosts) = self.ghosts.get() else { return false };
+        let (place, tag) = self.ghost_of(id);
+        let is_remembered = ghosts[place].load(Relaxed) == tag;
+        if is_remembered {
+            ghosts[place].store(NO_GHOST, Relaxed);
+            // It was counted as lost when it was dropped.
+            self.add_to_score(LOSSES_PER_RETURN + 1);
+        }
+        is_remembered
+    }
+
+    /// A leaf that was packed while on probation has been wanted again.
+    pub fn count_return(&self) {
+        self.add_to_score(LOSSES_PER_RETURN);
+    }
+
+    /// A leaf has left the cache while still on probation.
+    pub fn count_loss(&self) {
+        self.add_to_score(-1);
+    }
+
+    fn add_to_score(&self, points: isize) {
+        let bound = (self.places / SCORE_SHARE) as isize;
+        self.score.store((self.score.load(Relaxed) + points).clamp(-bound, bound), Relaxed);
+    }
+
+    fn ghost_of(&self, id: PageId) -> (usize, u16) {
+        let (lap, place) = (id.0 as usize / self.places, id.0 as usize % self.places);
+        (place, (lap % usize::from(u16::MAX)) as u16 + 1)
+    }
+}
