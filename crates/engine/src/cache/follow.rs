@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_log::page::{frees_page, starts_afresh};
-use ledgerline_log::{Lsn, Malformed, PageId, Record, prefetch};
-use smallvec::SmallVec;
+use ledgerline_log::{Lsn, Malformed, Record, prefetch};
 
 use super::behind::Behind;
-use super::load::WARMING_PAGES;
+use super::warm::Warming;
 use super::{APPLY_STRIDE, Cache, Entry, State};
 
 impl Cache {
     pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
-        let mut absent = SmallVec::<[PageId; WARMING_PAGES]>::new();
+        let (warming, is_full) = (&mut *self.warming.lock(), !self.has_room());
         let (mut wishes, mut scratch) = (prefetch::Wishes::default(), Vec::new());
         let mut strides = records.chunks(APPLY_STRIDE).peekable();
         records.iter().take(APPLY_STRIDE).for_each(|record| self.expect(record.page));
@@ -23,12 +22,13 @@ impl Cache {
             wishes.ask();
             strides.peek().into_iter().copied().flatten().for_each(|it| self.expect(it.page));
             for &record in records {
-                if !self.follow_record(lsn, record, &mut scratch) && absent.len() < WARMING_PAGES {
-                    absent.push(record.page);
+                let full = is_full.then_some(&mut *warming);
+                if !self.follow_record(lsn, record, full, &mut scratch) {
+                    self.note_uncached_change(warming, record.page);
                 }
             }
         }
-        self.warm(&absent);
+        self.warm(warming);
     }
 
     #[inline]
@@ -41,9 +41,15 @@ impl Cache {
         }
     }
 
-    /// False if the page is neither cached nor on its way.
+    /// False if the page is neither cached nor on its way. `warming` is given while the cache is full.
     #[inline]
-    fn follow_record(&self, lsn: Lsn, record: Record<'_>, scratch: &mut Vec<u8>) -> bool {
+    fn follow_record(
+        &self,
+        lsn: Lsn,
+        record: Record<'_>,
+        warming: Option<&mut Warming>,
+        scratch: &mut Vec<u8>,
+    ) -> bool {
         let mut bucket = self.bucket(record.page).write();
         let Some(entry) = bucket.iter_mut().find(|entry| entry.id == record.page) else {
             // Free room is better used to be warm for readers, and for taking over.
@@ -53,6 +59,9 @@ impl Cache {
                 && !self.is_closed();
             return wanted && self.add_afresh(&mut bucket, lsn, record).is_ok();
         };
+        if let Some(warming) = warming {
+            self.note_cached_change(warming, record.page, &mut entry.state);
+        }
         if let Err(error) = self.add_record(entry, (lsn, record.change), scratch) {
             self.remove_misfit(&mut bucket, record.page, error);
         }

@@ -13,13 +13,9 @@ use tokio::sync::oneshot;
 use super::in_flight::LateRecord;
 use super::usage::Class;
 use super::{Cache, Entry, Frame, State};
-use crate::{Error, Result, wait_until};
+use crate::{Error, Result, TreeId, wait_until};
 
 const RETRY: Duration = Duration::from_millis(20);
-/// A replica reads at most this many pages, this often, that nobody has asked it for: 1,600 a
-/// second, so that fifteen cold replicas together are no storm for storage.
-pub(super) const WARMING_PAGES: usize = 16;
-const WARMING_EVERY: Duration = Duration::from_millis(10);
 
 /// Stands in for a page that is on its way.
 ///
@@ -122,19 +118,6 @@ impl Cache {
         }
     }
 
-    /// Fills a replica's free room with pages that the writer is changing. Otherwise one that has
-    /// few readers, or has been restarted or deposed, would take over with a cold cache.
-    pub(super) fn warm(self: &Arc<Self>, changed: &[PageId]) {
-        if changed.is_empty() || !self.has_room() {
-            return;
-        }
-        let (now, mut next) = (self.host.now(), self.next_warming.lock());
-        if now >= *next {
-            *next = now + WARMING_EVERY;
-            changed.iter().for_each(|&id| _ = self.start_load(id, None, false));
-        }
-    }
-
     /// Reads a page for one reader, around the cache.
     pub(super) async fn read_at(&self, id: PageId, point: ReadPoint) -> Result<Page> {
         wait_until(&self.progress, || match self.durable() >= point.lsn() {
@@ -192,12 +175,15 @@ impl Cache {
         self.pages.request(&self.host, PageRequest { page: id, at, is_urgent, recipient });
     }
 
-    fn finish_load(&self, miss: &Miss, page: Result<Page, ReadError>) {
+    fn finish_load(self: &Arc<Self>, miss: &Miss, page: Result<Page, ReadError>) {
         let id = miss.id;
         let is_abandoned = matches!(page, Err(ReadError::Abandoned));
         let page = page.map_err(Error::from).and_then(checked);
-        if page.is_ok() {
+        if let Ok(page) = &page {
             self.make_room(1);
+            if page.level() > 0 {
+                self.note_inner_miss(TreeId(page.tree()));
+            }
         }
 
         let mut bucket = self.bucket(id).write();

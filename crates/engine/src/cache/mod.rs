@@ -13,6 +13,7 @@ mod load;
 mod packed;
 mod undo;
 mod usage;
+mod warm;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
@@ -24,7 +25,7 @@ use behind::Behind;
 use chunks::Chunks;
 use evict::SWEEP_BUCKETS;
 use in_flight::MissSource;
-use ledgerline_host::{Host, Instant};
+use ledgerline_host::Host;
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record, prefetch};
@@ -35,6 +36,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
 use usage::{Class, Usage};
+use warm::{InnerMisses, Warming};
 
 use crate::engine::Counters;
 use crate::{Config, FirstColumn, Padded};
@@ -126,7 +128,9 @@ pub(crate) struct Cache {
     tally: Padded<Tally>,
     /// How many frames have been packed or dropped.
     evictions: Padded<AtomicU64>,
-    next_warming: Mutex<Instant>,
+    /// Locked before any bucket, and only by the task that follows the log.
+    warming: Mutex<Warming>,
+    inner_misses: Mutex<InnerMisses>,
     /// The LSN of each [`Base`] over this cache, and the lowest of them.
     bases: Mutex<Vec<Lsn>>,
     oldest_base: AtomicU64,
@@ -177,7 +181,8 @@ impl Cache {
             round: AtomicU32::new(0),
             tally: Padded::default(),
             evictions: Padded::default(),
-            next_warming: Mutex::default(),
+            warming: Mutex::default(),
+            inner_misses: Mutex::default(),
             bases: Mutex::default(),
             oldest_base: AtomicU64::new(0),
         })

@@ -111,7 +111,15 @@ impl Usage {
         }
     }
 
-    pub fn prove(&mut self) {
+    /// On a replica, the writer changes this page often.
+    pub fn keep_warm(&mut self) {
+        self.prove();
+        if self.class != Class::Proven {
+            self.touch();
+        }
+    }
+
+    fn prove(&mut self) {
         if self.class == Class::Probation {
             self.class = Class::Proven;
         }

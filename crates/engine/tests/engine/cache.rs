@@ -164,3 +164,74 @@ async fn a_leaf_that_was_written_is_not_read_again_however_many_others_are_meanw
     }
     assert_eq!(engine.stats().cache_misses, before);
 }
+
+#[tokio::test]
+async fn a_full_replica_takes_over_with_the_pages_that_the_writer_changes_often() {
+    const HOT_LEAVES: u64 = 40;
+    let volume = MemoryVolume::new();
+    let (writer, cold) = loaded_writer(&volume, &wide_rows(4000)).await;
+    let hot = wide_tree(&writer, HOT_LEAVES as usize).await;
+    let replica = volume.replica_with(CACHE);
+    let write_hot_leaves = async |engine: &Arc<Engine>, version: u8| {
+        let mut transaction = begin(engine);
+        for key in (0..HOT_LEAVES).map(|leaf| leaf * ROWS_PER_WIDE_LEAF) {
+            read(&mut transaction, hot, key).await;
+            transaction.put(hot, &key.to_be_bytes(), &[version; 1500]).await.unwrap();
+        }
+        commit(transaction).await;
+    };
+    let mut rng = StdRng::seed_from_u64(6);
+    let mut read_cold_leaves = async |count: usize| {
+        for _ in 0..count {
+            read(&mut begin(&replica), cold, rng.random_range(0..4000 * ROWS_PER_WIDE_LEAF)).await;
+        }
+    };
+    read_cold_leaves(3000).await;
+    for version in 0..200 {
+        write_hot_leaves(&writer, version).await;
+        read_cold_leaves(20).await;
+    }
+
+    volume.promote(&replica);
+    let before = replica.stats().cache_misses;
+    write_hot_leaves(&replica, 0).await;
+    // The hot tree's root and the writer's own records of free pages were never changed.
+    let misses = replica.stats().cache_misses - before;
+    assert!(misses < 10, "{misses} misses");
+}
+
+#[tokio::test]
+async fn a_cold_node_fetches_all_inner_pages_of_a_tree_in_which_it_misses_many() {
+    const KEYS: u64 = 4000;
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    // Long keys that differ only at their ends make many inner pages.
+    let key = |number: u64| [&[0; 1000][..], &number.to_be_bytes()].concat();
+    let mut loader = begin(&writer);
+    for number in 0..KEYS {
+        loader.put(tree, &key(number), b"").await.unwrap();
+    }
+    commit(loader).await;
+
+    let replica = volume.replica();
+    let look_up = async |number: u64| {
+        let mut reader = begin(&replica);
+        let snapshot = reader.statement().unwrap();
+        assert!(reader.get(&snapshot, tree, &key(number)).await.unwrap().is_some());
+    };
+    for number in (0..KEYS / 4).step_by(50) {
+        look_up(number).await;
+    }
+    // This runtime has one thread, so the prefetch is over once some turns have brought no read.
+    let mut before = 0;
+    while std::mem::replace(&mut before, replica.stats().cache_misses) != before {
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+    }
+    for number in (KEYS / 2..KEYS).step_by(100) {
+        look_up(number).await;
+    }
+    assert_eq!(replica.stats().cache_misses - before, KEYS / 2 / 100, "one leaf for each key");
+}
