@@ -130,6 +130,7 @@ async fn a_reply_that_shows_a_row_of_a_leaf_built_ahead_waits_for_its_commit() {
     let volume = MemoryVolume::new();
     let writer = volume.writer();
     let tree = tree_with(&writer, &[]).await;
+    let other_tree = tree_with(&writer, &[]).await;
     let mut loader = begin(&writer);
     // A commit yields while it releases many locks, and would become durable before the stall.
     for row in 0..20_000 {
@@ -141,6 +142,10 @@ async fn a_reply_that_shows_a_row_of_a_leaf_built_ahead_waits_for_its_commit() {
     assert!(ordered.check().is_none(), "the stall came too late");
     // Once the commit is applied, the reader finds its rows in the leaves alone.
     let batches = writer.stats().batches;
+    // Its batch may have gone already, so a later commit makes sure that there is one to wait for.
+    let mut later = begin(&writer);
+    later.put(other_tree, b"later", b"").await.unwrap();
+    let _later = later.commit().await.unwrap();
     while writer.stats().batches == batches {
         tokio::task::yield_now().await;
     }
