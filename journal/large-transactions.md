@@ -22,8 +22,8 @@ machine was so busy (load average 65) that this only shows the stalls are gone. 
 at 5,000 payments/s, p99 went from 16 and 19 ms to 35 and 38 ms, and in one run at 10,000/s to 332 ms.
 Its steps were then cut from 512 to 192 KB, which has not been measured.
 
-**Not solved.** A large transaction that updates rows, or inserts between old keys, still holds up later
-commits while it is merged.
+**Not solved.** A large transaction that updates rows, or inserts between old keys, still held up later
+commits while it was merged, until it came to [stage its leaves](staging-leaves.md).
 
 **Loading faster.** One connection spent its time waiting for memory, in the index over its own writes
 and in the lock table. Writes whose keys only rise now have no index (a9d29d3), and a long request stays

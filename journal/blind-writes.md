@@ -1,0 +1,62 @@
+# Logging a row without reading its leaf
+
+**Decision.** A leaf's cell in its parent holds a summary of the leaf, and a row that the summary vouches for
+is logged by key while the leaf stays on disk (0c6f504, rule R14). The summary proves that a key is new by the
+highest value of its later columns, and by fingerprints of the last few keys for those that come late.
+
+## The problem
+In an old ledger each rider's entries fill pages of their own, so every payment inserts into one or two leaves
+that nobody has cached. Outside tests of 68709a9, with 10 GB of pages and caches of 150 MB, measured 1.2 to
+1.5 misses a payment. The rate fell to 20,000 a second, and to between 445 and 3,600 once storage had to read
+its disks. The writer read those pages only to learn three things: the slot, that the row fits, and that the
+key is new.
+
+A record that names the key removes the first need. The rest of this entry is about the other two.
+
+## Where to keep the proofs
+| Option | For | Against |
+|---|---|---|
+| In the writer's memory, noted when a leaf is evicted | No change of format, and no extra log | A failover loses it. At 4 TB a rider pays once in eleven minutes, so a new writer would miss on nearly every payment for longer than that. |
+| **In the parent page, changed in the leaf's batch** | It is true at every read point, on replicas and after any cut, with no code for any of those. | A second record for each insert, and parents about twice as large. |
+| In the parent, but reserved ahead as sequences are | Fewer records | Room can be reserved, but the highest key of the future cannot. |
+
+The second record is paid only where it can help. A leaf keeps its summary up to date if the volume is larger
+than the cache and the leaf did not change in the last two batches. Any other leaf loses its summary at its
+first change, and the applier then remembers not to visit its parent again.
+
+## Proving that a key is new
+The first design kept only the highest payment id in the leaf. **That was a wrong guess, caught by reading the
+load generators before it was built.** Both `pay.pgbench` and `ledgerline bench` take ids from a counter in each
+client, and clients drift apart by seconds. With 20,000 drivers a driver's leaf gets three keys a second, so most
+keys would have been below the highest. Real ids from many application servers are disordered in the same way,
+if by less.
+
+| Option | Bytes a leaf | Against |
+|---|---|---|
+| The highest suffix alone | 13 | Fails for every key that comes late. |
+| A Bloom filter of all the leaf's keys, at 10 bits each | 540 | It would serve random keys too, but takes 450 MB for this ledger's entries, and the cache has 150. A parent that misses costs as much as the leaf. |
+| One filter of the tree's recent keys in memory, and a durable highest suffix for the tree | About 7 MB in all | One row with a huge id ends it for the whole tree. After a failover every client but the fastest misses until it has caught up. |
+| **The highest suffix, and a ring of fingerprints of the latest keys** | 13, or 50 and up once written to | More fields. |
+
+Those sizes are arithmetic. The ring has two generations, so that the bound below it can move up without the
+leaf being read. It starts at four keys a generation. When a key comes too late for it the leaf is read, and the
+ring is rebuilt at twice that key's lateness, up to 128. A key that is far later than the ring is taken for a
+random one, and halves it.
+
+The proof holds for any function of the key, so the engine needs no schema. It is told only where a key's first
+column ends, and picks for each leaf how many columns to skip. That serves `(tenant, account, payment)`, and
+`(account, version)` where each account has a page to itself.
+
+**Random keys get no proof.** A unique index on a UUID costs one read for each insert, and relies on
+cheaper misses. A filter for each of its leaves would take 150 MB here, which is the whole cache.
+
+## Making the applier's part small
+The blind record is a put and not an insert, and there is a delete to match. So the applier needs only the room,
+and never relies on a transaction's finding. That also covers a row that is inserted and updated in one batch, an
+update whose leaf was evicted before its commit, and both halves of a change to a non-unique index.
+
+A transaction reads the leaf itself if less than 128 bytes would be left, and the applier then splits it. The
+applier, which everyone waits for, reads a leaf only when concurrent writes together overrun those bytes.
+
+## Evidence
+The simulator has a workload of an old ledger, which retries old keys and compares each summary with its leaf.
