@@ -270,12 +270,13 @@ impl Process {
         id: NodeId,
         volume: Option<&VolumeState>,
     ) -> Result<u64, StartError> {
+        // A registration that the writer put back may have missed the last start.
+        let marked_boot = volume.and_then(|it| it.marks.get(&id)).map_or(0, |mark| mark.boot);
         let next = |old: Option<Registration>| {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
             Some(Registration {
-                // A registration that the writer put back may have missed the last start.
-                boot: old.boot.max(first.boot) + 1,
+                boot: old.boot.max(marked_boot) + 1,
                 lost_commits: old.unacknowledged_loss(),
                 condemned: old.condemned,
                 draining: old.draining,
