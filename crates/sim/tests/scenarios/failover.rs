@@ -150,7 +150,7 @@ fn a_replica_cut_off_together_with_a_deposed_writer_refuses_reads() {
             true,
         );
         put(&successor_of(stage, &old).await, "key", "new").await.unwrap();
-        assert!(matches!(get(&stranded, "key").await, Err(Error::Unconfirmed)));
+        assert!(matches!(get(&stranded, "key").await, Err(Error::Stale { .. })));
         assert!(get(&old, "key").await.is_err());
     });
 }
