@@ -187,7 +187,10 @@ async fn old_revisions_are_compacted_away() {
     let first = put(&client, "marker", None, "").await;
     let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
     let at_first = etcd_client::GetOptions::new().with_revision(first.0 as i64);
-    let value = Bytes::from(vec![7; 1 << 20]);
+    // Values are compressed, and only what is stored counts towards a compaction.
+    let keys = std::hash::RandomState::new();
+    let value =
+        Bytes::from_iter((0..1 << 20).map(|at| std::hash::BuildHasher::hash_one(&keys, at) as u8));
     until(async || {
         _ = update(&client, "volume", |_| Some(value.clone())).await;
         let old = direct.get("/ledgerline/marker", Some(at_first.clone())).await;
