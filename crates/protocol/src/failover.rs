@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::{Backoff, Instant};
+use ledgerline_log::Epoch;
 
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::status::{Blockage, Reason};
-use crate::{Layout, NodeId};
+use crate::{History, Layout, NodeId};
 
 /// Silence that we put up with from a holder whose process seems to be there: enough for a busy
 /// machine, and, with the lease, within the three seconds promised for a pause.
@@ -20,6 +21,8 @@ const SILENCE: Duration = Duration::from_millis(1200);
 const SILENCE_WHEN_ABSENT: Duration = Duration::from_millis(200);
 /// A holder that has been stalled or recovering this long may be cut off from nodes that we reach.
 const STUCK: Duration = Duration::from_secs(2);
+/// See [`allowance`].
+const MOST_DOUBLINGS: u32 = 4;
 /// How long the evidence against a holder that still answers must last. Nodes that have just woken
 /// have not heard it either.
 const STUCK_EVIDENCE: Duration = Duration::from_secs(1);
@@ -40,6 +43,13 @@ const MOST_DEFERENCE: Duration = Duration::from_secs(30);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
 
+/// A limit on the recovery of `epoch`: `usual`, doubled for each recovery just before it that was cut
+/// short. Otherwise, where every recovery takes longer than usual, none would ever be let finish.
+pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
+    let opened = history.cuts().last().map_or(0, |cut| cut.epoch.0);
+    usual * (1 << epoch.0.saturating_sub(opened + 1).min(MOST_DOUBLINGS))
+}
+
 /// One replica's opinion of one epoch's holder.
 #[derive(Clone, Debug)]
 pub struct Suspicion {
@@ -47,6 +57,7 @@ pub struct Suspicion {
     heard: Instant,
     absent: bool,
     stuck_since: Option<Instant>,
+    stuck_after: Duration,
     inquired: Option<Instant>,
     /// The last survey of all of a large fleet, and the one before it.
     surveyed: Option<Instant>,
@@ -66,6 +77,7 @@ impl Suspicion {
             heard: now,
             absent: false,
             stuck_since: None,
+            stuck_after: STUCK,
             inquired: None,
             surveyed: None,
             surveyed_before: None,
@@ -86,6 +98,11 @@ impl Suspicion {
             (self.surveyed, self.surveyed_before, self.next_survey) = (None, None, now);
             self.survey_backoff.reset();
         }
+    }
+
+    /// `epoch` is the holder's.
+    pub fn handle_history(&mut self, epoch: Epoch, history: &History) {
+        self.stuck_after = allowance(STUCK, epoch, history);
     }
 
     /// The metadata store has failed us, or is keeping us waiting.
@@ -201,7 +218,7 @@ impl Suspicion {
     }
 
     fn is_stuck(&self, now: Instant) -> bool {
-        self.stuck_since.is_some_and(|since| now.since(since) > STUCK)
+        self.stuck_since.is_some_and(|since| now.since(since) > self.stuck_after)
     }
 
     fn answer(&self, now: Instant, node: NodeId) -> Option<Duration> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Backoff, Instant, Link, jitter};
+use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
@@ -30,7 +30,9 @@ const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
 const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
 /// After a claim that failed or was beaten. The next look should show who won.
-const CLAIM_RETRY: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(400));
+const CLAIM_RETRY: Duration = Duration::from_millis(50);
+/// That pause doubles with each further failure, up to this many in a row.
+const MOST_FAILED_CLAIMS: u32 = 4;
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
 const STALL: Duration = Duration::from_millis(500);
@@ -71,7 +73,8 @@ struct Follower<'a> {
     /// One look at the metadata store, or one claim, runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
-    claim_backoff: Backoff,
+    /// Since a writer last answered.
+    failed_claims: u32,
     next_claim: Instant,
     /// When a look may next list the registrations too.
     next_list: Instant,
@@ -94,7 +97,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         inputs,
         looking_since: None,
         claiming: false,
-        claim_backoff: CLAIM_RETRY,
+        failed_claims: 0,
         next_claim: Instant::default(),
         next_list: Instant::default(),
         seen_by_fleet: Revision::default(),
@@ -167,10 +170,10 @@ impl Follower<'_> {
             }
             Input::Claimed(_) => {
                 self.claiming = false;
-                let retry = self.claim_backoff.pause(self.node.host.random());
+                self.failed_claims = MOST_FAILED_CLAIMS.min(self.failed_claims + 1);
                 // Each claim lists the registrations.
-                let budget = pacing::list_pause(self.fleet_size());
-                self.next_claim = now + retry.max(self.jitter(budget));
+                let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
+                self.next_claim = now + self.jitter(pause * (1 << (self.failed_claims - 1)));
                 *self.node.desk.lock() = Desk::Following;
             }
         }
@@ -200,6 +203,7 @@ impl Follower<'_> {
             {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
+                (self.failed_claims, self.next_claim) = (0, now);
                 suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
             }
             Notice::Skip(_) | Notice::Fresh { .. } => {}
@@ -254,7 +258,6 @@ impl Follower<'_> {
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&holder.address);
         self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
-        self.claim_backoff.reset();
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             tracing::info!("following {} in epoch {}", holder.name, epoch.0);
@@ -316,6 +319,7 @@ impl Follower<'_> {
         }
 
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
+        leader.suspicion.handle_history(leader.epoch, &map.history);
         let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
             let (node, inputs, epoch) = (self.node.clone(), self.inputs.clone(), leader.epoch);

@@ -25,7 +25,7 @@ use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::retention::{Held, Retention};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
-use ledgerline_protocol::{Geometry, codec};
+use ledgerline_protocol::{Geometry, codec, failover};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -63,6 +63,8 @@ pub enum Input {
     /// The metadata store still has this epoch.
     StoreAnswered,
     StoreEmptied,
+    /// The emptied store could not be put back, and may be tried again.
+    RestoreRefused,
     EpochLost,
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
@@ -267,6 +269,7 @@ impl Holding<'_> {
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
             }
             Input::StoreEmptied => self.handle_emptied_store(),
+            Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost => return Flow::Break("another node claimed the next"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(to, done),
@@ -299,7 +302,9 @@ impl Holding<'_> {
             );
         }
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
-        if !self.holder.is_open() && waiting > RECORD_TIMEOUT_IN_RECOVERY {
+        let state = self.holder.state();
+        let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
+        if !self.holder.is_open() && waiting > limit {
             return Flow::Break("it cannot reach the metadata store");
         }
         Flow::Continue(())

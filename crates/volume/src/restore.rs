@@ -6,8 +6,6 @@
 //! above, as after a rebuild from the disks. That ends the writer's own epoch too, and an ordinary
 //! recovery follows.
 
-use std::sync::Arc;
-
 use ledgerline_meta::{self as meta, Put};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 
@@ -25,18 +23,22 @@ enum Error {
 }
 
 /// `state` is what [`ledgerline_protocol::rebuild::succeed`] made. Goes on after the epoch has ended,
-/// since a store that is half filled lets no storage node start.
-pub async fn restore(node: Arc<Node>, state: VolumeState, registrations: Registrations) {
+/// since a store that is half filled lets no storage node start. False if it had to refuse.
+pub async fn restore(node: &Node, state: VolumeState, registrations: Registrations) -> bool {
     let mut backoff = META_RETRY;
     loop {
-        match write_missing(&node, &state, &registrations).await {
-            Ok(()) => return tracing::warn!("the writer has put the emptied metadata store back"),
+        match write_missing(node, &state, &registrations).await {
+            Ok(()) => {
+                tracing::warn!("the writer has put the emptied metadata store back");
+                return true;
+            }
             Err(Error::Meta(meta::Error::Unavailable(_))) => {}
             Err(error) => {
-                return tracing::error!(
+                tracing::error!(
                     "the metadata store has been emptied, and the writer cannot put it back: \
                      {error}; see MetadataLost in the runbook"
                 );
+                return false;
             }
         }
         node.host.sleep(backoff.pause(node.host.random())).await;

@@ -168,6 +168,22 @@ fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_reco
 }
 
 #[test]
+fn a_recovering_holder_is_given_longer_after_each_recovery_that_was_cut_short() {
+    let claims_at = |epoch| {
+        let mut suspicion = Suspicion::new(at(0), false);
+        suspicion.handle_history(ledgerline_log::Epoch(epoch), &Default::default());
+        (0..60_000).step_by(100).find(|&millis| {
+            suspicion.handle_alive(at(millis), false);
+            for node in 0..6 {
+                suspicion.handle_hearing(NodeId(node), at(millis), Duration::from_secs(9));
+            }
+            suspicion.should_claim(at(millis), &layout(6, 4))
+        })
+    };
+    assert_eq!([1, 2, 3, 100].map(claims_at), [3100, 5100, 9100, 33_100].map(Some));
+}
+
+#[test]
 fn a_replica_of_last_resort_gives_the_others_a_start() {
     let mut suspicion = Suspicion::new(at(0), true);
     (0..6)

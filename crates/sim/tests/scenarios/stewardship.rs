@@ -115,6 +115,21 @@ fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and
 }
 
 #[test]
+fn a_store_that_bears_another_clusters_id_is_left_alone_until_it_is_emptied_again() {
+    play(six_nodes, async |stage| {
+        let writer = stage.writer().unwrap();
+        writer.pause();
+        empty_the_store(stage);
+        meta::update(&*stage.bystander, CLUSTER_KEY, |_| Some(7u64)).await.unwrap();
+        writer.resume();
+        stage.always("it is left alone", 10 * SECOND, || stage.recorded().is_none()).await;
+        assert!(writer.status().unwrap().metadata_lost);
+        empty_the_store(stage);
+        stage.commit().await;
+    });
+}
+
+#[test]
 fn a_deposed_writer_that_wakes_does_not_put_its_metadata_into_an_emptied_store() {
     play(six_nodes, async |stage| {
         let deposed = stage.writer().unwrap();

@@ -1,12 +1,17 @@
 //! What a writer does unasked, so that the cluster needs no operator: handing over to a better node,
 //! and putting an emptied metadata store back.
 
+use std::time::Duration;
+
 use ledgerline_host::Instant;
 use ledgerline_protocol::rebuild;
 use tokio::sync::oneshot;
 
-use super::Holding;
+use super::{Holding, Input};
 use crate::restore;
+
+/// An operator may have emptied the store again by then.
+const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restoration {
@@ -42,7 +47,13 @@ impl Holding<'_> {
             self.restoration = Restoration::Begun;
             let state = rebuild::succeed(self.holder.latest_state());
             let registrations = self.holder.registrations().clone();
-            self.node.host.spawn(restore::restore(self.node.clone(), state, registrations));
+            let (node, inputs) = (self.node.clone(), self.inputs.clone());
+            self.node.host.spawn(async move {
+                if !restore::restore(&node, state, registrations).await {
+                    node.host.sleep(RETRY_AFTER_REFUSAL).await;
+                    let _ = inputs.send(Input::RestoreRefused).await;
+                }
+            });
         }
     }
 }
