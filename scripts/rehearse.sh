@@ -32,11 +32,11 @@ fi
 
 declare -A address leader
 for zone in 1:a 2:b 3:c; do
-    net=10.0.${zone%:*}
-    address+=([etcd-${zone#*:}]=$net.5 [db-${zone%:*}]=$net.10)
-    for n in 1 2 3; do address[store-${zone#*:}$n]=$net.1$n; done
+    base=$((50 * ${zone%:*}))
+    address+=([etcd-${zone#*:}]=192.0.2.$((base + 5)) [db-${zone%:*}]=192.0.2.$((base + 10)))
+    for n in 1 2 3; do address[store-${zone#*:}$n]=192.0.2.$((base + 10 + n)); done
 done
-address[desk]=10.0.0.2
+address[desk]=192.0.2.2
 databases=(db-{1,2,3}) storage=(store-{a,b,c}{1,2,3}) etcds=(etcd-{a,b,c})
 
 say() { echo "[${SECONDS}s] $*"; }
@@ -102,7 +102,7 @@ ip link add switch up type bridge
 for name in "${!address[@]}"; do
     ip netns add "$name"
     ip link add "$name" up master switch type veth peer name eth0 netns "$name"
-    ip -n "$name" address add "${address[$name]}/16" dev eth0
+    ip -n "$name" address add "${address[$name]}/24" dev eth0
     ip -n "$name" link set eth0 up
     ip -n "$name" link set lo up
     boot "$name"
@@ -119,7 +119,7 @@ for name in "${etcds[@]}" "${databases[@]}" "${storage[@]}"; do
     rm "$run/$name/root/root/secrets/ca.key"
 done
 for name in "${etcds[@]}"; do
-    on "$name" "sed -i '/INITIAL_CLUSTER/!s/10.0.1.5/${address[$name]}/; s/NAME=a/NAME=${name#*-}/' etcd.env
+    on "$name" "sed -i '/INITIAL_CLUSTER/!s/192.0.2.55/${address[$name]}/; s/NAME=a/NAME=${name#*-}/' etcd.env
         $(guide 'Start etcd')" >/dev/null
 done
 for name in "${databases[@]}" "${storage[@]}"; do
