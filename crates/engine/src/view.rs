@@ -159,6 +159,11 @@ impl Snapshot {
         self.newest_catalog_version
     }
 
+    /// The same commits, and none of its transaction's writes.
+    pub fn without_own_writes(&self) -> Snapshot {
+        Snapshot { stamp: 0, ..self.clone() }
+    }
+
     #[inline]
     pub(crate) fn overlay(&self) -> Overlay<'_> {
         Overlay { chunks: &self.view.chunks, visible: self.visible }

@@ -86,14 +86,19 @@ impl Context {
 
     /// Makes `catalog` the one that the next statement sees, and `path` match it.
     pub async fn refresh_catalog(&mut self) -> Result<()> {
+        self.snapshot_with_catalog().await.map(drop)
+    }
+
+    /// The same, and gives a statement's snapshot for which that catalog is right.
+    pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();
         self.session.has_queried = true;
-        self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
+        let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
             self.confirm_temporaries()?;
         }
-        Ok(())
+        Ok(snapshot)
     }
 
     /// No other transaction has this number, and one that asks later gets a higher one.

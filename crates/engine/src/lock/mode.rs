@@ -25,6 +25,8 @@ pub enum RowLock {
 pub enum LockName {
     /// A table, or anything else that the catalog numbers.
     Object(u64),
+    /// What the catalog says of an object, or a name in it. Only DDL takes these.
+    Definition(u64),
     /// `space` tells the one-argument form from the two-argument form.
     Advisory { space: u8, key: u64 },
 }
@@ -103,6 +105,7 @@ impl LockName {
     pub(super) fn key(self, term: u64) -> u64 {
         let (space, key, term) = match self {
             Self::Object(key) => (0, key, term),
+            Self::Definition(key) => (u64::from(u16::MAX), key, term),
             Self::Advisory { space, key } => (u64::from(space) + 1, key, 0),
         };
         xxhash_rust::xxh3::xxh3_64([space << 48 | term, key].map(u64::to_le_bytes).as_flattened())

@@ -40,6 +40,8 @@ pub struct Savepoint {
     stamp: u32,
     row_locks: usize,
     named_locks: usize,
+    /// The last spill before it, if older trees could still spill afterwards.
+    last_spill: Option<u64>,
 }
 
 /// Dropping it rolls it back. Every future but `commit`'s may be dropped at any point.
@@ -206,8 +208,27 @@ impl Transaction {
         if let Some(trees) = &mut self.trees {
             trees.stop_spilling();
         }
+        self.retry_point()
+    }
+
+    /// A savepoint that lets bulk loads go on spilling, and so may turn out to be of no use. It must
+    /// pass through [`Transaction::prepare_retry`].
+    pub fn retry_point(&mut self) -> Savepoint {
+        Savepoint {
+            stamp: self.writes.stamp(),
+            row_locks: self.row_locks.len(),
+            named_locks: self.client.engine().locks.count_names(self.client.owner()),
+            last_spill: self.trees.as_ref().and_then(|trees| trees.last_spill_if_spilling()),
+        }
+    }
+
+    /// What to roll back to, so as to undo the writes since `point` and keep the named locks. `None`
+    /// if rows that cannot be undone may have spilled since.
+    pub fn prepare_retry(&mut self, point: Savepoint) -> Option<Savepoint> {
+        let last_spill = self.trees.as_ref().map(|trees| trees.last_spill());
         let named_locks = self.client.engine().locks.count_names(self.client.owner());
-        Savepoint { stamp: self.writes.stamp(), row_locks: self.row_locks.len(), named_locks }
+        (point.last_spill.is_none() || point.last_spill == last_spill)
+            .then_some(Savepoint { named_locks, ..point })
     }
 
     /// Undoes later writes and frees later locks. May be repeated.

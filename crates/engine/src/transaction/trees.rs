@@ -31,6 +31,14 @@ impl Trees {
         self.own.values_mut().for_each(|buffered| *buffered = None);
     }
 
+    pub fn last_spill(&self) -> u64 {
+        self.spills[1]
+    }
+
+    pub fn last_spill_if_spilling(&self) -> Option<u64> {
+        self.own.values().any(Option::is_some).then(|| self.last_spill())
+    }
+
     pub fn count_write(&mut self, tree: TreeId, bytes: usize) {
         if let Some(Some(buffered)) = self.own.get_mut(&tree) {
             *buffered += bytes + WRITE_OVERHEAD;

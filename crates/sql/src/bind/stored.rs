@@ -20,7 +20,7 @@ const MAX_DEFAULT_DEPTH: usize = 16;
 
 /// Stored SQL names all but built-in objects with their schemas, and was allowed to when it was stored.
 pub(super) fn path() -> SearchPath {
-    SearchPath { role: BOOTSTRAP_SUPERUSER, ..SearchPath::default() }
+    SearchPath { role: BOOTSTRAP_SUPERUSER, is_stored: true, ..SearchPath::default() }
 }
 
 impl Binder<'_> {

@@ -42,18 +42,21 @@ impl Catalog {
             }
         }
         catalog.variant = newest.generation().rotate_left(1);
+        if newest.plans.permanent != in_snapshot.plans.permanent {
+            catalog.plans.permanent ^= newest.plans.permanent.rotate_left(1);
+        }
         catalog.sources = Some(sources);
         catalog
     }
 
-    /// The catalog exactly as the snapshot has it, if this one is amended.
+    /// The catalog exactly as the snapshot has it, if this one is amended and not changed.
     pub(crate) fn unamended(&self) -> Option<&Arc<Catalog>> {
-        self.sources.as_ref().map(|sources| &sources.in_snapshot)
+        self.sources.as_ref().filter(|_| !self.is_changed()).map(|sources| &sources.in_snapshot)
     }
 
-    /// The newest catalog, if this one is amended.
+    /// The newest catalog, if this one is amended and not changed.
     pub(crate) fn superseded_by(&self) -> Option<&Arc<Catalog>> {
-        self.sources.as_ref().map(|sources| &sources.newest)
+        self.sources.as_ref().filter(|_| !self.is_changed()).map(|sources| &sources.newest)
     }
 
     /// Fails with 40001 if the newest rights could show `role` more of the snapshot's `relation` than

@@ -1,11 +1,15 @@
 //! The catalog: every schema, table, function and role, as an immutable snapshot.
 
 mod amend;
+mod cache;
+mod changes;
 mod collation;
+mod conflicts;
 mod constraint;
 mod default_grants;
 pub mod encoding;
 mod function;
+mod load;
 pub(crate) mod mentions;
 mod names;
 mod object;
@@ -18,7 +22,9 @@ mod snapshot;
 mod store;
 mod types;
 
+pub use cache::CatalogCache;
 pub use collation::Collation;
+pub(crate) use conflicts::{AMEND, Claim, REFER, RESHAPE};
 pub use constraint::{
     Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
 };
@@ -35,7 +41,7 @@ pub use relation::{
 };
 pub use snapshot::{Catalog, SearchPath};
 pub(crate) use store::altered_concurrently;
-pub use store::{CatalogCache, bootstrap};
+pub use store::bootstrap;
 
 pub use ledgerline_engine::TreeId;
 /// Names one object for good. Objects of all kinds draw from one counter.

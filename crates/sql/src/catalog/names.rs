@@ -20,7 +20,11 @@ pub struct Namer {
 impl Namer {
     /// With no search path, and so qualifying the name of every user's object.
     pub fn qualifying(catalog: &Arc<Catalog>) -> Namer {
-        let path = SearchPath { role: super::BOOTSTRAP_SUPERUSER, ..SearchPath::default() };
+        let path = SearchPath {
+            role: super::BOOTSTRAP_SUPERUSER,
+            is_stored: true,
+            ..SearchPath::default()
+        };
         Namer { catalog: catalog.clone(), path }
     }
 

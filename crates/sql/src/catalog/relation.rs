@@ -197,7 +197,7 @@ pub struct Sequence {
     /// The table and column with which it is dropped.
     pub owned_by: Option<(Oid, ColumnId)>,
     /// Names the engine's counter, which no rollback undoes. So every change takes a new counter,
-    /// drawn at random: an oid may be given out again after a rollback.
+    /// drawn at random: an oid that was never committed may be given out again after a failover.
     pub counter: u64,
     /// The first value that `counter` hands out.
     pub first: i64,

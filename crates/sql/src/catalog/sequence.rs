@@ -1,6 +1,5 @@
 //! Drawing from sequences. Their positions are the engine's counters, outside any transaction.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_engine::{Counter, LockMode, LockName, Wait};
@@ -18,11 +17,11 @@ pub struct Drawn {
 }
 
 impl Drawn {
-    /// For sequences whose creation was rolled back, as later ones may get their oids.
-    pub(crate) fn forget(&mut self, oids: Range<Oid>) {
-        if !oids.is_empty() {
-            self.current.retain(|oid, _| !oids.contains(oid));
-            self.last.take_if(|oid| oids.contains(oid));
+    /// For sequences whose creation was rolled back.
+    pub(crate) fn forget(&mut self, oids: &[Oid]) {
+        for oid in oids {
+            self.current.remove(oid);
+            self.last.take_if(|last| last == oid);
         }
     }
 }

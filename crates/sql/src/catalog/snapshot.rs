@@ -1,12 +1,15 @@
 //! One immutable version of the whole catalog, and the look-ups on it.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use ledgerline_value::{Result, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::amend::Sources;
+use super::changes::Changes;
+use super::load::Stored;
 use super::store::{Header, Origin};
 use super::{
     Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
@@ -22,6 +25,8 @@ pub struct SearchPath {
     pub schemas: Vec<Oid>,
     /// The session's own schema, if it has one. It comes first of all, unless it is in `schemas`.
     pub temporary: Option<Oid>,
+    /// For stored SQL, which may name whatever its author could.
+    pub is_stored: bool,
 }
 
 impl SearchPath {
@@ -40,15 +45,31 @@ struct Names {
     enums: FxHashMap<String, Oid>,
 }
 
+/// Each is drawn at random when the objects that it covers change.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PlanGenerations {
+    /// For all that is not private to one session.
+    pub permanent: u64,
+    /// For each temporary schema that has changed since `permanent` was drawn.
+    pub temporary: FxHashMap<Oid, u64>,
+    /// For the transaction's own changes, or zero.
+    pub own: u64,
+    /// Something that any session can reach names a temporary object, so none counts as private.
+    pub has_shared_temporaries: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(super) header: Header,
     pub(super) origin: Origin,
-    /// If the origin is [`Origin::Changed`], the first oid that its transaction could give out.
-    pub(super) first_own_oid: Oid,
-    /// Zero unless this differs from the stored catalog of its header, by the next two fields.
+    /// Set exactly if the origin is [`Origin::Changed`].
+    pub(super) changes: Option<Changes>,
+    /// Zero unless this is amended, and so differs from the stored catalog of its header.
     pub(super) variant: u64,
-    /// Set exactly if the origin is [`Origin::Amended`].
+    pub(super) plans: PlanGenerations,
+    /// Of the committed catalog that its objects were read from.
+    pub(super) stored: Arc<Stored>,
+    /// Set exactly if it is amended, or its base is.
     pub(super) sources: Option<Sources>,
     /// The trees of indexes that the transaction built from rows newer than its snapshot.
     pub(super) withheld: Vec<super::TreeId>,
@@ -82,10 +103,18 @@ macro_rules! by_oid {
 }
 
 impl Catalog {
-    /// Two catalogs with the same generation are the same: a plan made against
-    /// one is good for the other.
+    /// Two catalogs with the same generation are the same.
     pub fn generation(&self) -> u64 {
         self.header.generation ^ self.variant
+    }
+
+    /// Two catalogs with the same one differ at most in other sessions' temporary objects, so a
+    /// plan made against one is good for the other.
+    #[inline]
+    pub fn plan_generation(&self, path: &SearchPath) -> u64 {
+        let PlanGenerations { permanent, temporary, own, .. } = &self.plans;
+        let private = path.temporary.and_then(|schema| temporary.get(&schema));
+        permanent ^ own ^ private.unwrap_or(&0)
     }
 
     by_oid!(schema, schemas, Schema, Schema);
@@ -186,21 +215,37 @@ impl Catalog {
             };
             if let Some(schema) = schema
                 && !schemas.contains(&schema.oid)
+                && !self.is_foreign_temporary(schema.oid, temporary)
                 && self.may_use(role, schema, temporary)
             {
                 schemas.push(schema.oid);
             }
         }
-        SearchPath { role, schemas, temporary }
+        SearchPath { role, schemas, temporary, is_stored: false }
     }
 
     /// A temporary schema's access list is open to all, so that its session can use it under any
     /// role. Other sessions are kept out here.
     fn may_use(&self, role: Oid, schema: &Schema, own_temporary: Option<Oid>) -> bool {
-        if self.is_temporary(schema.oid) && own_temporary != Some(schema.oid) {
+        if self.is_foreign_temporary(schema.oid, own_temporary) {
             return self.is_superuser(role);
         }
         self.privileges(role, schema).contains(Privileges::USAGE)
+    }
+
+    fn is_foreign_temporary(&self, schema: Oid, own_temporary: Option<Oid>) -> bool {
+        self.is_temporary(schema) && own_temporary != Some(schema)
+    }
+
+    /// Not even a superuser may name another session's functions and types, since its plans are not
+    /// made again when those change.
+    pub(super) fn refuse_foreign_temporary(&self, path: &SearchPath, schema: &str) -> Result<()> {
+        let schema =
+            self.schema_named(schema).filter(|_| !path.is_stored && self.is_superuser(path.role));
+        if schema.is_some_and(|it| self.is_foreign_temporary(it.oid, path.temporary)) {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot access temporary objects of other sessions");
+        }
+        Ok(())
     }
 
     /// The schemas in which to look for a name; `qualifier` is empty if the name has none.
@@ -264,6 +309,7 @@ impl Catalog {
         schema: &str,
         name: &str,
     ) -> Result<Vec<&Arc<Function>>> {
+        self.refuse_foreign_temporary(path, schema)?;
         let mut found: Vec<&Arc<Function>> = Vec::new();
         // Or anyone could stand in for a function that a more powerful role calls.
         let is_hidden = |it: &Function| schema.is_empty() && Some(it.schema) == path.temporary;
@@ -310,7 +356,8 @@ impl Catalog {
             Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
             Object::Function(function) => {
                 let names = self.names_mut(function.schema);
-                names.functions.entry(function.name.clone()).or_default().push(oid);
+                let overloads = names.functions.entry(function.name.clone()).or_default();
+                overloads.insert(overloads.partition_point(|earlier| *earlier < oid), oid);
             }
             Object::Relation(relation) => {
                 self.names_mut(relation.schema).relations.insert(relation.name.clone(), oid);
@@ -327,14 +374,14 @@ impl Catalog {
     }
 
     pub(crate) fn remove(&mut self, oid: Oid) {
-        match self.objects.remove(&oid) {
+        let object = self.objects.remove(&oid);
+        match &object {
             None | Some(Object::Database(_)) => {}
             Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
             Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
             Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
             Some(Object::Function(function)) => {
-                let names = self.names_mut(function.schema);
-                names.functions.entry(function.name.clone()).or_default().retain(|o| *o != oid);
+                remove_from(&mut self.names_mut(function.schema).functions, &function.name, oid);
             }
             Some(Object::Relation(relation)) => {
                 self.names_mut(relation.schema).relations.remove(&relation.name);
@@ -343,9 +390,29 @@ impl Catalog {
                     self.index_tables.remove(&index.oid);
                 }
                 for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
-                    self.children.entry(key.parent).or_default().retain(|child| *child != oid);
+                    remove_from(&mut self.children, &key.parent, oid);
                 }
             }
         }
+        // Each catalog is made from an earlier one, so empty entries would pile up for good.
+        if let Some(schema) = object.and_then(|object| object.schema())
+            && self.names.get(&schema).is_some_and(|names| names.is_empty())
+        {
+            self.names.remove(&schema);
+        }
+    }
+}
+
+impl Names {
+    fn is_empty(&self) -> bool {
+        self.relations.is_empty() && self.functions.is_empty() && self.enums.is_empty()
+    }
+}
+
+fn remove_from<K: Eq + Hash>(lists: &mut FxHashMap<K, Vec<Oid>>, key: &K, oid: Oid) {
+    let Some(list) = lists.get_mut(key) else { return };
+    list.retain(|other| *other != oid);
+    if list.is_empty() {
+        lists.remove(key);
     }
 }

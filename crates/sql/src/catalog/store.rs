@@ -1,11 +1,8 @@
-//! The catalog in the volume: one key for each object, and a header that every change rewrites.
+//! The catalog in the volume: one key for each object, and a header that each commit of DDL rewrites.
 
-use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use ledgerline_engine::{
-    Direction, Engine, Isolation, LockMode, LockName, Snapshot, Transaction, TreeId, Wait,
-};
+use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
 use ledgerline_value::{Result, SqlError, bail, error};
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +15,7 @@ use super::{
 use crate::EngineResult;
 
 /// Sorts before every object, whose key is its oid.
-const HEADER_KEY: &[u8] = &[0];
-/// Held by a transaction from its first DDL to its end, so changes to the catalog never merge.
-const CATALOG_LOCK: LockName = LockName::Object(0);
+pub(super) const HEADER_KEY: &[u8] = &[0];
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,12 +23,12 @@ pub(super) struct Header {
     /// Drawn at random for each change, so that a rolled-back version is never mistaken for the
     /// one that took its place.
     pub(super) generation: u64,
-    next_oid: Oid,
+    pub(super) next_oid: Oid,
 }
 
 impl Header {
     /// The version comes first and by itself, so that any build can tell which one it has met.
-    fn to_bytes(self) -> Vec<u8> {
+    pub(super) fn to_bytes(self) -> Vec<u8> {
         [vec![CATALOG_VERSION], encode(&self)].concat()
     }
 }
@@ -48,7 +43,7 @@ pub(super) enum Origin {
     /// Those of a transaction above READ COMMITTED that has `in_snapshot`, while `newest` is the
     /// newest version. See `amend.rs`.
     Amended { in_snapshot: u64, newest: u64 },
-    /// Those of the transaction that changed it, which holds the catalog's lock. It has exactly the
+    /// Those of the transaction that changed it, for which its base is right. It has exactly the
     /// changes that are among the transaction's writes: a rollback to a savepoint puts back the
     /// earlier catalog, and the transaction's end calls [`Catalog::expire`].
     Changed,
@@ -57,7 +52,7 @@ pub(super) enum Origin {
 impl Origin {
     /// That of the catalog for a statement whose transaction has changed none.
     #[inline]
-    fn of(snapshot: &Snapshot) -> Origin {
+    pub(super) fn of(snapshot: &Snapshot) -> Origin {
         match (snapshot.catalog_version(), snapshot.newest_catalog_version()) {
             (in_snapshot, newest) if in_snapshot == newest => Origin::Committed(newest),
             (in_snapshot, newest) => Origin::Amended { in_snapshot, newest },
@@ -65,121 +60,15 @@ impl Origin {
     }
 }
 
-/// The newest committed catalog that this node has read, shared by its sessions.
-#[derive(Default)]
-pub struct CatalogCache {
-    /// Held while loading, so that after DDL one session reads the tree and the rest wait for it.
-    newest: tokio::sync::Mutex<Arc<Catalog>>,
-}
-
-impl CatalogCache {
-    /// Makes `catalog` the one that the transaction's next statement sees. A session keeps its
-    /// `Arc` for good, starting from the default; unless there was DDL, this compares two integers.
-    ///
-    /// Above READ COMMITTED this takes the transaction's snapshot, and the catalog is the one in it,
-    /// amended if there is a newer one.
-    pub async fn refresh(&self, txn: &mut Transaction, catalog: &mut Arc<Catalog>) -> Result<()> {
-        let snapshot = txn.statement().sql()?;
-        if catalog.is_current(&snapshot) {
-            return Ok(());
-        }
-        Box::pin(self.reload(txn, &snapshot, catalog)).await
-    }
-
-    async fn reload(
-        &self,
-        txn: &mut Transaction,
-        snapshot: &Snapshot,
-        catalog: &mut Arc<Catalog>,
-    ) -> Result<()> {
-        let known = catalog.unamended().unwrap_or(catalog);
-        let in_snapshot = self.committed(txn, snapshot, known).await?;
-        if Origin::of(snapshot) == in_snapshot.origin {
-            *catalog = in_snapshot;
-            return Ok(());
-        }
-        let latest = txn.latest().sql()?;
-        let newest = self.committed(txn, &latest, &in_snapshot).await?;
-        let mut amended = Catalog::amended(Sources { in_snapshot, newest });
-        amended.origin = Origin::Amended {
-            in_snapshot: snapshot.catalog_version(),
-            newest: latest.catalog_version(),
-        };
-        *catalog = Arc::new(amended);
-        Ok(())
-    }
-
-    /// The catalog in a snapshot whose transaction has not changed it. `known` may be that one.
-    async fn committed(
-        &self,
-        txn: &mut Transaction,
-        snapshot: &Snapshot,
-        known: &Arc<Catalog>,
-    ) -> Result<Arc<Catalog>> {
-        let version = snapshot.catalog_version();
-        let origin = Origin::Committed(version);
-        if known.origin == origin {
-            return Ok(known.clone());
-        }
-        let mut newest = self.newest.lock().await;
-        if newest.origin == origin {
-            return Ok(newest.clone());
-        }
-        let generation = read_header(txn, snapshot).await?.generation;
-        let catalog =
-            Arc::new(match [&*newest, known].iter().find(|c| c.generation() == generation) {
-                Some(same) => same.with_origin(origin),
-                None => load(txn, snapshot, origin).await?,
-            });
-        if !matches!(newest.origin, Origin::Committed(later) if later > version) {
-            *newest = catalog.clone();
-        }
-        Ok(catalog)
-    }
-}
-
 impl Catalog {
     /// Whether this is the catalog in `snapshot`. A statement asks once it has its table locks and
     /// its snapshot, and is planned again if not. On a replica nothing else keeps DDL out.
     pub fn is_current(&self, snapshot: &Snapshot) -> bool {
-        self.origin == Origin::of(snapshot) || self.origin == Origin::Changed
-    }
-
-    /// Whether it has changes that its transaction has not committed.
-    #[inline]
-    pub(crate) fn is_changed(&self) -> bool {
-        self.origin == Origin::Changed
-    }
-
-    /// The oids that may be given out again if its transaction rolls back, to a savepoint that has
-    /// the catalog `kept` or altogether.
-    pub(crate) fn oids_undone(&self, kept: Option<&Catalog>) -> Range<Oid> {
-        let first = match kept {
-            _ if !self.is_changed() => self.header.next_oid,
-            Some(kept) if kept.is_changed() => kept.header.next_oid,
-            _ => self.first_own_oid,
-        };
-        first..self.header.next_oid
-    }
-
-    /// Call as a transaction ends. Whether its changes committed or not, others may now follow them.
-    #[inline]
-    pub(crate) fn expire(self: &mut Arc<Self>) {
-        if self.is_changed() {
-            Arc::make_mut(self).origin = Origin::Unread;
-        }
+        self.unchanged().origin == Origin::of(snapshot)
     }
 
     pub(crate) fn is_withheld(&self, index: &Index) -> bool {
         self.withheld.contains(&index.tree)
-    }
-
-    /// Keeps this transaction's queries off an index that it has built. The index has the newest
-    /// rows, and above READ COMMITTED those need not be the rows that the transaction sees.
-    pub(crate) fn withhold(self: &mut Arc<Self>, index: &Index) {
-        let catalog = self.change();
-        catalog.withheld.push(index.tree);
-        catalog.variant = rand::random();
     }
 
     /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
@@ -188,8 +77,9 @@ impl Catalog {
     #[inline]
     pub fn confirm_unaltered(&self, table: Oid) -> Result<()> {
         let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
-        if newest.relation(table) == self.relation(table)
-            && newest.references_to(table) == self.references_to(table)
+        let seen = self.unchanged();
+        if newest.relation(table) == seen.relation(table)
+            && newest.references_to(table) == seen.references_to(table)
         {
             return Ok(());
         }
@@ -245,7 +135,8 @@ impl Catalog {
         let same = |now: &Arc<Relation>| {
             trees(now) == trees(table) && now.columns.len() == table.columns.len()
         };
-        if self.origin == Origin::Changed && !self.relation(table.oid).is_some_and(same) {
+        let is_altered = self.changes.as_ref().is_some_and(|it| it.objects.contains(&table.oid));
+        if is_altered && !self.relation(table.oid).is_some_and(same) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot alter \"{}\" because it is being used by active queries in this session",
@@ -266,88 +157,6 @@ impl Catalog {
             return Ok(self.relation(oid).cloned());
         }
         read_relation(txn, &snapshot, oid).await
-    }
-
-    fn with_origin(&self, origin: Origin) -> Catalog {
-        let mut copy = self.clone();
-        copy.origin = origin;
-        copy
-    }
-
-    /// Waits for other transactions' DDL to end, and brings `catalog` up to date with it.
-    pub(crate) async fn lock(
-        cache: &CatalogCache,
-        txn: &mut Transaction,
-        catalog: &mut Arc<Catalog>,
-    ) -> Result<()> {
-        txn.check_writable().sql()?;
-        // Its header need not be the stored one: the DDL whose function calls this may have taken oids.
-        if catalog.is_changed() {
-            return Ok(());
-        }
-        txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::Block).await.sql()?;
-        cache.refresh(txn, catalog).await?;
-        let latest = txn.latest().sql()?;
-        if read_header(txn, &latest).await?.generation != catalog.header.generation {
-            return Err(altered_concurrently());
-        }
-        Ok(())
-    }
-
-    /// Takes the lock if it is free, so that [`Catalog::lock`] then does not wait.
-    pub(crate) async fn try_lock(txn: &mut Transaction) -> Result<bool> {
-        match txn.lock(CATALOG_LOCK, LockMode::Exclusive, Wait::No).await {
-            Err(ledgerline_engine::Error::LockNotAvailable) => Ok(false),
-            locked => locked.sql().map(|()| true),
-        }
-    }
-
-    /// Takes `count` consecutive oids. They are kept by the next [`Catalog::put`].
-    pub(crate) fn allocate(self: &mut Arc<Self>, count: u32) -> Result<Oid> {
-        let first = self.header.next_oid;
-        let Some(next) = first.checked_add(count) else {
-            bail!(PROGRAM_LIMIT_EXCEEDED, "the database has run out of object identifiers");
-        };
-        self.change().header.next_oid = next;
-        Ok(first)
-    }
-
-    /// Adds or replaces an object, here and in the volume. The caller holds [`Catalog::lock`].
-    pub(crate) async fn put(
-        self: &mut Arc<Self>,
-        txn: &mut Transaction,
-        object: Object,
-    ) -> Result<()> {
-        let (key, value) = (object.oid().to_be_bytes(), encode(&object));
-        let defines_type = matches!(object, Object::Enum(_) | Object::Relation(_));
-        let catalog = self.change();
-        catalog.insert(object);
-        if defines_type {
-            catalog.link_types();
-        }
-        txn.put(TreeId::CATALOG, HEADER_KEY, &catalog.header.to_bytes()).await.sql()?;
-        txn.put(TreeId::CATALOG, &key, &value).await.sql()
-    }
-
-    pub(crate) async fn delete(
-        self: &mut Arc<Self>,
-        txn: &mut Transaction,
-        oid: Oid,
-    ) -> Result<()> {
-        let catalog = self.change();
-        catalog.remove(oid);
-        txn.put(TreeId::CATALOG, HEADER_KEY, &catalog.header.to_bytes()).await.sql()?;
-        txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
-    }
-
-    fn change(self: &mut Arc<Self>) -> &mut Catalog {
-        let catalog = Arc::make_mut(self);
-        if !catalog.is_changed() {
-            catalog.first_own_oid = catalog.header.next_oid;
-        }
-        (catalog.origin, catalog.sources) = (Origin::Changed, None);
-        catalog.header.generation = rand::random();
-        catalog
     }
 }
 
@@ -391,7 +200,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     txn.commit().await.sql()?.wait().await.sql()
 }
 
-async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
+pub(super) async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
     let Some(bytes) = txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()? else {
         bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
     };
@@ -416,16 +225,4 @@ async fn read_relation(
         Some(Object::Relation(relation)) => Ok(Some(relation)),
         _ => Ok(None),
     }
-}
-
-async fn load(txn: &mut Transaction, snapshot: &Snapshot, origin: Origin) -> Result<Catalog> {
-    let mut catalog = crate::system::catalog().with_origin(origin);
-    catalog.header = read_header(txn, snapshot).await?;
-    let (low, high) = (Bound::Excluded(HEADER_KEY), Bound::Unbounded);
-    let mut objects = txn.scan(snapshot, TreeId::CATALOG, low, high, Direction::Forward);
-    while let Some((_, bytes)) = objects.next(txn).await.sql()? {
-        catalog.insert(decode(bytes)?);
-    }
-    catalog.link_types();
-    Ok(catalog)
 }

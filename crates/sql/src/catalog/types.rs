@@ -156,6 +156,7 @@ impl Catalog {
                 return Err(SqlError::unsupported(format_args!("type {name}")));
             }
         }
+        self.refuse_foreign_temporary(path, schema)?;
         if let Some(ty) = self.find_enum(path, schema, name)? {
             return Ok(Some(ty.to_type()));
         }

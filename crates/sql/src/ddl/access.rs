@@ -8,8 +8,8 @@ use pg_query::protobuf::{RoleSpec, RoleSpecType};
 
 use super::syntax::{Name, refuse, required};
 use crate::catalog::{
-    ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC, Privileges,
-    Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
+    AMEND, Claim, ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC,
+    Privileges, REFER, RESHAPE, Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
 };
 use crate::session::Severity;
 use crate::{Context, EngineResult};
@@ -23,6 +23,9 @@ impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
         let object = object.into();
         self.refuse_nested_ddl(object.oid())?;
+        for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
+            self.take_claim(claim).await?;
+        }
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object).await;
@@ -32,13 +35,28 @@ impl Context {
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {
         self.refuse_nested_ddl(oid)?;
+        for claim in self.catalog.claims_for(self.catalog.object(oid), None) {
+            self.take_claim(claim).await?;
+        }
         self.env.names = None;
         let erased = self.catalog.delete(&mut self.txn, oid).await;
         self.resolve_path();
         erased
     }
 
+    /// Locks a relation's rows. Its definition is claimed first, so that it cannot change during the
+    /// wait, and so that no writer queues behind a statement that is itself waiting for other DDL.
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
+        let claim = match mode {
+            LockMode::AccessExclusive => RESHAPE,
+            LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
+            _ => AMEND,
+        };
+        self.take_claim(Claim::on(oid, claim)).await?;
+        self.lock_rows(oid, mode).await
+    }
+
+    pub(super) async fn lock_rows(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
         self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
     }
 
@@ -110,8 +128,7 @@ impl Context {
         self.catalog.require_owner(self.path.role, object)
     }
 
-    /// Checks that the current role may alter a relation, and locks it. The catalog's own lock is
-    /// held already, so the definition cannot change during the wait.
+    /// Checks that the current role may alter a relation, and locks it.
     pub(super) async fn claim(&mut self, relation: &Relation, mode: LockMode) -> Result<()> {
         refuse_system_relation(relation)?;
         self.require_owner(relation)?;

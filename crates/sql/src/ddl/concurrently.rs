@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Isolation, LockMode, TreeId};
+use ledgerline_engine::{Isolation, LockMode, TreeId, Wait};
 use ledgerline_value::{Result, bail, state};
 
 use super::access::{table_mut, table_of};
@@ -15,7 +15,7 @@ use super::constraint::Contents;
 use super::dependency::Item;
 use super::index;
 use super::syntax::required;
-use crate::catalog::{Catalog, Index, Oid, Relation};
+use crate::catalog::{Index, Oid, Relation};
 use crate::table::backfill_index;
 use crate::{Context, EngineResult};
 
@@ -30,7 +30,7 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     let mut after = Vec::new();
     loop {
         next_transaction(cx).await?;
-        cx.lock_object(table, LockMode::RowExclusive).await?;
+        cx.lock_rows(table, LockMode::RowExclusive).await?;
         cx.refresh_catalog().await?;
         let catalog = cx.catalog.clone();
         // A new tree means that the table was rewritten or truncated, which filled the index.
@@ -52,7 +52,7 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     }
 
     next_transaction(cx).await?;
-    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+    cx.resume_attempt(table, Wait::Block).await?;
     let Some((table, _)) = cx.catalog.index(oid) else {
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
@@ -70,14 +70,13 @@ async fn start_empty(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<Tr
     let first_tree = cx.catalog.index(oid).map(|(_, index)| index.tree);
     loop {
         outwait_writers(cx, table).await?;
-        if Catalog::try_lock(&mut cx.txn).await? {
+        if cx.resume_attempt(table, Wait::No).await? {
             break;
         }
         // Writers must not be kept out while this waits for another transaction's DDL to end.
         next_transaction(cx).await?;
-        Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
+        cx.resume_attempt(table, Wait::Block).await?;
     }
-    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
     let unfilled = cx.catalog.index(oid).filter(|(_, index)| Some(index.tree) == first_tree);
     let Some((table, _)) = unfilled else { return Ok(None) };
     let (mut table, tree) = (Relation::clone(table), cx.txn.create_tree().await.sql()?);
@@ -120,6 +119,7 @@ pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
 async fn next_transaction(cx: &mut Context) -> Result<()> {
+    cx.forbid_repeating();
     cx.commit().await?;
     cx.begin();
     cx.txn.set_isolation(Isolation::ReadCommitted);
@@ -131,7 +131,7 @@ async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
     loop {
         next_transaction(cx).await?;
         if let Ok(locked) =
-            tokio::time::timeout(patience, cx.lock_object(table, LockMode::Share)).await
+            tokio::time::timeout(patience, cx.lock_rows(table, LockMode::Share)).await
         {
             return locked;
         }

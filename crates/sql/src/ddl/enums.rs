@@ -33,7 +33,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
     let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
     let schema = cx.creation_schema(schema)?;
     check_new_name(cx, schema, name)?;
-    let oid = cx.catalog.allocate(2)?;
+    let oid = cx.catalogs.allocate(2)?;
     let mut ty = EnumType {
         oid,
         array_oid: oid + 1,
@@ -55,7 +55,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
 fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result<()> {
     let below = at.checked_sub(1).map_or(&[][..], |below| &ty.labels[below].rank);
     let rank = rank_between(below, ty.labels.get(at).map(|above| &above.rank[..]));
-    ty.labels.insert(at, EnumLabel { oid: cx.catalog.allocate(1)?, name: label.to_owned(), rank });
+    ty.labels.insert(at, EnumLabel { oid: cx.catalogs.allocate(1)?, name: label.to_owned(), rank });
     Ok(())
 }
 

@@ -66,7 +66,7 @@ pub(super) async fn create(
     match namesake(cx, &function) {
         None => {
             refuse_capture(cx, &function)?;
-            function.oid = cx.catalog.allocate(1)?;
+            function.oid = cx.catalogs.allocate(1)?;
         }
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {

@@ -166,6 +166,10 @@ pub(super) async fn forget_defaults(
 ) -> Result<()> {
     let mut database = Database::clone(cx.catalog.database());
     database.default_grants.retain(|defaults| !unwanted(defaults) && !defaults.changes_nothing());
+    // Saving it needlessly would make every `DROP SCHEMA` wait for every other.
+    if database == **cx.catalog.database() {
+        return Ok(());
+    }
     cx.save(database).await
 }
 
@@ -207,7 +211,7 @@ pub(super) async fn alter_defaults(
                 all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));
             let mut defaults = match known {
                 Some(at) => all.remove(at),
-                None => DefaultGrants::new(cx.catalog.allocate(1)?, role, schema, class),
+                None => DefaultGrants::new(cx.catalogs.allocate(1)?, role, schema, class),
             };
             change.apply(&mut defaults.grants, class.all_privileges(), "this kind of object")?;
             all.extend((!defaults.changes_nothing()).then_some(defaults));

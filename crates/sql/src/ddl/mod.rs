@@ -1,11 +1,12 @@
 //! Statements that change the catalog.
 //!
-//! Each takes the catalog's lock, then the locks of the tables that it alters, and writes the
+//! Each claims what it changes or relies on, locks the tables that it alters, and writes the
 //! changed objects as ordinary rows of its transaction. So it commits, rolls back, reaches replicas
 //! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
 mod access;
 mod alter;
+mod attempt;
 mod bound_body;
 mod column;
 mod concurrently;
@@ -40,8 +41,8 @@ use ledgerline_value::{Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
+pub(crate) use self::attempt::Attempt;
 use self::syntax::required;
-use crate::catalog::Catalog;
 use crate::session::Tag;
 use crate::{Context, Variables};
 
@@ -84,12 +85,8 @@ pub fn execute<'a>(
                         "cannot execute {tag} in a read-only transaction"
                     );
                 }
-                begin(cx).await?;
-                let work = async |cx: &mut Context| change(cx, statement, arguments, &tag).await;
-                let filled = match nested::allows_nested_ddl(statement) {
-                    true => work(cx).await?,
-                    false => cx.without_nested_ddl(work).await?,
-                };
+                let request = Request { statement, arguments, tag: &tag };
+                let filled = attempt::run(cx, &request, attempt_change).await?;
                 if let Some(rows) = filled {
                     return Ok(Tag::Counted("SELECT", rows));
                 }
@@ -99,12 +96,23 @@ pub fn execute<'a>(
     })
 }
 
-/// Takes the catalog's lock.
-pub(crate) async fn begin(cx: &mut Context) -> Result<()> {
-    Catalog::lock(&cx.catalogs, &mut cx.txn, &mut cx.catalog).await?;
-    cx.resolve_path();
-    cx.confirm_temporaries()?;
-    temporary::drop_abandoned(cx).await
+struct Request<'a> {
+    statement: &'a NodeEnum,
+    arguments: Arguments<'a>,
+    tag: &'a str,
+}
+
+fn attempt_change<'a>(
+    cx: &'a mut Context,
+    &Request { statement, arguments, tag }: &'a Request,
+) -> BoxFuture<'a, Result<Option<u64>>> {
+    Box::pin(async move {
+        let work = async |cx: &mut Context| change(cx, statement, arguments, tag).await;
+        match nested::allows_nested_ddl(statement) {
+            true => work(cx).await,
+            false => cx.without_nested_ddl(work).await,
+        }
+    })
 }
 
 /// Returns the number of rows if the statement filled a table from a query.

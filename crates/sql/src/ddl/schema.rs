@@ -31,6 +31,6 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSchemaStmt) -> Re
     if cx.or_skip(statement.if_not_exists, check_new_name(cx, &name))?.is_none() {
         return Ok(());
     }
-    let oid = cx.catalog.allocate(1)?;
+    let oid = cx.catalogs.allocate(1)?;
     cx.save(Schema { oid, name, owner, acl: None, comment: None }).await
 }

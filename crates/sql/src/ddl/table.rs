@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Category, Result, SqlError, Type, Value, bail, error};
+use ledgerline_value::{Category, Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     ColumnDef, CompositeTypeStmt, ConstrType, Constraint, CreateStmt, IntoClause, Node,
@@ -29,7 +29,7 @@ pub(super) fn new_relation(
     columns: Vec<Column>,
     kind: RelationKind,
 ) -> Result<Relation> {
-    let oid = cx.catalog.allocate(Relation::OIDS)?;
+    let oid = cx.catalogs.allocate(Relation::OIDS)?;
     let acl = cx.catalog.initial_acl(cx.path.role, schema, kind.object_class());
     let (name, owner) = (name.to_owned(), cx.path.role);
     Ok(Relation { oid, schema, name, owner, acl, comment: None, columns, kind })
@@ -369,7 +369,7 @@ async fn copy_constraints(
     }
     let Some(source) = model.table() else { return Ok(()) };
     for check in source.checks.iter().filter(|_| includes(including::CONSTRAINTS)) {
-        let check = Check { oid: cx.catalog.allocate(1)?, validated: true, ..check.clone() };
+        let check = Check { oid: cx.catalogs.allocate(1)?, validated: true, ..check.clone() };
         table_mut(table)?.checks.push(check);
     }
     for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {
@@ -445,7 +445,7 @@ pub(super) async fn fill(
     let mut portal = match execute(cx, plan, params, &mut rows, usize::MAX).await? {
         Outcome::Done(_) => None,
         Outcome::More(portal) => Some(portal),
-        Outcome::Stale => return Err(error!(INTERNAL_ERROR, "the catalog changed under its lock")),
+        Outcome::Stale => return Err(cx.repeat_attempt()),
     };
     let mut count = 0;
     loop {

@@ -1,23 +1,36 @@
 //! Temporary tables, views, sequences and functions.
 //!
 //! They are ordinary objects in a schema that only one session searches, so they roll back, spill
-//! and are indexed like any other. A schema whose session has gone is dropped by whoever next takes
-//! the catalog's lock, which covers a crash and a failover too.
+//! and are indexed like any other. A schema whose session has gone is dropped by a task of its own,
+//! which starts as the session ends, and with a writer's first DDL in case it was a crash.
+
+use std::sync::Arc;
 
 use ledgerline_log::Epoch;
 use ledgerline_value::{Result, bail};
+use rustc_hash::FxHashSet;
 
 use super::dependency::Item;
-use super::{drop, rewrite, syntax::refuse};
+use super::{attempt, drop, rewrite, syntax::refuse};
 use crate::catalog::{
     BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
 };
-use crate::session::Interrupt;
+use crate::session::{Interrupt, Node, Session};
 use crate::{Context, Rows, TableReader};
 
 pub struct Temporaries {
     schema: String,
     /// The writer of a later one knows nothing of this session, and drops its schema.
+    epoch: Option<Epoch>,
+}
+
+/// The state of a node's task that drops abandoned schemas.
+#[derive(Default)]
+pub(crate) struct Tidying {
+    is_running: bool,
+    /// A session has ended since the task last looked.
+    is_wanted: bool,
+    /// The epoch in which earlier writers' schemas have been looked for.
     epoch: Option<Epoch>,
 }
 
@@ -65,7 +78,7 @@ impl Context {
         if let Some(schema) = self.path.temporary {
             return Ok(schema);
         }
-        let (oid, name) = (self.catalog.allocate(1)?, self.session.backend.temporary_schema());
+        let (oid, name) = (self.catalogs.allocate(1)?, self.session.backend.temporary_schema());
         self.session.temporaries =
             Some(Temporaries { schema: name.clone(), epoch: self.txn.epoch() });
         let acl = Some(vec![Grant { grantee: PUBLIC, privileges: Privileges::ALL_ON_SCHEMA }]);
@@ -74,20 +87,65 @@ impl Context {
     }
 }
 
-/// The caller holds the catalog's lock.
-pub(super) async fn drop_abandoned(cx: &mut Context) -> Result<()> {
-    let mut schemas: Vec<_> =
+pub(super) fn tidy_after_failover(cx: &Context) {
+    let (node, epoch) = (&cx.session.node, cx.txn.epoch());
+    let is_first = std::mem::replace(&mut node.tidying.lock().epoch, epoch) != epoch;
+    if is_first {
+        tidy_soon(node);
+    }
+}
+
+pub(crate) fn tidy_soon(node: &Arc<Node>) {
+    let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+    let mut tidying = node.tidying.lock();
+    tidying.is_wanted = true;
+    if !std::mem::replace(&mut tidying.is_running, true) {
+        runtime.spawn(keep_tidying(node.clone()));
+    }
+}
+
+async fn keep_tidying(node: Arc<Node>) {
+    let has_work = || {
+        let mut tidying = node.tidying.lock();
+        tidying.is_running = std::mem::take(&mut tidying.is_wanted);
+        tidying.is_running
+    };
+    while has_work() {
+        if tidy(&mut Session::new(&node, None).cx).await.is_err() {
+            // The next DDL then starts this task again.
+            node.tidying.lock().epoch = None;
+        }
+    }
+}
+
+async fn tidy(cx: &mut Context) -> Result<()> {
+    cx.begin();
+    cx.refresh_catalog().await?;
+    if any_abandoned(cx) {
+        attempt::run(cx, &(), |cx, ()| Box::pin(drop_abandoned(cx))).await?;
+    }
+    cx.commit().await
+}
+
+pub(super) fn any_abandoned(cx: &Context) -> bool {
+    !abandoned_schemas(cx).is_empty()
+}
+
+fn abandoned_schemas(cx: &Context) -> Vec<Item> {
+    let schemas: Vec<_> =
         cx.catalog.schemas().filter(|it| cx.catalog.is_temporary(it.oid)).collect();
     if schemas.is_empty() {
-        return Ok(());
+        return Vec::new();
     }
-    for backend in cx.session.node.backends() {
-        let name = backend.temporary_schema();
-        schemas.retain(|schema| schema.name != name);
-    }
-    let mut abandoned: Vec<_> =
-        schemas.into_iter().map(|schema| Item::Schema(schema.oid)).collect();
-    // A rewrite runs its table's functions. If one failed or never returned, it would stop all DDL
+    let in_use: FxHashSet<_> =
+        cx.session.node.backends().iter().map(|backend| backend.temporary_schema()).collect();
+    let abandoned = schemas.into_iter().filter(|schema| !in_use.contains(&schema.name));
+    abandoned.map(|schema| Item::Schema(schema.oid)).collect()
+}
+
+pub(super) async fn drop_abandoned(cx: &mut Context) -> Result<()> {
+    let mut abandoned = abandoned_schemas(cx);
+    // A rewrite runs its table's functions. If one failed or never returned, it would stop all tidying
     // for good, so such a schema stays until the key that depends on it has been dropped.
     if drop::rewrites_a_table(cx, &abandoned) {
         abandoned.retain(|schema| !drop::rewrites_a_table(cx, &[*schema]));
@@ -100,12 +158,15 @@ pub(crate) async fn discard(cx: &mut Context) -> Result<()> {
     if cx.session.temporaries.is_some() {
         cx.refresh_catalog().await?;
         if let Some(schema) = cx.path.temporary {
-            super::begin(cx).await?;
-            let doomed = vec![Item::Schema(schema)];
-            cx.without_nested_ddl(async |cx| drop::quietly(cx, doomed).await).await?;
+            attempt::run(cx, &schema, |cx, &schema| Box::pin(drop_schema(cx, schema))).await?;
         }
     }
     Ok(())
+}
+
+async fn drop_schema(cx: &mut Context, schema: Oid) -> Result<()> {
+    let doomed = vec![Item::Schema(schema)];
+    cx.without_nested_ddl(async |cx| drop::quietly(cx, doomed).await).await
 }
 
 /// Applies `ON COMMIT`.
@@ -123,11 +184,12 @@ pub(crate) async fn before_commit(cx: &mut Context) -> Result<()> {
             let is_kept =
                 children.any(|key| with(OnCommit::DeleteRows).all(|it| it.oid != key.child));
             refuse(is_kept, "this combination of ON COMMIT and a foreign key")?;
-            super::begin(cx).await?;
-            rewrite::empty(cx, table.oid).await?;
+            attempt::run(cx, &table.oid, |cx, &table| Box::pin(rewrite::empty(cx, table))).await?;
         }
     }
-    // The transaction that made these still holds the catalog's lock.
-    let dropped = with(OnCommit::Drop).map(|table| Item::Relation(table.oid)).collect();
-    drop::quietly(cx, dropped).await
+    let dropped: Vec<_> = with(OnCommit::Drop).map(|table| Item::Relation(table.oid)).collect();
+    if dropped.is_empty() {
+        return Ok(());
+    }
+    attempt::run(cx, &dropped, |cx, dropped| Box::pin(drop::quietly(cx, dropped.clone()))).await
 }

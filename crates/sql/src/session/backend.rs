@@ -12,6 +12,7 @@ use ledgerline_value::interrupt::Watch;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
 use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
+use crate::ddl::temporary::Tidying;
 use crate::panics::Mutex;
 
 /// What all the sessions of one database node share.
@@ -20,6 +21,7 @@ pub struct Node {
     pub catalogs: Arc<CatalogCache>,
     pub max_connections: usize,
     pub started: i64,
+    pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
 }
@@ -77,6 +79,7 @@ impl Node {
             catalogs: Arc::default(),
             max_connections,
             started: datetime::now(),
+            tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
         })

@@ -256,18 +256,8 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.cx.session.backend.client.unlock_all_for_session();
         self.cx.session.node.forget(self.cx.session.backend.pid);
-        if self.cx.session.temporaries.is_some()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            runtime.spawn(tidy(self.cx.session.node.clone()));
+        if self.cx.session.temporaries.is_some() {
+            crate::ddl::temporary::tidy_soon(&self.cx.session.node);
         }
     }
-}
-
-/// Drops the temporary objects of sessions that have ended. If it fails, the next DDL does so.
-async fn tidy(node: Arc<Node>) -> ledgerline_value::Result<()> {
-    let cx = &mut Session::new(&node, None).cx;
-    cx.begin();
-    crate::ddl::begin(cx).await?;
-    cx.commit().await
 }

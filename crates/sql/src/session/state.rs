@@ -53,6 +53,7 @@ pub struct State {
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     pub(crate) call_depth: usize,
     pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
+    pub(crate) ddl_attempt: Option<crate::ddl::Attempt>,
     pub(crate) spare_buffers: Option<Buffers>,
 }
 
@@ -67,7 +68,7 @@ pub struct Scope {
 impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
-        Scope { catalog: self.catalog.generation(), naming: self.session.naming }
+        Scope { catalog: self.catalog.plan_generation(&self.path), naming: self.session.naming }
     }
 
     /// Call when `path` or the time zone has changed.
@@ -102,6 +103,7 @@ impl State {
             temporaries: None,
             call_depth: 0,
             outer_ddl: None,
+            ddl_attempt: None,
             spare_buffers: None,
         }
     }

@@ -41,6 +41,11 @@ pub struct Savepoint {
     paused_queries: u64,
 }
 
+pub(crate) struct RetryPoint {
+    savepoint: Savepoint,
+    notices: usize,
+}
+
 pub(super) struct NamedSavepoint {
     name: String,
     savepoint: Savepoint,
@@ -77,11 +82,14 @@ impl Context {
         if checked.is_ok() && self.session.temporaries.is_some() && self.txn.has_writes() {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
+        if checked.is_ok() && self.catalog.is_changed() {
+            checked = Box::pin(self.catalogs.seal(&mut self.txn)).await;
+        }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
             return Err(error);
         }
-        let new_oids = self.catalog.oids_undone(None);
+        let new_oids = self.catalog.objects_undone(None);
         self.end();
         let wrote = self.txn.has_writes();
         if wrote {
@@ -97,7 +105,7 @@ impl Context {
                 Ok(())
             }
             Err(error) => {
-                self.exec.drawn.forget(new_oids);
+                self.exec.drawn.forget(&new_oids);
                 session.owed.ticket.merge(self.txn.ticket());
                 session.settings.roll_back();
                 Err(error)
@@ -108,7 +116,7 @@ impl Context {
     }
 
     pub(crate) fn roll_back(&mut self) {
-        self.exec.drawn.forget(self.catalog.oids_undone(None));
+        self.exec.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
         let ticket = self.txn.rollback_in_place();
         self.session.owed.ticket.merge(ticket);
@@ -125,9 +133,28 @@ impl Context {
     }
 
     pub(crate) fn savepoint(&mut self) -> Savepoint {
+        let writes = self.txn.savepoint();
+        self.savepoint_at(writes)
+    }
+
+    /// Where a statement starts that may have to be run again.
+    pub(crate) fn retry_point(&mut self) -> RetryPoint {
+        let writes = self.txn.retry_point();
+        RetryPoint { savepoint: self.savepoint_at(writes), notices: self.session.notices.len() }
+    }
+
+    /// Undoes all but the locks that were taken since. False, with nothing undone, if it cannot.
+    pub(crate) fn retry_from(&mut self, point: RetryPoint) -> bool {
+        let Some(writes) = self.txn.prepare_retry(point.savepoint.writes) else { return false };
+        self.return_to(&Savepoint { writes, ..point.savepoint });
+        self.session.notices.truncate(point.notices);
+        true
+    }
+
+    fn savepoint_at(&mut self, writes: engine::Savepoint) -> Savepoint {
         let (settings, modes) = (self.session.settings.mark(), self.session.modes);
         Savepoint {
-            writes: self.txn.savepoint(),
+            writes,
             catalog: self.catalog.clone(),
             paused_queries: self.exec.paused_queries.mark(),
             new_labels: self.exec.new_labels.len(),
@@ -147,7 +174,7 @@ impl Context {
         self.session.settings.return_to(settings.clone());
         // A committed catalog has nothing to undo, and may be newer than the savepoint's.
         if self.catalog.is_changed() && !Arc::ptr_eq(&self.catalog, catalog) {
-            self.exec.drawn.forget(self.catalog.oids_undone(Some(catalog)));
+            self.exec.drawn.forget(&self.catalog.objects_undone(Some(catalog)));
             self.catalog = catalog.clone();
             self.resolve_path();
         }

@@ -113,6 +113,7 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
 fn lock_type(lock: &LockInfo) -> &'static str {
     match lock.name {
         Some(LockName::Object(_)) => "relation",
+        Some(LockName::Definition(_)) => "object",
         Some(LockName::Advisory { .. }) => "advisory",
         None => "tuple",
     }
@@ -125,6 +126,7 @@ fn lock(lock: &LockInfo) -> Vec<Value> {
         Some(LockName::Advisory { space, key }) => {
             row![none(), (key >> 32) as u32, key as u32, i32::from(space)]
         }
+        Some(LockName::Definition(key)) => row![none(), none(), u32::try_from(key).ok(), none()],
         None => vec![Value::Null; 4],
     };
     let holder = row![lock.client, format!("{:?}Lock", lock.mode), lock.granted];

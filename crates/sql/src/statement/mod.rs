@@ -138,7 +138,7 @@ impl Plan {
     /// Whether it was compiled against this catalog, role and search path.
     #[inline]
     pub fn is_current(&self, cx: &Context) -> bool {
-        self.generation == cx.catalog.generation() && self.path == cx.path
+        self.generation == cx.catalog.plan_generation(&cx.path) && self.path == cx.path
     }
 }
 
@@ -258,7 +258,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
         uses: std::mem::take(&mut found.uses),
         literals: found.literals.take().unwrap_or_default(),
         references: found.references.take(),
-        generation: cx.catalog.generation(),
+        generation: cx.catalog.plan_generation(&cx.path),
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),

@@ -113,12 +113,12 @@ impl Plan {
             {
                 Box::pin(self.confirm_readable_in(cx, pinned)).await?;
             }
-            while state.snapshot.is_none() {
-                state.snapshot = Some(cx.txn.statement().sql()?)
-                    .filter(|snapshot| cx.catalog.is_current(snapshot));
-                if state.snapshot.is_none() {
-                    Box::pin(cx.refresh_catalog()).await?;
-                }
+            if state.snapshot.is_none() {
+                let snapshot = cx.txn.statement().sql()?;
+                state.snapshot = Some(match cx.catalog.is_current(&snapshot) {
+                    true => snapshot,
+                    false => Box::pin(cx.snapshot_with_catalog()).await?,
+                });
             }
         }
         // Whoever sees the old columns comes before their change in any serial order.

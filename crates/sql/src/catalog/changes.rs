@@ -1,0 +1,139 @@
+//! A transaction's own changes to the catalog, laid over what others have committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_engine::{RowLock, Transaction, TreeId, Wait};
+use ledgerline_value::Result;
+
+use super::encoding::encode;
+use super::load::{differences, needs_linking};
+use super::store::{HEADER_KEY, Header, Origin};
+use super::{Catalog, CatalogCache, Claim, Index, Object, Oid};
+use crate::EngineResult;
+
+#[derive(Clone, Debug)]
+pub(super) struct Changes {
+    /// What the transaction would see without them. It is never a changed catalog itself.
+    pub base: Arc<Catalog>,
+    /// The objects that it has saved or erased. It holds their claims, so no other transaction has
+    /// changed them since.
+    pub objects: BTreeSet<Oid>,
+}
+
+impl Catalog {
+    /// Whether it has changes that its transaction has not committed.
+    #[inline]
+    pub(crate) fn is_changed(&self) -> bool {
+        self.changes.is_some()
+    }
+
+    /// This catalog without its transaction's changes.
+    #[inline]
+    pub(super) fn unchanged(&self) -> &Catalog {
+        self.changes.as_ref().map_or(self, |changes| &changes.base)
+    }
+
+    /// The committed catalog that its objects were read from.
+    pub(crate) fn committed(self: &Arc<Self>) -> &Arc<Catalog> {
+        let unchanged = self.changes.as_ref().map_or(self, |changes| &changes.base);
+        unchanged.unamended().unwrap_or(unchanged)
+    }
+
+    /// The claims of all that was committed after `earlier` and up to this. Both are committed.
+    pub(crate) fn claims_since(&self, earlier: &Catalog) -> impl Iterator<Item = Claim> {
+        let changed = differences(&earlier.stored, &self.stored).into_iter();
+        changed.flat_map(move |oid| self.claims_for(earlier.object(oid), self.object(oid)))
+    }
+
+    /// The objects that cease to exist if its transaction rolls back, to a savepoint that has the
+    /// catalog `kept` or altogether.
+    #[inline]
+    pub(crate) fn objects_undone(&self, kept: Option<&Catalog>) -> Vec<Oid> {
+        let Some(Changes { base, objects }) = &self.changes else { return Vec::new() };
+        let stays = |oid| base.object(oid).or_else(|| kept?.object(oid)).is_some();
+        objects.iter().copied().filter(|&oid| !stays(oid)).collect()
+    }
+
+    /// Call as a transaction ends. Whether its changes committed or not, others may now follow them.
+    #[inline]
+    pub(crate) fn expire(self: &mut Arc<Self>) {
+        if self.is_changed() {
+            let catalog = Arc::make_mut(self);
+            (catalog.origin, catalog.changes, catalog.sources) = (Origin::Unread, None, None);
+        }
+    }
+
+    /// Keeps this transaction's queries off an index that it has built. The index has the newest
+    /// rows, and above READ COMMITTED those need not be the rows that the transaction sees.
+    pub(crate) fn withhold(self: &mut Arc<Self>, index: &Index) {
+        self.change(None).withheld.push(index.tree);
+    }
+
+    /// Adds or replaces an object, here and in the volume. The caller holds its claims.
+    pub(crate) async fn put(
+        self: &mut Arc<Self>,
+        txn: &mut Transaction,
+        object: Object,
+    ) -> Result<()> {
+        let (oid, value) = (object.oid(), encode(&object));
+        let must_link = needs_linking(self.object(oid), Some(&object));
+        let catalog = self.change(Some(oid));
+        catalog.insert(object);
+        if must_link {
+            catalog.link_types();
+        }
+        txn.put(TreeId::CATALOG, &oid.to_be_bytes(), &value).await.sql()
+    }
+
+    pub(crate) async fn delete(
+        self: &mut Arc<Self>,
+        txn: &mut Transaction,
+        oid: Oid,
+    ) -> Result<()> {
+        self.change(Some(oid)).remove(oid);
+        txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
+    }
+
+    fn change(self: &mut Arc<Self>, object: Option<Oid>) -> &mut Catalog {
+        let base = (!self.is_changed()).then(|| self.clone());
+        let catalog = Arc::make_mut(self);
+        if let Some(base) = base {
+            catalog.changes = Some(Changes { base, objects: BTreeSet::new() });
+        }
+        if let Some(changes) = &mut catalog.changes {
+            changes.objects.extend(object);
+        }
+        catalog.origin = Origin::Changed;
+        (catalog.header.generation, catalog.plans.own) = rand::random();
+        catalog
+    }
+
+    /// The same changes, over a newer `base`.
+    pub(super) fn rebased(&self, objects: &BTreeSet<Oid>, base: Arc<Catalog>) -> Catalog {
+        let mut catalog = Catalog::clone(&base);
+        objects.iter().for_each(|&oid| catalog.remove(oid));
+        for object in objects.iter().filter_map(|&oid| self.object(oid)) {
+            catalog.insert(object.clone());
+        }
+        if objects.iter().any(|&oid| needs_linking(base.object(oid), self.object(oid))) {
+            catalog.link_types();
+        }
+        (catalog.origin, catalog.withheld) = (Origin::Changed, self.withheld.clone());
+        (catalog.header.generation, catalog.plans.own) = (rand::random(), self.plans.own);
+        catalog.changes = Some(Changes { base, objects: objects.clone() });
+        catalog
+    }
+}
+
+impl CatalogCache {
+    /// Writes the header, as the last thing that a transaction with changes does before it commits.
+    /// Commits of DDL take turns here, and only here.
+    pub(crate) async fn seal(&self, txn: &mut Transaction) -> Result<()> {
+        txn.lock_row(TreeId::CATALOG, HEADER_KEY, RowLock::NoKeyUpdate, Wait::Block).await.sql()?;
+        // New versions then come no faster than they can be read, so no queue of readers builds up.
+        self.newest(txn).await?;
+        let header = Header { generation: rand::random(), next_oid: self.next_oid() };
+        txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()
+    }
+}

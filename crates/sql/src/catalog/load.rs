@@ -1,0 +1,135 @@
+//! Reading a committed catalog. Only the objects that differ from one already in memory are decoded.
+
+use std::cmp::Ordering;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use ledgerline_engine::{Direction, Snapshot, Transaction, TreeId};
+use ledgerline_value::{Result, error};
+
+use super::encoding::decode;
+use super::store::{HEADER_KEY, Header};
+use super::{Catalog, FIRST_USER_OID, Object, Oid};
+use crate::EngineResult;
+
+/// The bytes of a committed catalog's objects, in the order of their oids.
+pub(super) type Stored = Vec<(Oid, Arc<[u8]>)>;
+
+/// `known` is any committed catalog, or the one that has only the system's objects.
+pub(super) async fn load(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    header: Header,
+    known: &Catalog,
+) -> Result<Catalog> {
+    let stored = read_stored(txn, snapshot, &known.stored).await?;
+    let changed = differences(&known.stored, &stored);
+    let mut catalog = known.clone();
+    // A name may have passed from one object to another, so all go before any comes back.
+    changed.iter().for_each(|&oid| catalog.remove(oid));
+    for &oid in &changed {
+        let object = match stored.binary_search_by_key(&oid, |(oid, _)| *oid) {
+            Ok(at) => Some(decode(&stored[at].1)?),
+            Err(_) => crate::system::catalog().object(oid).cloned(),
+        };
+        if let Some(object) = object {
+            catalog.insert(object);
+        }
+    }
+    if changed.iter().any(|&oid| needs_linking(known.object(oid), catalog.object(oid))) {
+        catalog.link_types();
+    }
+    (catalog.header, catalog.stored) = (header, Arc::new(stored));
+    catalog.outdate_plans(known, &changed);
+    Ok(catalog)
+}
+
+/// Shares the bytes of `known` wherever they are the same.
+async fn read_stored(txn: &mut Transaction, snapshot: &Snapshot, known: &Stored) -> Result<Stored> {
+    let (low, high) = (Bound::Excluded(HEADER_KEY), Bound::Unbounded);
+    let mut objects = txn.scan(snapshot, TreeId::CATALOG, low, high, Direction::Forward);
+    let (mut stored, mut known) = (Vec::with_capacity(known.len() + 1), known.iter().peekable());
+    while let Some((key, bytes)) = objects.next(txn).await.sql()? {
+        let key = key.try_into().map_err(|_| error!(DATA_CORRUPTED, "a catalog key is no oid"))?;
+        let oid = Oid::from_be_bytes(key);
+        while known.next_if(|(earlier, _)| *earlier < oid).is_some() {}
+        let same = known.peek().filter(|(other, old)| *other == oid && **old == *bytes);
+        stored.push((oid, same.map_or_else(|| bytes.into(), |(_, old)| old.clone())));
+    }
+    Ok(stored)
+}
+
+/// The objects that only one of the two has, or that they store differently.
+pub(super) fn differences(old: &Stored, new: &Stored) -> Vec<Oid> {
+    let (mut old, mut new, mut different) = (&old[..], &new[..], Vec::new());
+    while let ([(old_oid, was), old_rest @ ..], [(new_oid, is), new_rest @ ..]) = (old, new) {
+        let order = old_oid.cmp(new_oid);
+        if order != Ordering::Equal || !(Arc::ptr_eq(was, is) || was == is) {
+            different.push(*old_oid.min(new_oid));
+        }
+        old = if order.is_le() { old_rest } else { old };
+        new = if order.is_ge() { new_rest } else { new };
+    }
+    different.extend(old.iter().chain(new).map(|(oid, _)| *oid));
+    different
+}
+
+/// Whether putting `new` in the place of `old` can leave a mention of a user's type out of date.
+pub(super) fn needs_linking(old: Option<&Object>, new: Option<&Object>) -> bool {
+    let Some(new) = new else { return false };
+    matches!(old, Some(Object::Enum(_) | Object::Relation(_)))
+        || new.types().iter().any(|ty| ty.oid() >= FIRST_USER_OID)
+}
+
+impl Catalog {
+    /// Gives new generations to those sessions whose plans the `changed` objects may have spoilt.
+    fn outdate_plans(&mut self, known: &Catalog, changed: &[Oid]) {
+        let mut schemas = Vec::new();
+        for &oid in changed {
+            for catalog in [known, &*self] {
+                schemas.extend(catalog.object(oid).map(|object| catalog.private_schema(object)));
+            }
+        }
+        let private: Option<Vec<Oid>> = schemas.into_iter().collect();
+        match private.filter(|_| !known.plans.has_shared_temporaries) {
+            Some(schemas) => {
+                for schema in schemas {
+                    match self.schema(schema) {
+                        Some(_) => self.plans.temporary.insert(schema, rand::random()),
+                        None => self.plans.temporary.remove(&schema),
+                    };
+                }
+            }
+            None => {
+                self.plans.permanent = self.header.generation;
+                self.plans.temporary.clear();
+                self.plans.has_shared_temporaries = self.has_shared_temporaries();
+            }
+        }
+    }
+
+    /// The temporary schema that an object is, or is in.
+    fn temporary_home(&self, object: &Object) -> Option<Oid> {
+        Some(object.schema().unwrap_or(object.oid())).filter(|&oid| self.is_temporary(oid))
+    }
+
+    /// The same, unless the object is a part of other sessions' plans: a foreign key makes the
+    /// parent's writers read its child.
+    fn private_schema(&self, object: &Object) -> Option<Oid> {
+        let home = self.temporary_home(object)?;
+        let Object::Relation(relation) = object else { return Some(home) };
+        let mut keys = relation.table().into_iter().flat_map(|table| &table.foreign_keys);
+        keys.all(|key| self.relation(key.parent).is_some_and(|it| it.schema == home))
+            .then_some(home)
+    }
+
+    /// Whether anything that other sessions can reach names a temporary object.
+    fn has_shared_temporaries(&self) -> bool {
+        if !self.schemas().any(|schema| self.is_temporary(schema.oid)) {
+            return false;
+        }
+        let stored = self.stored.iter().filter_map(|(oid, _)| self.object(*oid));
+        let mut shared = stored.filter(|object| self.private_schema(object).is_none());
+        shared.any(|object| self.references(object).into_iter().any(|it| self.is_temporary(it)))
+    }
+}
