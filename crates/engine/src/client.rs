@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
+use ledgerline_memory::{Account, Charge};
 use parking_lot::Mutex;
 
 use crate::commit::{Handle, Seen};
-use crate::lock::Owner;
+use crate::lock::{NAMED_LOCK_BYTES, Owner};
 use crate::view::{Local, STRIPES, State, View};
 use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
 
@@ -19,6 +20,8 @@ pub struct Client(Arc<Connection>);
 struct Connection {
     engine: Arc<Engine>,
     owner: Arc<Owner>,
+    account: Arc<Account>,
+    session_lock_memory: Mutex<Charge>,
     /// For the last term that this client met.
     handle: Mutex<Option<Arc<Handle>>>,
 }
@@ -26,12 +29,20 @@ struct Connection {
 impl Client {
     pub(crate) fn new(engine: Arc<Engine>, label: i32) -> Self {
         let owner = engine.locks.add_owner(label);
-        Self(Arc::new(Connection { engine, owner, handle: Mutex::default() }))
+        let account = engine.memory().open_account();
+        let (session_lock_memory, handle) = (Mutex::new(account.charge()), Mutex::default());
+        Self(Arc::new(Connection { engine, owner, account, session_lock_memory, handle }))
     }
 
     #[inline]
     pub fn engine(&self) -> &Arc<Engine> {
         &self.0.engine
+    }
+
+    /// What all of this connection's memory is charged to.
+    #[inline]
+    pub fn account(&self) -> &Arc<Account> {
+        &self.0.account
     }
 
     /// Cheap, and takes no snapshot yet.
@@ -75,6 +86,8 @@ impl Client {
 
     /// Held until unlocked as many times, whatever becomes of transactions.
     pub async fn lock_for_session(&self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
+        let needed = self.session_lock_bytes() + NAMED_LOCK_BYTES;
+        self.0.session_lock_memory.lock().cover(needed).map_err(Error::OutOfMemory)?;
         let term = self.handle(&self.view()).map_or(0, |writer| writer.term);
         self.engine().locks.lock_name(self.owner(), (term, name, mode), true, wait).await
     }
@@ -88,11 +101,18 @@ impl Client {
 
     /// False if it was not held.
     pub fn unlock_for_session(&self, name: LockName, mode: LockMode) -> bool {
-        self.engine().locks.unlock_session_name(self.owner(), name, mode)
+        let was_held = self.engine().locks.unlock_session_name(self.owner(), name, mode);
+        self.0.session_lock_memory.lock().shrink_to(self.session_lock_bytes());
+        was_held
     }
 
     pub fn unlock_all_for_session(&self) {
         self.engine().locks.unlock_session(self.owner());
+        self.0.session_lock_memory.lock().shrink_to(0);
+    }
+
+    fn session_lock_bytes(&self) -> usize {
+        self.engine().locks.count_session_names(self.owner()) * NAMED_LOCK_BYTES
     }
 
     #[inline]

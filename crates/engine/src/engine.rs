@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::{Counter, Host, Instant, Metrics};
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, ReadPoint};
+use ledgerline_memory::Budget;
 use tokio::sync::Notify;
 
 use crate::cache::{Base, Cache};
@@ -108,6 +109,7 @@ pub struct Engine {
     pub(crate) counters: Arc<Counters>,
     pub(crate) views: Arc<Views>,
     pub(crate) locks: Locks,
+    memory: Arc<Budget>,
     /// R10, in nanoseconds.
     pub(crate) fresh_as_of: AtomicU64,
     /// The highest position that this process has had. No read is served below it (P4).
@@ -139,6 +141,7 @@ impl Engine {
         };
         Arc::new(Self {
             locks: Locks::new(host.clone(), counters.clone()),
+            memory: Arc::default(),
             views: Arc::new(Views::new(view)),
             fresh_as_of: AtomicU64::new(NEVER),
             high_water: AtomicU64::new(0),
@@ -154,6 +157,11 @@ impl Engine {
     /// One for each connection. `label` names it in [`Engine::locks`].
     pub fn connect(self: &Arc<Self>, label: i32) -> Client {
         Client::new(self.clone(), label)
+    }
+
+    /// For all that this node's clients make it hold, here and in the layers above.
+    pub fn memory(&self) -> &Arc<Budget> {
+        &self.memory
     }
 
     pub fn host(&self) -> &Host {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_log::Malformed;
 use ledgerline_log::port::ReadError;
+use ledgerline_memory::Exhausted;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -41,6 +42,9 @@ pub enum Error {
     /// 53000. Refused before it had a place in the order (R3).
     #[error("too many commits are waiting for storage")]
     Overloaded,
+    /// 53200
+    #[error("the node's {} MB of memory for clients are used up", .0.limit_bytes >> 20)]
+    OutOfMemory(Exhausted),
     /// 72000
     #[error("snapshot too old")]
     SnapshotTooOld,

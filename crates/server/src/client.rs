@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use ledgerline_memory::Charge;
 use ledgerline_sql::ResultColumn;
 use ledgerline_sql::session::{Clearance, Formats, Notice, Output, Tag};
 use ledgerline_value::{self as value, Result, Value, error, state};
@@ -24,6 +25,8 @@ const PIECE_BYTES: usize = 32 << 10;
 pub struct Client<'a> {
     socket: &'a Mutex<Socket>,
     input: BytesMut,
+    /// For the largest message since the input buffer was last freed.
+    input_memory: Charge,
     read_size: usize,
     /// The input buffer has been grown, and is freed once the client falls silent.
     has_grown: bool,
@@ -41,12 +44,14 @@ impl<'a> Client<'a> {
     pub fn new(
         socket: &'a Mutex<Socket>,
         input: BytesMut,
+        input_memory: Charge,
         replies: Replies,
         backlog: Backlog<'a>,
     ) -> Self {
         Self {
             socket,
             input,
+            input_memory,
             read_size: SMALLEST_READ,
             has_grown: false,
             backlog,
@@ -64,6 +69,11 @@ impl<'a> Client<'a> {
             match take_frame(&mut self.input, true) {
                 Ok(None) => {}
                 frame => return Poll::Ready(self.decoded(frame)),
+            }
+            if let Err(exhausted) = self.input_memory.cover(self.input.len()) {
+                // The rest of the message will not be read, so no later one can be found.
+                self.is_broken = true;
+                return Poll::Ready(Err(exhausted.into()));
             }
             let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
             match read {
@@ -90,6 +100,7 @@ impl<'a> Client<'a> {
         self.requests_this_turn = 0;
         if self.has_grown && self.input.is_empty() {
             self.input = BytesMut::new();
+            self.input_memory.shrink_to(0);
             self.read_size = SMALLEST_READ.max(self.read_size - self.read_size / 4);
             self.has_grown = self.read_size > SMALLEST_READ;
         }

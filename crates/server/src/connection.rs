@@ -74,8 +74,13 @@ async fn converse(
     let socket =
         Mutex::new(Socket::new(visitor.stream, Outbox::new(backend.clone(), home.clone())));
     {
-        let client =
-            Client::new(&socket, visitor.input, visitor.replies, shared.pressure.backlog());
+        let client = Client::new(
+            &socket,
+            visitor.input,
+            backend.client.account().charge(),
+            visitor.replies,
+            shared.pressure.backlog(),
+        );
         let mut connection = Connection {
             session: *session,
             client,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction};
+use ledgerline_memory::Account;
 use ledgerline_value::{self as value, Result, SqlError, error, state};
 
 use crate::catalog::{Catalog, CatalogCache, Namer, Oid, SearchPath};
@@ -73,15 +74,23 @@ impl ExecState {
 
 impl Context {
     pub(crate) fn new(txn: Transaction, session: crate::session::State) -> Context {
+        let mut env = value::Context::new();
+        env.holdings = Arc::new(value::Holdings::charged_to(txn.client().account().charge()));
         Context {
             txn,
             catalog: Arc::default(),
             catalogs: session.node.catalogs.clone(),
             path: SearchPath::default(),
-            env: value::Context::new(),
+            env,
             exec: ExecState::default(),
             session,
         }
+    }
+
+    /// What memory that a client can make grow is charged to.
+    #[inline]
+    pub(crate) fn account(&self) -> &Arc<Account> {
+        self.txn.client().account()
     }
 
     /// Makes `catalog` the one that the next statement sees, and `path` match it.
@@ -201,6 +210,7 @@ pub fn engine_error(cause: Error) -> SqlError {
         }
         Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
         Error::Deadlock => state::DEADLOCK_DETECTED,
+        Error::OutOfMemory(exhausted) => return exhausted.into(),
         Error::Overloaded => state::INSUFFICIENT_RESOURCES,
         Error::DiskFull => {
             return error!(DISK_FULL, "{cause}").with_hint(

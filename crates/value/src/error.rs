@@ -3,6 +3,8 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
+use ledgerline_memory::Exhausted;
+
 use crate::state;
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -132,6 +134,37 @@ impl SqlError {
     pub fn with_constraint(mut self, constraint: impl Into<String>) -> SqlError {
         self.constraint = Some(constraint.into());
         self
+    }
+}
+
+impl ErrorFields {
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let ErrorFields {
+            state: _,
+            message,
+            position: _,
+            detail,
+            hint,
+            context,
+            schema,
+            table,
+            column,
+            constraint,
+        } = self;
+        let texts =
+            [detail, hint, context, schema, table, column, constraint].into_iter().flatten();
+        size_of::<ErrorFields>() + message.len() + texts.map(String::len).sum::<usize>()
+    }
+}
+
+impl From<Exhausted> for SqlError {
+    #[cold]
+    fn from(Exhausted { limit_bytes }: Exhausted) -> SqlError {
+        let megabytes = limit_bytes >> 20;
+        SqlError::new(state::OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("This node's {megabytes} MB of memory for clients are used up."))
+            .with_hint("Do less at once, or retry when other sessions have finished.")
     }
 }
 

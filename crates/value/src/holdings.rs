@@ -4,9 +4,11 @@
 //! number. So large values are noted as they are made, by weak references that show which remain.
 
 use std::any::Any;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use ledgerline_memory::Charge;
 
 use crate::{MAX_VALUE_BYTES, Result, Value, error};
 
@@ -15,11 +17,8 @@ pub const LARGE_BYTES: usize = 1 << 10;
 /// What remains is counted each time that this much more has been made.
 const RECOUNT_BYTES: usize = 1 << 20;
 const SESSION_BYTES: usize = 3 * MAX_VALUE_BYTES + (32 << 20);
-/// For all the sessions that have more than [`FREE_BYTES`]. The others never fail.
-const PROCESS_BYTES: usize = 2 * SESSION_BYTES;
+/// A session that has less than this is not charged for it, and so never fails.
 const FREE_BYTES: usize = 4 << 20;
-
-static CHARGED: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub struct Holdings {
@@ -31,8 +30,8 @@ pub struct Holdings {
 struct Account {
     values: Vec<(Reference, usize)>,
     uncounted: usize,
-    /// Its part of [`CHARGED`].
-    charged: usize,
+    /// `None` outside any session.
+    charge: Option<Charge>,
 }
 
 enum Reference {
@@ -42,6 +41,11 @@ enum Reference {
 }
 
 impl Holdings {
+    pub fn charged_to(charge: Charge) -> Holdings {
+        let account = Account { charge: Some(charge), ..Account::default() };
+        Holdings { any: AtomicBool::new(false), account: Mutex::new(account) }
+    }
+
     /// Gives the value back, or fails with 53200 if it is one too many.
     #[inline]
     pub fn admit(&self, value: Value) -> Result<Value> {
@@ -67,7 +71,8 @@ impl Holdings {
     pub fn forget(&self) {
         if self.any.load(Relaxed) {
             self.any.store(false, Relaxed);
-            *self.account.lock().unwrap_or_else(PoisonError::into_inner) = Account::default();
+            let mut account = self.account.lock().unwrap_or_else(PoisonError::into_inner);
+            *account = Account { charge: account.charge.clone(), ..Account::default() };
         }
     }
 }
@@ -85,21 +90,17 @@ impl Account {
         self.values.sort_by_cached_key(|(reference, _)| reference.address());
         self.values.dedup_by_key(|(reference, _)| reference.address());
         let held: usize = self.values.iter().map(|(_, bytes)| bytes).sum();
-        let (old, new) = (self.charged, held.saturating_sub(FREE_BYTES));
-        let recharge =
-            |all| Some(all - old + new).filter(|&all| new <= old || all <= PROCESS_BYTES);
-        if held <= SESSION_BYTES && CHARGED.fetch_update(Relaxed, Relaxed, recharge).is_ok() {
-            self.charged = new;
-            return Ok(());
+        if held > SESSION_BYTES {
+            return Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(format!(
+                "This statement holds {} MB of values at once.",
+                held >> 20
+            )));
         }
-        Err(error!(OUT_OF_MEMORY, "out of memory")
-            .with_detail(format!("This statement holds {} MB of values at once.", held >> 20)))
-    }
-}
-
-impl Drop for Account {
-    fn drop(&mut self) {
-        CHARGED.fetch_sub(self.charged, Relaxed);
+        if let Some(charge) = &mut self.charge {
+            charge.shrink_to(held.saturating_sub(FREE_BYTES));
+            charge.cover(held.saturating_sub(FREE_BYTES))?;
+        }
+        Ok(())
     }
 }
 

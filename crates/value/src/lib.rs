@@ -31,7 +31,7 @@ pub use cast::{Cast, Coercion};
 pub use context::{Context, ObjectNames, TimeZone};
 pub use datetime::Interval;
 pub use error::{ErrorFields, Result, SqlError, SqlState};
-pub use holdings::LARGE_BYTES;
+pub use holdings::{Holdings, LARGE_BYTES};
 pub use inet::Inet;
 pub use json::Jsonb;
 pub use numeric::Numeric;

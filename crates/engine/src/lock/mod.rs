@@ -24,6 +24,9 @@ use wait::Waiting;
 use crate::engine::Counters;
 use crate::{Error, Result};
 
+/// Roughly what one lock takes in the table, in its owner's list and in their spare room.
+pub(crate) const ROW_LOCK_BYTES: usize = 96;
+pub(crate) const NAMED_LOCK_BYTES: usize = 256;
 const STRONG_SLOTS: usize = 1024;
 /// Bounds the search through an owner's notes.
 const MAX_NOTED_LOCKS: usize = 32;
@@ -221,12 +224,19 @@ impl Locks {
         owner.state.lock().named.len()
     }
 
+    pub fn count_session_names(&self, owner: &Owner) -> usize {
+        owner.state.lock().session.len()
+    }
+
     /// Releases the transaction's named locks, but for the first `keep`.
     #[inline]
     pub fn unlock_names(&self, owner: &Owner, keep: usize) {
         let mut state = owner.state.lock();
         let keep = keep.min(state.named.len());
         state.named.drain(keep..).for_each(|named| self.release(owner, named));
+        if keep == 0 {
+            state.named.shrink_to(MAX_NOTED_LOCKS);
+        }
     }
 
     /// False if it was not held.

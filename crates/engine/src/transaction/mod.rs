@@ -16,16 +16,19 @@ pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
 pub use follow::Followed;
+use ledgerline_memory::Charge;
 use smallvec::SmallVec;
 use trees::Trees;
 
 use crate::commit::{Commit, Departure, Handle, Seen, Writes};
-use crate::lock::HeldRow;
+use crate::lock::{HeldRow, NAMED_LOCK_BYTES, ROW_LOCK_BYTES};
 use crate::view::{Local, State};
 use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
 
 /// A long transaction lets other tasks run after this many rows.
 const ROWS_BETWEEN_YIELDS: u32 = 256;
+/// A transaction is charged only for what it holds beyond this, so a short one keeps no account.
+const UNCHARGED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -70,12 +73,17 @@ pub struct Transaction {
     turnover: u64,
     rows_since_yield: u32,
     trees: Option<Box<Trees>>,
+    /// For its writes and its row locks.
+    row_memory: Charge,
+    named_lock_memory: Charge,
 }
 
 impl Transaction {
     pub(crate) fn new(client: Client, isolation: Isolation) -> Self {
         let blank = client.engine().views.blank();
         let mut transaction = Self {
+            row_memory: client.account().charge(),
+            named_lock_memory: client.account().charge(),
             client,
             isolation,
             view: blank.clone(),
@@ -200,6 +208,8 @@ impl Transaction {
         if locks.note(owner, term, name, mode) {
             return Ok(());
         }
+        let needed = (locks.count_names(owner) + 1) * NAMED_LOCK_BYTES;
+        self.named_lock_memory.cover(needed).map_err(Error::OutOfMemory)?;
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
     }
 
@@ -237,6 +247,8 @@ impl Transaction {
         self.departed.truncate(self.departed.partition_point(|row| row.0 < savepoint.stamp));
         self.unlock_rows(savepoint.row_locks);
         self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
+        // The buffers of its writes and row locks keep their size, and so their charge.
+        self.named_lock_memory.shrink_to(savepoint.named_locks * NAMED_LOCK_BYTES);
     }
 
     /// Covers all that this transaction has seen so far. Rows and errors wait for it (R2).
@@ -282,6 +294,17 @@ impl Transaction {
         }
         (self.writes, self.departed, self.last_read, self.fixed) = Default::default();
         (self.foresight, self.view) = (None, self.blank.clone());
+        self.row_memory.shrink_to(0);
+        self.named_lock_memory.shrink_to(0);
+    }
+
+    /// Call before buffering a write of so many bytes, or locking a row.
+    #[inline]
+    fn charge_for_rows(&mut self, more_bytes: usize) -> Result<()> {
+        let locks = self.row_locks.len() * ROW_LOCK_BYTES;
+        let departures = self.departed.len() * size_of::<Departure>();
+        let bytes = self.writes.memory() + locks + departures + more_bytes;
+        self.row_memory.cover(bytes.saturating_sub(UNCHARGED_BYTES)).map_err(Error::OutOfMemory)
     }
 
     #[inline]

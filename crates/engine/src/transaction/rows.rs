@@ -306,6 +306,7 @@ impl Transaction {
         if self.has_run_long(1) {
             self.pause().await?;
         }
+        self.charge_for_rows(0)?;
         self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
         if !self.owns(row.tree) {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
@@ -400,6 +401,7 @@ impl Transaction {
         if let Some((what, _, limit)) = limits.into_iter().find(|(_, size, limit)| size > limit) {
             return Err(Error::TooLarge { what, limit });
         }
+        self.charge_for_rows(row.key.len() + value_bytes)?;
         if self.writes.is_empty() {
             self.turnover = self.view.base.cache.turnover();
         }

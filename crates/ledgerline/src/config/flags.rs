@@ -128,6 +128,9 @@ pub struct Tuning {
     /// A database node's page cache [default: 2048; for `up`, a share of the machine's memory]
     #[arg(long, value_parser = value_parser!(u32).range(i64::from(MIN_CACHE_MB)..))]
     cache_mb: Option<u32>,
+    /// What a database node may hold for its clients, beside the cache [default: 4096]
+    #[arg(long)]
+    client_memory_mb: Option<u32>,
     /// A database node's threads for SQL connections [default: from the number of cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -150,6 +153,7 @@ impl Tuning {
         cluster.groups = self.groups.or(cluster.groups);
         cluster.group_mb = self.group_mb.or(cluster.group_mb);
         cluster.cache_mb = self.cache_mb.or(cluster.cache_mb);
+        cluster.client_memory_mb = self.client_memory_mb.or(cluster.client_memory_mb);
         cluster.threads = self.threads.or(cluster.threads);
         cluster.repair_grace_s = self.repair_grace_s.or(cluster.repair_grace_s);
         cluster.slow_grace_s = self.slow_grace_s.or(cluster.slow_grace_s);

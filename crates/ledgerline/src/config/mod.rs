@@ -46,6 +46,8 @@ pub struct Cluster {
     pub storage_nodes: Option<usize>,
     /// Each database node's page cache.
     pub cache_mb: Option<u32>,
+    /// What each database node may hold for its clients, beside the cache.
+    pub client_memory_mb: Option<u32>,
     /// Each database node's threads for SQL connections.
     pub threads: Option<u16>,
     /// How long a storage node may be away before its segments are rebuilt elsewhere.

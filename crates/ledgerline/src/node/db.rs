@@ -57,6 +57,9 @@ impl Db {
         let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
         let engine_config = ledgerline_server::engine_config(cache_bytes);
         let engine = Engine::new(host.clone(), engine_config, volume.pages());
+        if let Some(megabytes) = cluster.client_memory_mb {
+            engine.memory().set_limit((megabytes as usize) << 20);
+        }
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
         volume.start(engine.clone())?;
@@ -190,6 +193,9 @@ impl Db {
         gauge("connections", "Open SQL connections", |db| db.server.stats().connections as f64);
         gauge("event_loops", "Event loops that the load needs", |db| {
             db.server.stats().loops_in_use as f64
+        });
+        gauge("client_memory_bytes", "Memory charged to the clients' budget", |db| {
+            db.engine.memory().used() as f64
         });
         gauge("cache_bytes", "Pages in the cache", |db| db.engine.stats().cached_bytes as f64);
         gauge("commits_in_flight", "Commits ordered and not yet durable", |db| {

@@ -8,6 +8,7 @@ mod isolation;
 mod literals;
 mod login;
 mod long_lists;
+mod memory;
 mod moving_rows;
 mod node;
 mod panics;

@@ -415,7 +415,7 @@ impl<'a> Writer<'a> {
     pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
         if let Some(shared) = &mut run.state.after {
-            shared.take_steps(&mut self.scratch.writing.after);
+            shared.take_steps(run.cx, &mut self.scratch.writing.after)?;
         }
         if let Some(exprs) = &self.plan.returning {
             let Scratch { old, new, rows, .. } = self.scratch;

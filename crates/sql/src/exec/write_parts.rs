@@ -36,7 +36,7 @@ impl WritePlan {
 
     async fn end_part(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
         let mut after = take_queue(run);
-        after.take_steps(&mut scratch.writing.after);
+        after.take_steps(run.cx, &mut scratch.writing.after)?;
         self.end(run, &mut after).await?;
         run.state.after = Some(after);
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state};
 
 use super::assign::convert;
@@ -33,7 +34,7 @@ pub struct Frame<'a> {
     named: Vec<Iteration>,
     protected: Vec<Protected<'a>>,
     /// The errors whose handlers are running, innermost last.
-    pub handling: Vec<SqlError>,
+    pub handling: Vec<(SqlError, Charge)>,
     pub row_count: u64,
     pub set: Option<&'a mut ReturnedSet>,
     pub set_bytes: usize,
@@ -517,7 +518,8 @@ impl<'a> Frame<'a> {
                 self.values[block.state] = Value::text(error.state.as_str());
                 self.values[block.message] = Value::text(&error.message);
                 self.handling.truncate(block.handling);
-                self.handling.push(error);
+                let memory = cx.account().charge_for(error.bytes())?;
+                self.handling.push((error, memory));
                 return Ok(handler.start);
             }
         }

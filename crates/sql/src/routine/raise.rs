@@ -6,23 +6,32 @@ use super::fragment::Fragment;
 use super::interpreter::Frame;
 use super::program::{Diagnostic, Raise};
 use crate::Context;
+use crate::exec::Budget;
 use crate::session::Severity;
 
 impl Frame<'_> {
-    async fn text_of(&mut self, cx: &mut Context, fragment: &Fragment) -> Result<Option<String>> {
+    /// `budget` is for all the texts of one message.
+    async fn text_of(
+        &mut self,
+        cx: &mut Context,
+        fragment: &Fragment,
+        budget: &mut Budget,
+    ) -> Result<Option<String>> {
         let (value, _) = self.evaluate(cx, fragment).await?;
-        Ok((!value.is_null()).then(|| wire::to_text(&cx.env, &value)))
+        let text = (!value.is_null()).then(|| wire::to_text(&cx.env, &value));
+        budget.require(text.as_ref().map_or(0, String::len)).map(|()| text)
     }
 
     pub async fn raise(&mut self, cx: &mut Context, raise: &Raise) -> Result<()> {
+        let budget = &mut Budget::new(cx);
         let mut message = match &raise.format {
-            Some(format) => Some(self.format(cx, format, &raise.arguments).await?),
+            Some(format) => Some(self.format(cx, format, &raise.arguments, budget).await?),
             None => None,
         };
         let mut condition = raise.condition.clone();
         let mut fields = SqlError::new(state::SUCCESSFUL_COMPLETION, "");
         for (option, value) in &raise.options {
-            let Some(text) = self.text_of(cx, value).await? else {
+            let Some(text) = self.text_of(cx, value, budget).await? else {
                 bail!(NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
             };
             let repeated = match option {
@@ -61,6 +70,7 @@ impl Frame<'_> {
         cx: &mut Context,
         format: &str,
         arguments: &[Fragment],
+        budget: &mut Budget,
     ) -> Result<String> {
         let (mut text, mut arguments, mut rest) = (String::new(), arguments.iter(), format);
         while let Some((before, after)) = rest.split_once('%') {
@@ -70,14 +80,16 @@ impl Frame<'_> {
                 text.push('%');
                 rest = after;
             } else if let Some(argument) = arguments.next() {
-                text.push_str(self.text_of(cx, argument).await?.as_deref().unwrap_or("<NULL>"));
+                text.push_str(
+                    self.text_of(cx, argument, budget).await?.as_deref().unwrap_or("<NULL>"),
+                );
             }
         }
         Ok(text + rest)
     }
 
     pub fn reraise(&self) -> SqlError {
-        self.handling.last().cloned().unwrap_or_else(|| {
+        self.handling.last().map(|(error, _)| error.clone()).unwrap_or_else(|| {
             let message = "RAISE without parameters cannot be used outside an exception handler";
             SqlError::new(outside_handler(), message)
         })
@@ -95,14 +107,14 @@ impl Frame<'_> {
             return Ok(());
         }
         let message = match message {
-            Some(message) => self.text_of(cx, message).await?,
+            Some(message) => self.text_of(cx, message, &mut Budget::new(cx)).await?,
             None => None,
         };
         Err(error!(ASSERT_FAILURE, "{}", message.as_deref().unwrap_or("assertion failed")))
     }
 
     pub fn diagnostic(&mut self, item: Diagnostic) -> (Value, Type) {
-        let text = match (item, self.handling.last_mut()) {
+        let text = match (item, self.handling.last_mut().map(|(error, _)| error)) {
             (Diagnostic::RowCount, _) | (_, None) => {
                 return (Value::Int(self.row_count as i64), Type::Int8);
             }

@@ -49,6 +49,7 @@ impl Session {
             passed: 0,
             created: self.cx.env.statement_time,
         };
+        portal.charge(&self.cx, &declare.portalname)?;
         self.cx.session.portals.put(&declare.portalname, portal);
         Ok(Tag::Plain("DECLARE CURSOR"))
     }

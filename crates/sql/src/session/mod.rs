@@ -142,6 +142,7 @@ impl Session {
         let state = &mut self.cx.session;
         if !state.notices.is_empty() {
             std::mem::take(&mut state.notices).iter().for_each(|notice| out.notice(notice));
+            state.notice_memory.shrink_to(0);
             (state.notice_bytes, self.reveals) = (0, true);
         }
     }

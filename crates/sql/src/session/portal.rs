@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::{Formats, Statement, Stream};
-use crate::ResultColumn;
+use crate::rows::row_bytes;
+use crate::{Context, ResultColumn};
 
 /// Each may hold a snapshot and a query's memory.
 const MAX_PORTALS: usize = 1000;
@@ -26,6 +28,8 @@ pub(super) struct Portal {
     number: u64,
     /// Held, and its transaction has committed.
     lasting: bool,
+    /// Only a named portal is charged for.
+    memory: Option<Charge>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -62,6 +66,14 @@ pub(super) struct Portals {
 }
 
 impl Portal {
+    /// Charges for its statement, which it may be the last to keep, and for its parameters.
+    pub fn charge(&mut self, cx: &Context, name: &str) -> Result<()> {
+        let statement = self.statement.as_ref().map_or(0, |statement| statement.bytes());
+        self.memory =
+            Some(cx.account().charge_for(name.len() + statement + row_bytes(&self.params))?);
+        Ok(())
+    }
+
     pub fn close(&mut self) {
         (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
         self.params.clear();

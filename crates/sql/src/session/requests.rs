@@ -4,6 +4,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
@@ -23,6 +24,8 @@ pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     pub from_sql: bool,
     pub created: i64,
+    /// `None` for the unnamed statement, of which there is only one.
+    _memory: Option<Charge>,
 }
 
 impl Session {
@@ -215,7 +218,10 @@ impl Session {
             );
         }
         let created = self.cx.env.statement_time;
-        self.cx.session.prepared.insert(name.to_owned(), Prepared { statement, from_sql, created });
+        let charge = || self.cx.account().charge_for(name.len() + statement.bytes());
+        let _memory = (!name.is_empty()).then(charge).transpose()?;
+        let prepared = Prepared { statement, from_sql, created, _memory };
+        self.cx.session.prepared.insert(name.to_owned(), prepared);
         Ok(())
     }
 
@@ -304,6 +310,9 @@ impl Session {
             );
         }
         portal.formats = formats;
+        if !portal_name.is_empty() {
+            portal.charge(&self.cx, portal_name)?;
+        }
         self.cx.session.portals.put(portal_name, portal);
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
 use rustc_hash::FxHashMap;
 
@@ -37,6 +38,7 @@ pub struct State {
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
+    pub(super) notice_memory: Charge,
     pub(super) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
@@ -80,8 +82,9 @@ impl Context {
 
 impl State {
     pub(super) fn new(node: Arc<Node>, backend: Arc<Backend>) -> State {
-        let settings = Settings::new();
+        let settings = Settings::new(backend.client.account().charge());
         State {
+            notice_memory: backend.client.account().charge(),
             node,
             backend,
             modes: settings.default_modes,
@@ -114,6 +117,7 @@ impl State {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
         (self.settings, self.login_role) = (old.settings, old.login_role);
         (self.notices, self.notice_bytes) = (old.notices, old.notice_bytes);
+        self.notice_memory = old.notice_memory;
         (self.prepared, self.portals) = (old.prepared, old.portals);
         (self.owed, self.temporaries) = (old.owed, old.temporaries);
     }
@@ -129,10 +133,15 @@ impl State {
         self.backend.check_interrupt()
     }
 
-    /// Queues a message for the client, such as "relation already exists, skipping".
+    /// Queues a message for the client, such as "relation already exists, skipping". It is
+    /// dropped if there is no room for it.
     pub fn notice(&mut self, severity: Severity, fields: SqlError) {
-        if severity >= self.settings.least_severity && self.notice_bytes < MAX_NOTICE_BYTES {
-            self.notice_bytes += size_of_val(&*fields) + fields.message.len();
+        let bytes = self.notice_bytes + fields.bytes();
+        if severity >= self.settings.least_severity
+            && self.notice_bytes < MAX_NOTICE_BYTES
+            && self.notice_memory.cover(bytes).is_ok()
+        {
+            self.notice_bytes = bytes;
             self.notices.push(Notice { severity, fields });
         }
     }

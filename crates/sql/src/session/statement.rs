@@ -125,6 +125,21 @@ impl Statement {
         }
     }
 
+    /// Roughly the memory that keeping it takes.
+    pub(super) fn bytes(&self) -> usize {
+        /// A literal is in the text, in the tree and in the plan.
+        const TEXT_COPIES: usize = 3;
+        /// The rest of a parse tree is this many times as large as its encoding.
+        const TREE_EXPANSION: usize = 16;
+        let encoded = self.node.as_deref().map_or(0, NodeEnum::encoded_len);
+        let tree = encoded.saturating_sub(self.text.len()) * TREE_EXPANSION;
+        let plan = match &self.kind {
+            Kind::Plan(plan) | Kind::Cursor(plan) => plan.bytes,
+            _ => 0,
+        };
+        size_of::<Statement>() + self.text.len() * TEXT_COPIES + tree + plan
+    }
+
     /// Whether its names still mean what they meant when it was compiled.
     #[inline]
     pub(super) fn is_current(&self, cx: &Context) -> bool {

@@ -76,6 +76,8 @@ pub struct Plan {
     /// Only from [`compile_view`].
     pub(crate) references: Option<Box<crate::bind::References>>,
     pub(crate) literals: Vec<crate::bind::LocalLiteral>,
+    /// Roughly the memory that it takes.
+    pub(crate) bytes: usize,
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
@@ -217,6 +219,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
             (Bound::Write(Box::new(write)), outputs)
         }
     };
+    let bytes = binder.bytes_built();
     let mut found = binder.found;
     let param_types = found.param_types()?;
     let columns =
@@ -252,6 +255,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
         runs_routines,
+        bytes,
         command,
         param_types,
         columns,

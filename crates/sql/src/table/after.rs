@@ -7,20 +7,28 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value};
 
 use super::foreign_key::{self, Obligation};
 use super::target::TriggerRule;
 use crate::catalog::Oid;
+use crate::rows::row_bytes;
 use crate::{Command, Context};
 
 /// How the names of PostgreSQL's triggers for foreign keys begin.
 const KEY_TRIGGERS: &str = "RI_ConstraintTrigger";
+/// A short queue keeps no account.
+const UNCHARGED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct AfterQueue {
     steps: VecDeque<Step>,
     statements: Vec<Writes>,
+    /// Of the steps that have been queued since it was last drained.
+    bytes: usize,
+    /// `None` while that is little.
+    memory: Option<Charge>,
 }
 
 enum Step {
@@ -58,6 +66,7 @@ impl AfterQueue {
     #[inline]
     pub(super) fn push_key(&mut self, obligation: Option<Obligation>) {
         if let Some(obligation) = obligation {
+            self.bytes += size_of::<Step>() + obligation.heap_bytes();
             self.steps.push_back(Step::Key(obligation));
         }
     }
@@ -69,6 +78,7 @@ impl AfterQueue {
         rows: [Option<&[Value]>; 2],
         keys: &mut usize,
     ) {
+        self.bytes += size_of::<Step>() + rows.into_iter().flatten().map(row_bytes).sum::<usize>();
         let step = Step::Row(rule.clone(), rows.map(|row| row.map(<[_]>::to_vec)));
         if rule.trigger.name.as_str() < KEY_TRIGGERS {
             self.steps.insert(*keys, step);
@@ -79,8 +89,20 @@ impl AfterQueue {
     }
 
     /// Moves the steps of some rows that were just written to the end of this queue.
-    pub fn take_steps(&mut self, rows: &mut AfterQueue) {
+    pub fn take_steps(&mut self, cx: &Context, rows: &mut AfterQueue) -> Result<()> {
         self.steps.append(&mut rows.steps);
+        self.bytes += std::mem::take(&mut rows.bytes);
+        rows.memory = None;
+        self.charge(cx)
+    }
+
+    /// Call after queueing a row's steps.
+    #[inline]
+    pub(super) fn charge(&mut self, cx: &Context) -> Result<()> {
+        if self.bytes > UNCHARGED_BYTES {
+            self.memory.get_or_insert_with(|| cx.account().charge()).cover(self.bytes)?;
+        }
+        Ok(())
     }
 
     /// Whether `BEFORE` statement triggers are yet to fire for this kind of write.
@@ -127,6 +149,7 @@ impl AfterQueue {
             }
         }
         self.statements.clear();
+        (self.bytes, self.memory) = (0, None);
         Ok(())
     }
 }

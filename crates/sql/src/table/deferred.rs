@@ -1,11 +1,11 @@
 //! The checks that wait for the end of a transaction: foreign keys and constraint triggers.
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value, bail};
 
 use super::AfterQueue;
 use super::foreign_key::{Obligation, meet};
 use crate::catalog::{ForeignKey, Oid, Relation, Trigger};
-use crate::exec::Budget;
 use crate::rows::row_bytes;
 use crate::{Command, Context, routine};
 
@@ -16,7 +16,9 @@ pub struct Deferred {
     entries: Vec<Entry>,
     /// Positions in `entries`, in the order in which they were done.
     done: Vec<usize>,
-    budget: Option<Budget>,
+    /// Of all the entries that there have been.
+    bytes: usize,
+    memory: Option<Charge>,
     timing: Timing,
 }
 
@@ -77,11 +79,6 @@ impl Deferred {
         self.timing.clone_from(&mark.timing);
     }
 
-    /// `table` is the one whose row was changed.
-    pub(super) fn put_off_key(&mut self, table: Oid, obligation: Obligation) {
-        self.entries.push(Entry { table, check: Check::Key(obligation), is_done: false });
-    }
-
     pub fn has_obligations_of(&self, key: Oid) -> bool {
         self.pending().any(|entry| matches!(&entry.check, Check::Key(it) if it.constraint == key))
     }
@@ -124,13 +121,23 @@ impl Context {
         rows: [Option<Vec<Value>>; 2],
     ) -> Result<()> {
         self.require_unrestricted("fire deferred trigger")?;
-        let bytes =
-            size_of::<Entry>() + rows.iter().flatten().map(|row| row_bytes(row)).sum::<usize>();
-        let fresh = Budget::new(self);
-        let deferred = &mut self.exec.deferred;
-        let check = Check::Trigger { trigger, command, rows };
-        deferred.entries.push(Entry { table: table.oid, check, is_done: false });
-        deferred.budget.get_or_insert(fresh).require(bytes)
+        let bytes = rows.iter().flatten().map(|row| row_bytes(row)).sum();
+        self.defer(table.oid, Check::Trigger { trigger, command, rows }, bytes)
+    }
+
+    /// `table` is the one whose row was changed.
+    pub(super) fn defer_key(&mut self, table: Oid, obligation: Obligation) -> Result<()> {
+        let bytes = obligation.heap_bytes();
+        self.defer(table, Check::Key(obligation), bytes)
+    }
+
+    fn defer(&mut self, table: Oid, check: Check, heap_bytes: usize) -> Result<()> {
+        let (deferred, account) = (&mut self.exec.deferred, self.txn.client().account());
+        let bytes = deferred.bytes + size_of::<Entry>() + heap_bytes;
+        deferred.memory.get_or_insert_with(|| account.charge()).cover(bytes)?;
+        deferred.bytes = bytes;
+        deferred.entries.push(Entry { table, check, is_done: false });
+        Ok(())
     }
 
     /// Makes the checks that were put off. Call before committing.

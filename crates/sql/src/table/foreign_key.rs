@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::{AfterQueue, violation};
 use crate::catalog::{Catalog, ColumnId, ForeignKey, Oid, ReferentialAction, Relation};
+use crate::rows::row_bytes;
 use crate::statement::{Plan, compile_trusted, execute_on_latest};
 use crate::{Context, EngineResult, parse};
 
@@ -51,6 +52,12 @@ fn pick(row: &[Value], columns: &[ColumnId]) -> Vec<Value> {
 }
 
 impl Obligation {
+    pub(super) fn heap_bytes(&self) -> usize {
+        let new_key =
+            if let Cause::ParentUpdated(values) = &self.cause { &values[..] } else { &[] };
+        row_bytes(&self.values) + row_bytes(new_key)
+    }
+
     /// `None` if the constraint has been dropped.
     pub(super) fn key<'c>(&self, catalog: &'c Catalog) -> Option<&'c ForeignKey> {
         let child = catalog.relation(self.child)?.table()?;
@@ -200,8 +207,7 @@ pub async fn meet(
     if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
         cx.require_unrestricted("fire deferred trigger")?;
         let changed = if from_child { key.child } else { key.parent };
-        cx.exec.deferred.put_off_key(changed, obligation);
-        return Ok(());
+        return cx.defer_key(changed, obligation);
     }
 
     let values = &obligation.values;

@@ -281,7 +281,7 @@ impl Target {
                 after.push_row(rule, [old, new], &mut keys);
             }
         }
-        Ok(())
+        after.charge(run.cx)
     }
 
     async fn applies(

@@ -9,6 +9,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, TimeZone, bail};
 
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
@@ -17,6 +18,10 @@ use crate::catalog::Oid;
 
 /// Bounds the memory that a client can take with settings of its own invention.
 const MAX_CUSTOM_SETTINGS: usize = 1000;
+/// Their names outlast every rollback, and so every charge.
+const MAX_CUSTOM_NAME_BYTES: usize = 1024;
+/// Roughly what a string takes in a list or a map, beyond its text.
+const ENTRY_BYTES: usize = 64;
 
 /// One version of every setting. The fields are those read for each statement, ready parsed.
 #[derive(Clone)]
@@ -44,6 +49,8 @@ pub struct Values {
     set_at: BTreeMap<String, u64>,
     /// The same for `RESET ALL`.
     reset_at: u64,
+    /// Each savepoint may keep a version of its own, so each is charged for.
+    memory: Charge,
 }
 
 /// A transaction's characteristics.
@@ -86,6 +93,14 @@ impl Values {
 
     pub fn is_on(&self, name: &str) -> bool {
         self.get(name) == Some("on")
+    }
+
+    fn recharge(&mut self) -> Result<()> {
+        let names = self.text.keys().chain(self.set_at.keys());
+        let texts = names.chain(self.text.values()).chain(&self.search_path);
+        let bytes = size_of::<Values>() + texts.map(|it| it.len() + ENTRY_BYTES).sum::<usize>();
+        self.memory.shrink_to(bytes);
+        Ok(self.memory.cover(bytes)?)
     }
 
     /// `value` has been normalized.
@@ -139,7 +154,7 @@ impl Modes {
 }
 
 impl Settings {
-    pub(super) fn new() -> Settings {
+    pub(super) fn new(memory: Charge) -> Settings {
         let values = Arc::new(Values {
             text: BTreeMap::new(),
             search_path: vec!["$user".to_owned(), "public".to_owned()],
@@ -162,6 +177,7 @@ impl Settings {
             role: None,
             set_at: BTreeMap::new(),
             reset_at: 0,
+            memory,
         });
         let now = Mark { current: values.clone(), lasting: values.clone() };
         Settings { now, before: None, at_login: values, version: 0, custom: BTreeSet::new() }
@@ -179,6 +195,8 @@ impl Settings {
             None if name.contains('.') && !name.starts_with("ledgerline.") => {
                 if self.custom.len() >= MAX_CUSTOM_SETTINGS && !self.was_made(name) {
                     bail!(PROGRAM_LIMIT_EXCEEDED, "too many custom settings");
+                } else if name.len() > MAX_CUSTOM_NAME_BYTES {
+                    bail!(PROGRAM_LIMIT_EXCEEDED, "the name of a setting is too long");
                 }
                 let value = value.map_or_else(reset, str::to_owned);
                 self.custom.insert(name.to_ascii_lowercase());
@@ -237,8 +255,12 @@ impl Settings {
     fn change(&mut self, local: bool, change: impl Fn(&mut Values) -> Result<()>) -> Result<()> {
         self.before.get_or_insert_with(|| self.now.clone());
         self.version += 1;
-        change(Arc::make_mut(&mut self.now.current))?;
-        if local { Ok(()) } else { change(Arc::make_mut(&mut self.now.lasting)) }
+        let apply = |values: &mut Arc<Values>| {
+            let values = Arc::make_mut(values);
+            change(values).and_then(|()| values.recharge())
+        };
+        apply(&mut self.now.current)?;
+        if local { Ok(()) } else { apply(&mut self.now.lasting) }
     }
 
     pub(super) fn finish_login(&mut self) {

@@ -1,0 +1,156 @@
+//! One budget for all the memory that a node's clients can make it hold. README.md has the rules.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+
+/// Room for a transaction of the largest size beside several large queries.
+pub const DEFAULT_LIMIT_BYTES: usize = 4 << 30;
+/// Each account has this much without drawing on the budget.
+const ALLOWANCE_BYTES: usize = 1 << 20;
+/// A charge that keeps growing asks for this fraction more than it needs, so that it seldom asks.
+const GROWTH_SHARE: usize = 16;
+
+/// The budget has too little left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exhausted {
+    pub limit_bytes: usize,
+}
+
+/// One node's.
+pub struct Budget {
+    limit: AtomicUsize,
+    /// The sum of what each account has beyond its allowance.
+    used: AtomicUsize,
+}
+
+/// One connection's share of a [`Budget`].
+pub struct Account {
+    budget: Arc<Budget>,
+    /// The sum of its charges.
+    bytes: Mutex<usize>,
+}
+
+/// Some bytes on an account, until it is dropped.
+pub struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { limit: DEFAULT_LIMIT_BYTES.into(), used: AtomicUsize::new(0) }
+    }
+}
+
+impl Budget {
+    pub fn set_limit(&self, bytes: usize) {
+        self.limit.store(bytes, Relaxed);
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit.load(Relaxed)
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account { budget: self.clone(), bytes: Mutex::new(0) })
+    }
+}
+
+impl Account {
+    /// A charge of no bytes yet.
+    pub fn charge(self: &Arc<Self>) -> Charge {
+        Charge { account: self.clone(), bytes: 0 }
+    }
+
+    pub fn charge_for(self: &Arc<Self>, bytes: usize) -> Result<Charge, Exhausted> {
+        let mut charge = self.charge();
+        charge.resize(bytes, self.budget.limit()).map(|()| charge)
+    }
+}
+
+impl Charge {
+    /// Makes it at least `bytes`. Nearly free unless it has to grow.
+    #[inline]
+    pub fn cover(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        if bytes <= self.bytes { Ok(()) } else { self.grow(bytes, self.account.budget.limit()) }
+    }
+
+    /// The same for memory that its holder can do without, as by spilling to disk. That leaves half
+    /// of the budget to those who cannot.
+    #[inline]
+    pub fn cover_if_plenty(&mut self, bytes: usize) -> bool {
+        bytes <= self.bytes || self.grow(bytes, self.account.budget.limit() / 2).is_ok()
+    }
+
+    /// Makes it at most `bytes`.
+    #[inline]
+    pub fn shrink_to(&mut self, bytes: usize) {
+        if bytes < self.bytes {
+            self.resize(bytes, usize::MAX).expect("giving memory back cannot fail");
+        }
+    }
+
+    fn grow(&mut self, bytes: usize, limit: usize) -> Result<(), Exhausted> {
+        self.resize(bytes.saturating_add(bytes / GROWTH_SHARE), limit)
+    }
+
+    fn resize(&mut self, bytes: usize, limit: usize) -> Result<(), Exhausted> {
+        let (budget, mut total) = (&self.account.budget, self.account.bytes.lock());
+        let new_total = (*total - self.bytes).saturating_add(bytes);
+        let [before, after] = [*total, new_total].map(|it| it.saturating_sub(ALLOWANCE_BYTES));
+        if after < before {
+            budget.used.fetch_sub(before - after, Relaxed);
+        } else if after > before {
+            let add = |used: usize| used.checked_add(after - before).filter(|sum| *sum <= limit);
+            let exhausted = |_| Exhausted { limit_bytes: budget.limit() };
+            budget.used.fetch_update(Relaxed, Relaxed, add).map_err(exhausted)?;
+        }
+        (*total, self.bytes) = (new_total, bytes);
+        Ok(())
+    }
+}
+
+/// A copy of something that is charged for starts with nothing, and must be covered in its turn.
+impl Clone for Charge {
+    fn clone(&self) -> Self {
+        self.account.charge()
+    }
+}
+
+impl Drop for Charge {
+    #[inline]
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: usize = 1 << 20;
+
+    #[test]
+    fn accounts_share_the_budget_and_a_small_one_never_fails() {
+        let budget = Arc::new(Budget::default());
+        budget.set_limit(10 * MB);
+        let (greedy, small) = (budget.open_account(), budget.open_account());
+        let hoard = greedy.charge_for(11 * MB).unwrap();
+        assert!(greedy.charge_for(1).is_err());
+
+        let mut modest = small.charge_for(MB).unwrap();
+        assert_eq!(modest.cover(2 * MB), Err(Exhausted { limit_bytes: 10 * MB }));
+        drop(hoard);
+        assert!(!modest.cover_if_plenty(8 * MB));
+        modest.cover(8 * MB).unwrap();
+        drop(modest);
+        assert_eq!(budget.used(), 0);
+    }
+}

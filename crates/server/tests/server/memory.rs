@@ -1,0 +1,116 @@
+//! All the memory that clients cause is charged to the node's one budget.
+
+use crate::node::{Node, until};
+use crate::raw::{Raw, parse, query, sync};
+
+const BUDGET_BYTES: usize = 32 << 20;
+const SETUP: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, pad text);
+    CREATE TABLE watched (id int PRIMARY KEY);
+    CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    DO $$ BEGIN FOR i IN 1..50 LOOP
+        EXECUTE format('CREATE TRIGGER t%s AFTER INSERT ON watched FOR EACH ROW EXECUTE FUNCTION nothing()', i);
+    END LOOP; END $$;
+    CREATE FUNCTION sink(depth int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        RAISE 'x' USING DETAIL = repeat('x', 1000000);
+    EXCEPTION WHEN raise_exception THEN
+        IF depth > 0 THEN PERFORM sink(depth - 1); END IF;
+    END $$";
+
+async fn small_node() -> (Node, Raw) {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    assert!(!raw.query(SETUP).await.contains("ERROR"));
+    node.engine.memory().set_limit(BUDGET_BYTES);
+    (node, raw)
+}
+
+#[tokio::test]
+async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
+    let (node, _) = small_node().await;
+    let raise = format!(
+        "DO $$ DECLARE v text := repeat('x', 1000000); BEGIN RAISE NOTICE '{}'{}; END $$",
+        "% ".repeat(100),
+        ", v".repeat(100)
+    );
+    let hoarders = [
+        "SELECT count(set_config('my.v' || i, repeat('x', 1000000), true) = '') FROM generate_series(1, 100) i",
+        "SELECT count(pg_advisory_lock(i)) FROM generate_series(1, 1000000) i",
+        "SELECT count(pg_advisory_xact_lock(i)) FROM generate_series(1, 1000000) i",
+        "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 100000) i",
+        "INSERT INTO watched SELECT generate_series(1, 20000)",
+        "SELECT cardinality(array_agg(i)) FROM generate_series(1, 5000000) i",
+        "SELECT length(repeat('x', 100000000) || random())",
+        "SELECT sink(100)",
+        &raise,
+    ];
+    for text in hoarders {
+        let mut raw = node.raw().await;
+        let replies = raw.query(text).await;
+        assert!(replies.ends_with("ERROR 53200, ready I"), "{text}: {replies}");
+        raw.query("SELECT pg_advisory_unlock_all()").await;
+        assert_eq!(node.engine.memory().used(), 0, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn the_details_of_notices_count_towards_their_bound() {
+    let (_node, mut raw) = small_node().await;
+    let chatter = "DO $$ BEGIN FOR i IN 1..100 LOOP
+        RAISE NOTICE 'x' USING DETAIL = repeat('x', 1000000);
+    END LOOP; END $$";
+    let replies = raw.query(chatter).await;
+    assert!(replies.ends_with("DO, ready I") && replies.split(", ").count() < 25, "{replies}");
+}
+
+#[tokio::test]
+async fn transactions_share_the_budget_and_small_ones_go_on_when_it_is_spent() {
+    let (node, mut first) = small_node().await;
+    let (mut second, mut payer) = (node.raw().await, node.raw().await);
+    let insert = |from| {
+        format!(
+            "INSERT INTO t SELECT i + {from}, repeat('x', 1000) FROM generate_series(1, 18000) i"
+        )
+    };
+    assert!(first.query(&format!("BEGIN; {}", insert(0))).await.ends_with("ready T"));
+    assert_eq!(second.query(&insert(100_000)).await, "ERROR 53200, ready I");
+
+    node.engine.memory().set_limit(0);
+    assert_eq!(payer.query("INSERT INTO t VALUES (0, 'paid')").await, "INSERT 0 1, ready I");
+    node.engine.memory().set_limit(BUDGET_BYTES);
+    first.query("COMMIT").await;
+    assert_eq!(second.query(&insert(100_000)).await, "INSERT 0 18000, ready I");
+}
+
+#[tokio::test]
+async fn row_locks_are_charged() {
+    let (node, mut raw) = small_node().await;
+    raw.query("INSERT INTO t SELECT generate_series(1, 100000)").await;
+    node.engine.memory().set_limit(2 << 20);
+    let replies = raw.query("SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked").await;
+    assert!(replies.ends_with("ERROR 53200, ready I"), "{replies}");
+}
+
+#[tokio::test]
+async fn prepared_statements_are_charged_until_they_are_closed() {
+    let (node, mut raw) = small_node().await;
+    let text = format!("SELECT '{}'", "x".repeat(1_000_000));
+    for number in 0.. {
+        raw.send(&[parse(&format!("s{number}"), &text), sync()].concat()).await;
+        if raw.replies().await == "ERROR 53200, ready I" {
+            break;
+        }
+        assert!(number < 100, "a hundred megabytes were accepted");
+    }
+    raw.query("DEALLOCATE ALL").await;
+    until(async || node.engine.memory().used() == 0).await;
+}
+
+#[tokio::test]
+async fn a_message_that_does_not_fit_ends_its_connection() {
+    let (node, mut raw) = small_node().await;
+    node.engine.memory().set_limit(0);
+    let long = query(&" ".repeat(100_000_000));
+    raw.send(&long[..1_100_000]).await;
+    assert_eq!(raw.replies().await, "FATAL 53200, closed");
+}
