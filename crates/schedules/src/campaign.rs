@@ -12,8 +12,8 @@ use crate::generate::generate;
 use crate::run::Runner;
 use crate::shrink::shrink;
 
-/// Runs one schedule at a time. Two cannot share a server, as its DDL would make them wait for each
-/// other.
+/// Runs one schedule at a time. Two cannot share a server, as they give their objects the same
+/// names.
 pub struct Lane {
     pub subject: String,
     pub postgres: Option<String>,

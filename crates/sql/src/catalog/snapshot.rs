@@ -1,11 +1,12 @@
 //! One immutable version of the whole catalog, and the look-ups on it.
 
-use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
+use imbl::shared_ptr::DefaultSharedPtr;
+use imbl::{GenericHashMap, OrdMap};
 use ledgerline_value::{Result, bail, error};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 
 use super::amend::Sources;
 use super::changes::Changes;
@@ -15,6 +16,9 @@ use super::{
     Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
     Role, Schema, denied,
 };
+
+/// Copies share all that they have in common, so a change costs the same however large the catalog.
+type SharedMap<K, V> = GenericHashMap<K, V, FxBuildHasher, DefaultSharedPtr>;
 
 /// The schemas in which a role's unqualified names are looked up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,9 +44,9 @@ impl SearchPath {
 #[derive(Clone, Debug, Default)]
 struct Names {
     /// Indexes share this name space with relations.
-    relations: FxHashMap<String, Oid>,
-    functions: FxHashMap<String, Vec<Oid>>,
-    enums: FxHashMap<String, Oid>,
+    relations: SharedMap<String, Oid>,
+    functions: SharedMap<String, Vec<Oid>>,
+    enums: SharedMap<String, Oid>,
 }
 
 /// Each is drawn at random when the objects that it covers change.
@@ -51,7 +55,7 @@ pub(super) struct PlanGenerations {
     /// For all that is not private to one session.
     pub permanent: u64,
     /// For each temporary schema that has changed since `permanent` was drawn.
-    pub temporary: FxHashMap<Oid, u64>,
+    pub temporary: SharedMap<Oid, u64>,
     /// For the transaction's own changes, or zero.
     pub own: u64,
     /// Something that any session can reach names a temporary object, so none counts as private.
@@ -74,13 +78,13 @@ pub struct Catalog {
     /// The trees of indexes that the transaction built from rows newer than its snapshot.
     pub(super) withheld: Vec<super::TreeId>,
     /// Everything below this field is derived from it by `insert` and `remove`.
-    pub(super) objects: BTreeMap<Oid, Object>,
-    schemas: FxHashMap<String, Oid>,
-    roles: FxHashMap<String, Oid>,
-    names: FxHashMap<Oid, Arc<Names>>,
-    index_tables: FxHashMap<Oid, Oid>,
+    pub(super) objects: OrdMap<Oid, Object>,
+    schemas: SharedMap<String, Oid>,
+    roles: SharedMap<String, Oid>,
+    names: SharedMap<Oid, Arc<Names>>,
+    index_tables: SharedMap<Oid, Oid>,
     /// For each parent table, the child of each foreign key that refers to it.
-    children: FxHashMap<Oid, Vec<Oid>>,
+    children: SharedMap<Oid, Vec<Oid>>,
 }
 
 macro_rules! by_oid {
@@ -130,6 +134,10 @@ impl Catalog {
     /// In order of creation.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()
+    }
+
+    pub(crate) fn last_oid(&self) -> Oid {
+        self.objects.get_max().map_or(0, |(oid, _)| *oid)
     }
 
     pub fn user_relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
@@ -409,7 +417,7 @@ impl Names {
     }
 }
 
-fn remove_from<K: Eq + Hash>(lists: &mut FxHashMap<K, Vec<Oid>>, key: &K, oid: Oid) {
+fn remove_from<K: Clone + Eq + Hash>(lists: &mut SharedMap<K, Vec<Oid>>, key: &K, oid: Oid) {
     let Some(list) = lists.get_mut(key) else { return };
     list.retain(|other| *other != oid);
     if list.is_empty() {

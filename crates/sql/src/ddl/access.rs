@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{LockMode, LockName, Wait};
+use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, bail, error, state};
 use pg_query::protobuf::{RoleSpec, RoleSpecType};
 
@@ -52,8 +52,23 @@ impl Context {
             LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
             _ => AMEND,
         };
-        self.take_claim(Claim::on(oid, claim)).await?;
-        self.lock_rows(oid, mode).await
+        let (claim, rows) = (Claim::on(oid, claim), LockName::Object(oid.into()));
+        let mut must_wait = !self.try_lock(claim.name, claim.mode).await?;
+        self.take_claim(claim).await?;
+        must_wait |= !self.try_lock(rows, mode).await?;
+        if must_wait {
+            self.lock_rows(oid, mode).await?;
+            self.repeat_if_overtaken().await?;
+        }
+        Ok(())
+    }
+
+    /// False if the lock is not free.
+    pub(super) async fn try_lock(&mut self, name: LockName, mode: LockMode) -> Result<bool> {
+        match self.txn.lock(name, mode, Wait::No).await {
+            Err(Error::LockNotAvailable) => Ok(false),
+            locked => locked.sql().map(|()| true),
+        }
     }
 
     pub(super) async fn lock_rows(&mut self, oid: Oid, mode: LockMode) -> Result<()> {

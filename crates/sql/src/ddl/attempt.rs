@@ -101,7 +101,22 @@ impl Context {
         Ok(())
     }
 
-    /// The error that ends an attempt whose query was planned just before another's DDL committed.
+    /// Call after waiting for a table. As in PostgreSQL, the statement then sees all that was
+    /// committed meanwhile, such as a type that the table's last holder made.
+    pub(super) async fn repeat_if_overtaken(&mut self) -> Result<()> {
+        let newest = self.catalogs.newest(&mut self.txn).await?;
+        let can_repeat = self.txn.isolation() == Isolation::ReadCommitted
+            && self.session.ddl_attempt.as_ref().is_some_and(|attempt| attempt.is_repeatable);
+        if can_repeat
+            && newest.plan_generation(&self.path)
+                != self.catalog.committed().plan_generation(&self.path)
+        {
+            return Err(self.repeat_attempt());
+        }
+        Ok(())
+    }
+
+    /// The error that ends an attempt which must be made again, with a newer catalog.
     pub(super) fn repeat_attempt(&mut self) -> SqlError {
         if let Some(attempt) = &mut self.session.ddl_attempt {
             attempt.must_repeat = true;

@@ -10,7 +10,7 @@ use pg_query::protobuf::ObjectType;
 
 use super::syntax::refuse;
 use crate::Context;
-use crate::catalog::{Object, Oid, Relation};
+use crate::catalog::{Oid, Relation};
 
 /// The outermost running DDL statement whose functions must leave existing objects alone.
 #[derive(Clone, Copy)]
@@ -38,7 +38,7 @@ impl Context {
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
         let outer = self.session.outer_ddl;
-        let last_oid = self.catalog.objects().last().map_or(0, Object::oid);
+        let last_oid = self.catalog.last_oid();
         let this = OuterDdl { call_depth: self.session.call_depth, last_oid };
         self.session.outer_ddl = outer.or(Some(this));
         let result = work(self).await;
