@@ -74,6 +74,16 @@ impl Transaction {
         Ok(())
     }
 
+    /// Frees what is buffered for a tree that it has dropped. No savepoint may be open.
+    pub fn discard_writes(&mut self, tree: TreeId) {
+        drop(self.writes.extract(tree));
+    }
+
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        self.writes.memory()
+    }
+
     /// Call after each row of a bulk load. If `tree` was created since the last savepoint and much
     /// is buffered, moves its rows to unpublished pages, where no size limit applies; otherwise
     /// free. Snapshots that are already open must not read `tree` afterwards.
@@ -110,8 +120,9 @@ impl Transaction {
         check_stretch(&snapshot.view.base, tree, from, entries).await
     }
 
+    /// Whether this transaction created it.
     #[inline]
-    pub(super) fn owns(&self, tree: TreeId) -> bool {
+    pub fn owns(&self, tree: TreeId) -> bool {
         self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
     }
 

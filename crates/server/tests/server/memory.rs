@@ -1,7 +1,7 @@
 //! All the memory that clients cause is charged to the node's one budget.
 
 use crate::node::{Node, until};
-use crate::raw::{Raw, parse, query, sync};
+use crate::raw::{Raw, message, parse, query, sync};
 
 const BUDGET_BYTES: usize = 32 << 20;
 const SETUP: &str = "
@@ -113,4 +113,31 @@ async fn a_message_that_does_not_fit_ends_its_connection() {
     let long = query(&" ".repeat(100_000_000));
     raw.send(&long[..1_100_000]).await;
     assert_eq!(raw.replies().await, "FATAL 53200, closed");
+}
+
+#[tokio::test]
+async fn a_copy_into_an_existing_table_may_be_larger_than_the_budget() {
+    const ROWS: usize = 60_000;
+    let (node, mut raw) = small_node().await;
+    let mut reader = node.raw().await;
+    raw.query("CREATE INDEX ON t (left(pad, 8)); INSERT INTO t VALUES (-1, 'old')").await;
+    reader.query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await;
+    let copy = |last_line: &str| {
+        let mut messages = vec![query("COPY t FROM STDIN")];
+        messages
+            .extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+        messages.extend([message(b'd', last_line.as_bytes()), message(b'c', &[])]);
+        messages
+    };
+    let count = "SELECT count(*) FROM t";
+
+    assert_eq!(raw.exchange(&copy("7\tagain\n")).await, "G, ERROR 23505, ready I");
+    assert_eq!(raw.query(count).await, "T, (1), SELECT 1, ready I");
+    raw.query("BEGIN; INSERT INTO t VALUES (-2, 'own')").await;
+    assert_eq!(raw.exchange(&copy("")).await, format!("G, COPY {ROWS}, ready T"));
+    raw.query("COMMIT").await;
+
+    assert_eq!(raw.query(count).await, format!("T, ({}), SELECT 1, ready I", ROWS + 2));
+    assert_eq!(raw.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
+    assert_eq!(reader.query(count).await, "T, (1), SELECT 1, ready T");
 }

@@ -15,6 +15,7 @@ use self::decode::Decoder;
 use self::encode::{BINARY_SIGNATURE, Encoder};
 use self::options::{Format, Header, Options};
 use crate::catalog::{ColumnId, Privileges, Relation};
+use crate::ddl::large_load;
 use crate::parse::parse;
 use crate::session::{Output, Session, Stream, Tag, node_text};
 use crate::{Context, EngineResult, Plan, TableWriter, compile};
@@ -170,6 +171,7 @@ async fn from_client(
     out: &mut impl Output,
 ) -> Result<u64> {
     let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
+    let mut may_move = true;
     let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
     let options = Options::parse(copy, &names)?;
     let (format, header) = (options.format, options.header);
@@ -195,6 +197,14 @@ async fn from_client(
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
             cx.breathe().await?;
+            if large_load::is_due(cx)
+                && std::mem::take(&mut may_move)
+                && large_load::prepare(cx, &table).await?
+            {
+                writer.finish(cx).await?;
+                let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
+                writer = TableWriter::new(cx, &moved, &ids).await?;
+            }
         }
     }
     writer.finish(cx).await.map(|()| count)

@@ -18,6 +18,7 @@ pub(crate) mod extension;
 mod function;
 mod grant;
 pub(crate) mod index;
+pub(crate) mod large_load;
 mod maintenance;
 mod materialized;
 pub(crate) mod nested;

@@ -43,7 +43,7 @@ pub struct State {
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
     /// Whether the client has a savepoint open.
-    pub(super) has_savepoint: bool,
+    pub(crate) has_savepoint: bool,
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
     pub(super) applied_settings: u64,

@@ -1,0 +1,77 @@
+//! Loading more rows into an existing table than a transaction can buffer, as `pg_restore` does.
+//!
+//! Only trees that nobody else can see take rows before the commit. So once a load has outgrown the
+//! table that it goes into, the table is rewritten into new trees, and the rest of the load spills
+//! there. Readers keep the old trees until the commit. Other writers must wait for it, which is why
+//! this is put off for as long as it can be.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{Isolation, LockMode, LockName};
+use ledgerline_log::PAGE_SIZE;
+use ledgerline_value::Result;
+
+use super::access::table_of;
+use super::{attempt, rewrite};
+use crate::catalog::{Claim, Oid, RESHAPE, Relation};
+use crate::{Context, EngineResult};
+
+/// A load moves once it has buffered this fraction of the node's memory for clients, so that several
+/// can run at once...
+const BUDGET_SHARE: usize = 16;
+/// ...or this much, which leaves room below the bound on one transaction.
+const MOST_BUFFERED_BYTES: usize = 256 << 20;
+
+#[inline]
+pub(crate) fn is_due(cx: &Context) -> bool {
+    let share = cx.session.node.engine.memory().limit() / BUDGET_SHARE;
+    cx.txn.buffered_bytes() >= share.min(MOST_BUFFERED_BYTES)
+}
+
+/// Takes the locks for [`move_table`], if the table can be moved and they are free.
+pub(crate) async fn prepare(cx: &mut Context, table: &Relation) -> Result<bool> {
+    let definition = table_of(table)?;
+    // Triggers and foreign keys queue work for the end of the statement, which must not end early.
+    let queues_work = !definition.triggers.is_empty()
+        || !definition.foreign_keys.is_empty()
+        || !cx.catalog.references_to(table.oid).is_empty();
+    // A rewrite would show an older snapshot newer rows, and a savepoint needs the old writes.
+    let needs_old_trees =
+        cx.txn.isolation() != Isolation::ReadCommitted || cx.session.has_savepoint;
+    if queues_work || needs_old_trees || cx.txn.owns(definition.tree) {
+        return Ok(false);
+    }
+    let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;
+    if pages as usize * PAGE_SIZE > cx.txn.buffered_bytes() {
+        return Ok(false);
+    }
+
+    // Waiting could end in a deadlock with another load, where buffering would have succeeded.
+    let (start, claim) = (cx.txn.retry_point(), Claim::on(table.oid, RESHAPE));
+    let rows = (LockName::Object(table.oid.into()), LockMode::Exclusive);
+    for (name, mode) in [(claim.name, claim.mode), rows] {
+        if !cx.try_lock(name, mode).await? {
+            // Nothing has been written since, so this only gives the first lock back.
+            cx.txn.rollback_to(start);
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns the table as it is afterwards. It stays as it was if one of the session's cursors reads it.
+pub(crate) async fn move_table(cx: &mut Context, table: Arc<Relation>) -> Result<Arc<Relation>> {
+    if cx.require_idle(&table, "COPY").is_err() {
+        return Ok(table);
+    }
+    attempt::run(cx, &table.oid, |cx, &oid| Box::pin(rewrite_table(cx, oid))).await?;
+    rewrite::trees(&table).into_iter().for_each(|tree| cx.txn.discard_writes(tree));
+    cx.draft(table.oid).map(Arc::new)
+}
+
+async fn rewrite_table(cx: &mut Context, oid: Oid) -> Result<()> {
+    let old = cx.draft(oid)?;
+    let mut new = old.clone();
+    cx.without_nested_ddl(async |cx| rewrite::rewrite(cx, &old, &mut new, None).await).await?;
+    cx.save(new).await
+}
