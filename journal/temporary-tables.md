@@ -18,3 +18,6 @@ each payment would serialise the payments; `docs/sql.md` says so.
 
 **The trap.** A session on a demoted writer survives, and the next writer drops its schema. Its `t`
 would then silently mean the permanent `t`. Such a session is ended when it sees a new catalog.
+
+**Since then** the catalog's lock has gone, and a task of its own drops abandoned schemas: see
+[concurrent DDL](concurrent-ddl.md).

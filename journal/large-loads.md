@@ -1,0 +1,19 @@
+# A large COPY moves its table to new trees
+
+Once a `COPY` has buffered 256 MB, and that is more than its table holds, the table is rewritten into new trees and
+the rest of the load spills into those.
+
+**Problem.** Rows can leave a transaction's buffer before the commit only for a tree that it made itself. A plain
+`pg_restore` makes its tables in one transaction and fills them in others, so it failed on any table over 1 GB.
+
+**Options.** They were weighed by argument.
+
+1. *Spill the buffer to a local file.* That is the general answer, for updates too. But the row locks must spill
+   with it, and the commit must be applied from the file.
+2. *Give every empty table new trees as a `COPY` starts.* Then a load of ten rows would lock out other writers,
+   and two clients could no longer load one table together.
+3. *Switch late,* and only if the locks are free at once.
+
+**Choice: 3.** It reuses the rewrite of `ALTER TABLE`, and loads that are small or shared behave as before. The
+first 256 MB are written twice. A large `INSERT` or `UPDATE`, or a load into a table with triggers or foreign keys,
+is still bounded at 1 GB.
