@@ -48,4 +48,22 @@ pub trait File: Send + Sync {
     fn write_back(&self, _bytes: Range<u64>) {}
     /// Makes all earlier writes, and the size, durable.
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+    /// `None` if the file has nothing better than [`File::read_at`].
+    fn random_reader(&self, _cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
+        None
+    }
+}
+
+/// Reads a file without read-ahead, and without blocking the thread. So one task can have many
+/// reads in flight.
+pub trait RandomReader: Send + Sync {
+    /// Gives exactly `length` bytes, or fails with `UnexpectedEof`.
+    fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KernelCache {
+    Use,
+    /// Every read goes to the device, if the file system allows that.
+    Bypass,
 }

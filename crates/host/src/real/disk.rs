@@ -11,8 +11,9 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use rustix::fs::Advice;
 
+use super::random_reads;
 use super::uncached::{self, Uncached};
-use crate::{Disk, File};
+use crate::{Disk, File, KernelCache, RandomReader};
 
 pub struct Folder {
     path: PathBuf,
@@ -158,5 +159,9 @@ impl File for fs::File {
 
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move { self.sync_data() })
+    }
+
+    fn random_reader(&self, cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
+        Some(Arc::new(random_reads::Reader::over(self, cache)?))
     }
 }

@@ -6,6 +6,8 @@ mod greeting;
 mod link;
 mod lobby;
 mod network;
+mod random_reads;
+mod ring;
 mod runtime;
 mod timer;
 mod tls;

@@ -3,14 +3,18 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
+use super::ring;
 use super::runtime::now;
 use crate::Instant;
 
@@ -22,33 +26,67 @@ thread_local! {
     static TIMERS: RefCell<Option<BTreeMap<Key, Waker>>> = const { RefCell::new(None) };
 }
 
-struct Unpark(Thread);
+const RUNNING: u8 = 0;
+const WOKEN: u8 = 1;
+const WAITING_ON_RING: u8 = 2;
 
-impl Wake for Unpark {
+/// Wakes a dedicated thread, which sleeps on its ring while it has disk reads in flight and is
+/// parked otherwise.
+struct Parker {
+    thread: Thread,
+    state: AtomicU8,
+    /// The ring's eventfd. It is set before the state is first `WAITING_ON_RING`.
+    ring: OnceLock<Arc<OwnedFd>>,
+}
+
+impl Parker {
+    fn park(&self, limit: Option<Duration>) {
+        let waited = ring::with_busy(|ring| {
+            self.ring.get_or_init(|| ring.wake_up().clone());
+            let woken = self.state.swap(WAITING_ON_RING, SeqCst) == WOKEN;
+            ring.submit_and_wait(if woken { Some(Duration::ZERO) } else { limit });
+            self.state.store(RUNNING, SeqCst);
+            ring.reap();
+        });
+        match (waited, limit) {
+            (Some(()), _) => {}
+            (None, Some(limit)) => thread::park_timeout(limit),
+            (None, None) => thread::park(),
+        }
+    }
+}
+
+impl Wake for Parker {
     fn wake(self: Arc<Self>) {
-        self.0.unpark();
+        self.wake_by_ref();
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.0.unpark();
+        match (self.state.swap(WOKEN, SeqCst), self.ring.get()) {
+            (WAITING_ON_RING, Some(ring)) => _ = rustix::io::write(ring, &1_u64.to_ne_bytes()),
+            _ => self.thread.unpark(),
+        }
     }
 }
 
 /// Runs `task` to its end, making this a dedicated thread.
 pub(super) fn block_on(mut task: BoxFuture<'static, ()>) {
     TIMERS.set(Some(BTreeMap::new()));
-    let waker = Waker::from(Arc::new(Unpark(thread::current())));
+    ring::allow();
+    let (state, ring) = (AtomicU8::new(RUNNING), OnceLock::new());
+    let parker = Arc::new(Parker { thread: thread::current(), state, ring });
+    let waker = Waker::from(parker.clone());
     while task.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
-        match TIMERS.with_borrow(|timers| timers.as_ref()?.keys().next().copied()) {
-            Some((deadline, _)) => thread::park_timeout(deadline.since(now())),
-            None => thread::park(),
-        }
+        let first = TIMERS.with_borrow(|timers| timers.as_ref()?.keys().next().copied());
+        parker.park(first.map(|(deadline, _)| deadline.since(now())));
         while let Some(due) = take_due() {
             // The task is about to be polled anyway; only a waker inside it needs the call.
             if !due.will_wake(&waker) {
                 due.wake();
             }
         }
+        // The next poll answers every wake-up so far.
+        parker.state.swap(RUNNING, SeqCst);
     }
 }
 
