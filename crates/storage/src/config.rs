@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ledgerline_host::KernelCache;
+
 use crate::layer::StripeShape;
 
 #[derive(Clone, Debug)]
@@ -32,7 +34,7 @@ pub struct Limits {
     pub queue_bytes: usize,
     /// Slices held behind holes.
     pub held_bytes: usize,
-    /// Records in a block. A page read checks and scans one block of each layer.
+    /// A block of a layer, or a page of its index, is closed once it has this much.
     pub block_bytes: usize,
     /// A page's records are folded into its image once they take this much.
     pub fold_bytes: usize,
@@ -54,6 +56,11 @@ pub struct Limits {
     pub scrub_pause: Duration,
     /// Threads that serve page reads.
     pub readers: usize,
+    /// For recent records of the pages that are read, and for layers' indexes. Those also get a
+    /// thousandth of what the node holds.
+    pub cache_bytes: usize,
+    /// Whether layers are read through the kernel's cache. Nothing relies on it.
+    pub kernel_cache: KernelCache,
 }
 
 const KIB: u64 = 1 << 10;
@@ -79,6 +86,8 @@ impl Default for Limits {
             least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(10),
             readers: 4,
+            cache_bytes: 256 << 20,
+            kernel_cache: KernelCache::Use,
         }
     }
 }
@@ -104,6 +113,8 @@ impl Limits {
             least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(2),
             readers: 1,
+            cache_bytes: 128 << 10,
+            kernel_cache: KernelCache::Use,
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::layer::{LayerInfo, StripeShape};
 
 /// Raise this when files that are already stored would no longer be read, or would mean something
 /// else. It covers the log records and pages inside them (`docs/formats.md`).
-pub const DISK_VERSION: u8 = 4;
+pub const DISK_VERSION: u8 = 5;
 pub const IDENTITY: &str = "identity";
 /// Ends the name of a small file until it has been synced.
 const DRAFT_SUFFIX: &str = ".new";

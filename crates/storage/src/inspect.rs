@@ -80,6 +80,10 @@ async fn inspect_segment(segment: &Segment, verify: bool) -> SegmentInspection {
     for layer in if verify { layers } else { &[] } {
         layer.verify(Limits::default().step_bytes, |_| async {}).await.ok();
     }
+    let mut images = 0;
+    for layer in layers {
+        images += layer.count_images().await.unwrap_or(0) as usize;
+    }
     SegmentInspection {
         group: segment.group,
         segment: segment.id,
@@ -88,7 +92,7 @@ async fn inspect_segment(segment: &Segment, verify: bool) -> SegmentInspection {
         folded: stack.folded(),
         layers: layers.len(),
         bad_layers: layers.iter().filter(|layer| layer.is_damaged()).count(),
-        images: layers.iter().map(|layer| layer.images().len()).sum(),
+        images,
         bytes: layers.iter().map(|layer| layer.info.bytes).sum(),
     }
 }

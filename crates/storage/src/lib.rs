@@ -22,6 +22,7 @@ mod peer;
 mod quarantine;
 mod queue;
 mod read;
+mod rebuild;
 mod relay;
 mod second_opinion;
 mod segment;

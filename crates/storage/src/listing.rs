@@ -4,7 +4,8 @@
 use ledgerline_log::{GroupId, Lsn, PageId};
 use ledgerline_protocol::message::ListChanges;
 
-use crate::layer::Scratch;
+use crate::changes::Changes;
+use crate::layer::{BadBlock, Cursor, Layer};
 use crate::segment::Segment;
 use crate::store::Store;
 use crate::tail;
@@ -12,19 +13,15 @@ use crate::tail;
 /// Bound the work and the reply of one [`ListChanges`].
 const MAX_LISTING_BYTES: u64 = 256 << 20;
 const MAX_LISTED_PAGES: usize = 1 << 20;
+/// For a layer with one small record a page, whose index is the largest for its size.
+const LAYER_BYTES_PER_INDEX_BYTE: u64 = 16;
 
-pub async fn answer(
-    store: &Store,
-    scratch: &mut Scratch,
-    list: &ListChanges,
-) -> Vec<(GroupId, Option<Vec<PageId>>)> {
+pub async fn answer(store: &Store, list: &ListChanges) -> Vec<(GroupId, Option<Vec<PageId>>)> {
     let (mut bytes_left, mut pages_left) = (MAX_LISTING_BYTES, MAX_LISTED_PAGES);
     let mut groups = Vec::new();
     for &(group, upto) in &list.groups {
         let pages = match store.segment(group).filter(|_| pages_left > 0) {
-            Some(segment) => {
-                changed(store, scratch, &segment, list.after, upto, &mut bytes_left).await
-            }
+            Some(segment) => changed(store, &segment, list.after, upto, &mut bytes_left).await,
             None => None,
         };
         let count = pages.as_ref().map_or(0, Vec::len);
@@ -36,7 +33,6 @@ pub async fn answer(
 
 async fn changed(
     store: &Store,
-    scratch: &mut Scratch,
     segment: &Segment,
     after: Lsn,
     upto: Lsn,
@@ -54,15 +50,15 @@ async fn changed(
         }
         contents.stack.clone()
     };
-    // An image bears the LSN of the last record that was folded into it.
     for layer in stack.layers().iter().filter(|it| it.info.upto > after && it.info.after < upto) {
-        *bytes_left = bytes_left.checked_sub(layer.record_bytes())?;
-        let read = layer.read_keys(scratch, |key| {
-            if after < key.lsn && key.lsn <= upto && pages.last() != Some(&key.page) {
-                pages.push(key.page);
-            }
-        });
-        if read.await.is_err() || layer.is_damaged() {
+        let listed = if after <= layer.info.after && layer.info.upto <= upto {
+            *bytes_left = bytes_left.checked_sub(layer.info.bytes / LAYER_BYTES_PER_INDEX_BYTE)?;
+            layer.list_pages(store.background_access(), &mut pages).await
+        } else {
+            *bytes_left = bytes_left.checked_sub(layer.info.bytes)?;
+            list_part(store, layer, (after, upto), &mut pages).await
+        };
+        if listed.is_err() {
             store.check_for_damage(segment);
             return None;
         }
@@ -70,4 +66,26 @@ async fn changed(
     pages.sort_unstable();
     pages.dedup();
     Some(pages)
+}
+
+/// The index has no LSNs, so a layer that is only partly in the stretch is read whole.
+async fn list_part(
+    store: &Store,
+    layer: &Layer,
+    (after, upto): (Lsn, Lsn),
+    pages: &mut Vec<PageId>,
+) -> Result<(), BadBlock> {
+    let mut cursor =
+        Cursor::open(layer, store.background_access(), store.limits.step_bytes).await?;
+    let (mut images, mut changes) = (Vec::new(), Changes::default());
+    while let Some(page) = cursor.page() {
+        changes.clear();
+        cursor.take(page, &mut images, &mut changes).await?;
+        // An image bears the LSN of the last record that was folded into it.
+        let folded_in = images.drain(..).any(|image| after < image.lsn && image.lsn <= upto);
+        if folded_in || changes.count_upto(after) < changes.count_upto(upto) {
+            pages.push(page);
+        }
+    }
+    Ok(())
 }

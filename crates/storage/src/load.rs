@@ -1,4 +1,4 @@
-//! Reads a whole disk into memory, changing nothing but bad blocks that it can mend.
+//! Reads what a node starts from, without changing it: orders, manifest and journal, but no layer.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -123,7 +123,7 @@ async fn load_stack(
                 slot.insert(LayerFile::open(disk, identity, number).await?).clone()
             }
         };
-        layers.push(Arc::new(Layer::load(file, offset, info).await));
+        layers.push(Arc::new(Layer::open(file, offset, info)));
     }
     Stack::default().with(&layers).ok_or(LoadError::Damaged("the manifest has a gap".into()))
 }

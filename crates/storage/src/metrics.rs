@@ -1,5 +1,6 @@
 //! What a storage node exports. Write amplification is the sum of `storage_written_bytes` over
-//! `storage_record_bytes`.
+//! `storage_record_bytes`. Disk reads a page are `storage_disk_reads{for="pages"}` over the count of
+//! `storage_read_seconds`.
 
 use ledgerline_host::{Counter, Gauge, Histogram};
 
@@ -21,7 +22,14 @@ pub struct Metrics {
     pub donated_bytes: Counter,
     pub reads: Histogram,
     pub reads_refused: Counter,
+    pub reads_shed: Counter,
     pub blocks_read: Counter,
+    pub page_disk_reads: Counter,
+    pub page_disk_bytes: Counter,
+    pub background_disk_reads: Counter,
+    pub background_disk_bytes: Counter,
+    pub cached_index_bytes: Gauge,
+    pub cached_record_bytes: Gauge,
     pub scrubbed_bytes: Counter,
     pub scrub_passes: Counter,
     pub mended_blocks: Counter,
@@ -43,6 +51,17 @@ impl Metrics {
         let written = |by| {
             all.counter_with("storage_written_bytes", "Bytes written to the disk", &[("by", by)])
         };
+        let disk_reads = |purpose| {
+            let help = "Reads of layers that the node's own cache did not spare";
+            all.counter_with("storage_disk_reads", help, &[("for", purpose)])
+        };
+        let disk_bytes = |purpose| {
+            all.counter_with(
+                "storage_disk_read_bytes",
+                "Bytes of layers read from the disk",
+                &[("for", purpose)],
+            )
+        };
         Self {
             slices: all.counter("storage_slices", "Slices journaled"),
             record_bytes: all.counter("storage_record_bytes", "Bytes of records journaled"),
@@ -62,6 +81,14 @@ impl Metrics {
             donated_bytes: all.counter("storage_donated_bytes", "Bytes of layers sent to peers"),
             reads: all.histogram("storage_read_seconds", "Time to rebuild a page"),
             reads_refused: all.counter("storage_reads_refused", "Page reads refused"),
+            reads_shed: all.counter("storage_reads_shed", "Reads refused as too many or too late"),
+            page_disk_reads: disk_reads("pages"),
+            page_disk_bytes: disk_bytes("pages"),
+            background_disk_reads: disk_reads("background"),
+            background_disk_bytes: disk_bytes("background"),
+            cached_index_bytes: all.gauge("storage_cached_index_bytes", "Index pages in memory"),
+            cached_record_bytes: all
+                .gauge("storage_cached_record_bytes", "Blocks of records in memory"),
             blocks_read: all.counter("storage_blocks_read", "Blocks opened to rebuild pages"),
             scrubbed_bytes: all.counter("storage_scrubbed_bytes", "Bytes checked by the scrubber"),
             scrub_passes: all.counter("storage_scrub_passes", "Passes that the scrubber finished"),

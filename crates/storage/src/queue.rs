@@ -50,6 +50,13 @@ impl<T> Queue<T> {
         self.offer(item, 0, usize::MAX).ok();
     }
 
+    /// For a taker that is too busy for what waits.
+    pub fn wake_another(&self) {
+        if !self.inner.lock().items.is_empty() {
+            self.arrival.notify_one();
+        }
+    }
+
     pub fn try_pop(&self) -> Option<T> {
         let mut inner = self.inner.lock();
         let (item, weight) = inner.items.pop_front()?;

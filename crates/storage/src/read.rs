@@ -1,28 +1,43 @@
-//! Page reads (R6).
+//! Page reads (R6). A few threads serve them, each with many in flight.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::Link;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use ledgerline_host::{Instant, Link};
 use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::message::{Answer, ListChanges, ReadPage, Refusal};
 use parking_lot::Mutex;
 
 use crate::changes::{Changes, Version};
+use crate::layer::Key;
 use crate::listing;
-use crate::stack::Rebuilder;
+use crate::rebuild::{Rebuilt, Source, rebuild};
 use crate::store::Store;
 
 /// More than this would wait longer than it takes to ask another copy.
 const MAX_QUERIES: usize = 4096;
-/// Bound how long an answer waits for others to be sent with.
-const MAX_RUN: usize = 7;
-const MAX_RUN_TIME: Duration = Duration::from_micros(200);
+/// Whoever asked for a page this long ago has asked another copy since. Serving it would only make
+/// the reads behind it as late, so that an overloaded node would do nothing useful at all.
+const MAX_WAIT: Duration = Duration::from_millis(250);
+/// Queries that one thread has under way. The threads together must keep a fast disk's queue full,
+/// but whatever is in that queue delays the journal's writes too.
+const MAX_IN_FLIGHT: usize = 32;
+/// Bound how long an answer waits for others to be sent with, and a new query for its disk reads to
+/// be submitted with others.
+const MAX_ROUND: usize = 16;
+const MAX_ROUND_TIME: Duration = Duration::from_micros(200);
 /// A page that took this many times the records that make a fold is remembered, so that the next
 /// read of a page which changes in every batch starts from there.
 const COSTLY_FOLDS: usize = 2;
 const REMEMBERED_PAGES: usize = 509;
+/// So many reads of a block cost about as much as merging a block: from the disk, and from memory.
+const DISK_READS_PER_MERGED_BLOCK: usize = 2;
+const CACHED_READS_PER_MERGED_BLOCK: usize = 32;
 
 pub enum Query {
     Page(Link, ReadPage),
@@ -34,8 +49,10 @@ pub fn enqueue(store: &Store, query: Query) {
         Query::Page(..) => 1,
         Query::Changes(_, list) => 1 + list.groups.len(),
     };
-    if let Err(Query::Page(link, read)) = store.queries.offer(query, weight, MAX_QUERIES) {
+    let offered = store.queries.offer((query, store.host.now()), weight, MAX_QUERIES);
+    if let Err((Query::Page(link, read), _)) = offered {
         store.metrics.reads_refused.inc();
+        store.metrics.reads_shed.inc();
         store.reply(&link, Answer::Page { id: read.id, page: Err(Refusal::TryAnother) });
     }
 }
@@ -61,96 +78,160 @@ impl Remembered {
     }
 }
 
-struct Reader {
-    store: Arc<Store>,
-    remembered: Arc<Remembered>,
-    rebuilder: Rebuilder,
-    recent: Changes,
-}
-
+/// One reader thread's task.
 pub async fn serve(store: Arc<Store>, remembered: Arc<Remembered>) {
-    let (rebuilder, recent) = Default::default();
-    let mut reader = Reader { store: store.clone(), remembered, rebuilder, recent };
-    let (mut next, mut replies) = (None, Vec::new());
-    while let Some(query) = if next.is_some() { next } else { store.queries.pop().await } {
-        next = match query {
-            Query::Page(link, read) => {
-                let next = reader.answer_run(&link, read, &mut replies).await;
-                link.send_all(&mut replies);
-                next
+    let mut running = FuturesUnordered::new();
+    let mut outbox = Outbox::default();
+    let begin = |(query, arrived)| answer(&store, &remembered, query, arrived);
+    loop {
+        let has_room = running.len() < MAX_IN_FLIGHT;
+        tokio::select! {
+            biased;
+            Some(reply) = running.next() => outbox.push(reply),
+            query = store.queries.pop(), if has_room => match query {
+                Some(query) => running.push(begin(query)),
+                None => return,
+            },
+        }
+        // Whatever else can be done without waiting shares the system calls of this round.
+        let began = store.host.now();
+        while outbox.len < MAX_ROUND && store.host.now().since(began) < MAX_ROUND_TIME {
+            if let Some(Some(reply)) = running.next().now_or_never() {
+                outbox.push(reply);
+            } else if running.len() < MAX_IN_FLIGHT
+                && let Some(query) = store.queries.try_pop()
+            {
+                running.push(begin(query));
+            } else {
+                break;
             }
-            Query::Changes(link, list) => {
-                let groups = listing::answer(&store, &mut reader.rebuilder.scratch, &list).await;
-                store.reply(&link, Answer::Changes { id: list.id, groups });
-                None
-            }
-        };
+        }
+        outbox.send();
+        if running.len() == MAX_IN_FLIGHT {
+            store.queries.wake_another();
+        }
+        // Disk reads are submitted and reaped only between two polls of this task.
+        if !running.is_empty() {
+            yield_now().await;
+        }
     }
 }
 
-impl Reader {
-    /// Answers `read` and those from the same link that are queued right behind it, so that they
-    /// share a system call. Gives the query that ended the run, if it took one.
-    async fn answer_run(
-        &mut self,
-        link: &Link,
-        mut read: ReadPage,
-        replies: &mut Vec<Bytes>,
-    ) -> Option<Query> {
-        let began = self.store.host.now();
-        let mut started = began;
-        loop {
-            let page = self.read(read).await;
-            let (store, now) = (&self.store, self.store.host.now());
+async fn yield_now() {
+    let mut yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// Replies, gathered by link so that each link's share one system call.
+#[derive(Default)]
+struct Outbox {
+    links: Vec<(Link, Vec<Bytes>)>,
+    len: usize,
+}
+
+impl Outbox {
+    fn push(&mut self, (link, reply): (Link, Bytes)) {
+        self.len += 1;
+        match self.links.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link)) {
+            Some((_, replies)) => replies.push(reply),
+            None => self.links.push((link, vec![reply])),
+        }
+    }
+
+    fn send(&mut self) {
+        self.len = 0;
+        for (link, mut replies) in self.links.drain(..) {
+            link.send_all(&mut replies);
+        }
+    }
+}
+
+async fn answer(
+    store: &Store,
+    remembered: &Remembered,
+    query: Query,
+    arrived: Instant,
+) -> (Link, Bytes) {
+    match query {
+        Query::Page(link, read) => {
+            let started = store.host.now();
+            let page = if started.since(arrived) > MAX_WAIT || link.is_broken() {
+                store.metrics.reads_shed.inc();
+                Err(Refusal::TryAnother)
+            } else {
+                read_page(store, remembered, read).await
+            };
             match page {
-                Ok(_) => store.metrics.reads.observe(now.since(started)),
+                Ok(_) => store.metrics.reads.observe(store.host.now().since(started)),
                 Err(_) => _ = store.metrics.reads_refused.inc(),
             }
-            replies.push(store.encode_reply(Answer::Page { id: read.id, page }));
-            if replies.len() == MAX_RUN || now.since(began) > MAX_RUN_TIME {
-                return None;
-            }
-            match store.queries.try_pop()? {
-                Query::Page(from, next) if Arc::ptr_eq(&from, link) => {
-                    (read, started) = (next, now)
-                }
-                other => return Some(other),
-            }
+            (link, store.encode_reply(Answer::Page { id: read.id, page }))
         }
+        Query::Changes(link, list) => {
+            let groups = Box::pin(listing::answer(store, &list)).await;
+            (link, store.encode_reply(Answer::Changes { id: list.id, groups }))
+        }
+    }
+}
+
+async fn read_page(
+    store: &Store,
+    remembered: &Remembered,
+    read: ReadPage,
+) -> Result<Bytes, Refusal> {
+    let ReadPage { group, page, upto, .. } = read;
+    let segment = store.segment(group).ok_or(Refusal::TryAnother)?;
+    let known = remembered.get(page, upto);
+    let mut recent = Changes::default();
+    let stack = {
+        let mut contents = segment.contents.lock();
+        if contents.tail.end() < upto {
+            return Err(Refusal::TryAnother);
+        }
+        let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
+        contents.tail.read(page, after, upto, &mut recent);
+        contents.stack.clone()
+    };
+    if stack.folded() > upto {
+        return Err(Refusal::TooOld);
     }
 
-    async fn read(&mut self, read: ReadPage) -> Result<Bytes, Refusal> {
-        let ReadPage { group, page, upto, .. } = read;
-        let segment = self.store.segment(group).ok_or(Refusal::TryAnother)?;
-        let known = self.remembered.get(page, upto);
-        self.recent.clear();
-        let stack = {
-            let mut contents = segment.contents.lock();
-            if contents.tail.end() < upto {
-                return Err(Refusal::TryAnother);
-            }
-            let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
-            contents.tail.read(page, after, upto, &mut self.recent);
-            contents.stack.clone()
-        };
-        if stack.folded() > upto {
-            return Err(Refusal::TooOld);
-        }
-        let rebuilt = self.rebuilder.rebuild(stack.layers(), page, upto, known).await;
-        self.store
-            .metrics
-            .blocks_read
-            .inc_by(std::mem::take(&mut self.rebuilder.scratch.blocks_read));
-        let (mut version, older) = rebuilt.map_err(|_| {
-            self.store.check_for_damage(&segment);
-            Refusal::TryAnother
-        })?;
-        let recent = version.advance(&self.recent, self.recent.len());
-        let applied = older + recent.map_err(|_| Refusal::TryAnother)?;
-        let bytes = version.page.pack(Bytes::copy_from_slice);
-        if applied >= COSTLY_FOLDS * self.store.limits.fold_bytes {
-            *self.remembered.slot(page).lock() = Some((page, version));
-        }
-        Ok(bytes)
+    let rebuilt = rebuild(store.page_access(), stack.layers(), Key { page, lsn: upto }, known);
+    let Ok(Rebuilt { mut version, applied, sources }) = rebuilt.await else {
+        store.check_for_damage(&segment);
+        return Err(Refusal::TryAnother);
+    };
+    store.metrics.blocks_read.inc_by(sources.len() as u64);
+    charge_for_extra_blocks(store, &sources);
+
+    let applied =
+        applied + version.advance(&recent, recent.len()).map_err(|_| Refusal::TryAnother)?;
+    let bytes = version.page.pack(Bytes::copy_from_slice);
+    if applied >= COSTLY_FOLDS * store.limits.fold_bytes {
+        *remembered.slot(page).lock() = Some((page, version));
     }
+    Ok(bytes)
+}
+
+/// A page takes one block in any case. Each further one would have been spared by merging its layer
+/// into that of the block before, and so counts towards that merge.
+fn charge_for_extra_blocks(store: &Store, sources: &[Source<'_>]) {
+    let mut total = 0;
+    for pair in sources.windows(2).filter(|pair| pair[0].layer.id() != pair[1].layer.id()) {
+        let reads_per_block = match pair[1].was_cached {
+            true => CACHED_READS_PER_MERGED_BLOCK,
+            false => DISK_READS_PER_MERGED_BLOCK,
+        };
+        let bytes = (store.limits.block_bytes / reads_per_block) as u64;
+        pair[0].layer.add_read_debt(bytes);
+        total += bytes;
+    }
+    store.read_credit.fetch_add(total, Relaxed);
 }

@@ -1,20 +1,15 @@
-//! A segment's layers, and how a page is rebuilt from them.
+//! A segment's layers.
 
 use std::sync::Arc;
 
-use ledgerline_log::{Lsn, PageId};
+use ledgerline_log::Lsn;
 
-use crate::changes::{Changes, Version};
-use crate::layer::{Layer, Scratch};
+use crate::layer::Layer;
 
 /// Oldest first. Together they cover every slice up to the last one's end, and each covers some
 /// that the others do not. Neighbours may overlap, since a peer's layers end elsewhere than ours.
 #[derive(Clone, Default)]
 pub struct Stack(Vec<Arc<Layer>>);
-
-/// A layer is damaged, or a record does not fit its page.
-#[derive(Clone, Copy, Debug)]
-pub struct Unreadable;
 
 impl Stack {
     pub fn layers(&self) -> &[Arc<Layer>] {
@@ -67,46 +62,4 @@ fn reach<'a>(layers: impl Iterator<Item = &'a Arc<Layer>>) -> Lsn {
         if layer.info.after <= end { end.max(layer.info.upto) } else { end }
     };
     layers.fold(Lsn::ZERO, extend)
-}
-
-#[derive(Default)]
-pub struct Rebuilder {
-    pub scratch: Scratch,
-    changes: Changes,
-}
-
-impl Rebuilder {
-    /// The page with all that `layers` hold up to `upto`, which must not be before their fold
-    /// point, and how many bytes of records that took. `known` is an earlier version, if one is at hand.
-    pub async fn rebuild(
-        &mut self,
-        layers: &[Arc<Layer>],
-        page: PageId,
-        upto: Lsn,
-        known: Option<Version>,
-    ) -> Result<(Version, usize), Unreadable> {
-        let image = layers
-            .iter()
-            .filter_map(|layer| Some((layer, layer.find_image(page, upto)?)))
-            .max_by_key(|(_, entry)| entry.key)
-            .filter(|(_, entry)| known.as_ref().is_none_or(|known| known.lsn < entry.key.lsn));
-        let mut version = match image {
-            Some((layer, entry)) => {
-                let page = layer.read_image(entry, &mut self.scratch).await;
-                Version { page: page.map_err(|_| Unreadable)?, lsn: entry.key.lsn }
-            }
-            None => known.unwrap_or_else(Version::unwritten),
-        };
-        self.changes.clear();
-        let range = (version.lsn, upto);
-        for layer in layers.iter().filter(|it| it.info.upto > range.0 && it.info.after < upto) {
-            if layer.is_damaged() {
-                return Err(Unreadable);
-            }
-            let read = layer.read_records(page, range, &mut self.scratch, &mut self.changes).await;
-            read.map_err(|_| Unreadable)?;
-        }
-        let applied = version.advance(&self.changes, self.changes.len()).map_err(|_| Unreadable)?;
-        Ok((version, applied))
-    }
 }

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use crate::Limits;
 use crate::files::{Identity, Manifest, StoredLayer, replace_small, synced};
 use crate::journal::{Place, Ring};
-use crate::layer::Layer;
+use crate::layer::{Access, Cache, Layer};
 use crate::metrics::Metrics;
 use crate::node::Event;
 use crate::peer::copy::Interrupted;
@@ -63,6 +63,9 @@ pub struct Store {
     pub limits: Limits,
     pub metrics: Metrics,
     pub bad_frames: BadFrames,
+    cache: Cache,
+    /// The bytes that merges may write for what page reads have cost since the start.
+    pub read_credit: AtomicU64,
 
     pub known: Mutex<Known>,
     pub segments: Mutex<Segments>,
@@ -74,7 +77,8 @@ pub struct Store {
     last_refusal: Mutex<Option<Instant>>,
 
     pub events: Queue<Event>,
-    pub queries: Queue<Query>,
+    /// Each with the time at which it came.
+    pub queries: Queue<(Query, Instant)>,
     pub donations: Queue<Donation>,
     pub copy_jobs: Queue<CopyJob>,
     /// Copies of an earlier boot, until the copier takes them over.
@@ -113,6 +117,8 @@ impl Store {
         Self {
             metrics: Metrics::new(&host.metrics),
             bad_frames: BadFrames::new(&host),
+            cache: Cache::new(limits.cache_bytes),
+            read_credit: AtomicU64::new(0),
             host,
             disk,
             identity,
@@ -157,6 +163,35 @@ impl Store {
 
     pub fn segment(&self, group: GroupId) -> Option<Arc<Segment>> {
         self.segments.lock().get(&group).cloned()
+    }
+
+    /// For reading layers on behalf of a client.
+    pub fn page_access(&self) -> Access<'_> {
+        Access {
+            cache: &self.cache,
+            kernel_cache: self.limits.kernel_cache,
+            disk_reads: &self.metrics.page_disk_reads,
+            disk_bytes: &self.metrics.page_disk_bytes,
+        }
+    }
+
+    pub fn background_access(&self) -> Access<'_> {
+        Access {
+            disk_reads: &self.metrics.background_disk_reads,
+            disk_bytes: &self.metrics.background_disk_bytes,
+            ..self.page_access()
+        }
+    }
+
+    /// Drops from the cache what is of layers that are gone, and sizes it for those that are left.
+    pub fn tidy_cache(&self) {
+        let stacks: Vec<_> = self.segments().values().map(|segment| segment.stack()).collect();
+        let layers = || stacks.iter().flat_map(|stack| stack.layers());
+        self.cache.set_held_bytes(layers().map(|layer| layer.info.bytes).sum());
+        self.cache.keep_only(&layers().map(|layer| layer.id()).collect());
+        let (index_bytes, record_bytes) = self.cache.used_bytes();
+        self.metrics.cached_index_bytes.set(index_bytes as i64);
+        self.metrics.cached_record_bytes.set(record_bytes as i64);
     }
 
     pub fn reply(&self, link: &Link, body: Answer) {

@@ -70,7 +70,8 @@ impl RandomReader for Reader {
             // A read that failed or fell short is finished in the plain way, which also says why.
             while filled < needed {
                 let from = filled - filled % self.alignment;
-                let more = self.file.read_at(&mut buffer.aligned()[from..], offset + from as u64)?;
+                let more =
+                    self.file.read_at(&mut buffer.aligned()[from..], offset + from as u64)?;
                 if from + more <= filled {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }

@@ -87,6 +87,8 @@ pub struct StorageFlags {
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     journal_mb: Option<u64>,
     #[command(flatten)]
+    tuning: StorageTuning,
+    #[command(flatten)]
     listen: ListenFlags,
     #[command(flatten)]
     cluster: ClusterFlags,
@@ -162,6 +164,24 @@ impl Tuning {
     }
 }
 
+/// How storage nodes read.
+#[derive(Clone, Default, clap::Args)]
+pub struct StorageTuning {
+    /// A storage node's cache of recent records and of indexes [default: 256]
+    #[arg(long)]
+    storage_cache_mb: Option<u32>,
+    /// Have storage nodes read their files around the kernel's cache [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    direct_reads: Option<bool>,
+}
+
+impl StorageTuning {
+    pub fn apply(&self, cluster: &mut Cluster) {
+        cluster.storage_cache_mb = self.storage_cache_mb.or(cluster.storage_cache_mb);
+        cluster.direct_reads = self.direct_reads.or(cluster.direct_reads);
+    }
+}
+
 impl SecurityFlags {
     fn cluster(self) -> Cluster {
         let Self { secrets, no_tls, insecure } = self;
@@ -234,7 +254,8 @@ impl MetaFlags {
 impl StorageFlags {
     pub fn describe(self) -> anyhow::Result<(Cluster, Node)> {
         let node = self.listen.node(self.name, Role::Storage, Some(self.zone));
-        let cluster = Cluster { journal_mb: self.journal_mb, ..self.cluster.cluster()? };
+        let mut cluster = Cluster { journal_mb: self.journal_mb, ..self.cluster.cluster()? };
+        self.tuning.apply(&mut cluster);
         checked(cluster, Node { data: Some(self.data), ..node })
     }
 }

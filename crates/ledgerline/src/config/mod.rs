@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub use address::Address;
-pub use flags::{DbFlags, Locate, MetaFlags, StorageFlags, Tuning};
+pub use flags::{DbFlags, Locate, MetaFlags, StorageFlags, StorageTuning, Tuning};
 
 /// The file's name in the folder of a local cluster.
 pub const LOCAL_FILE: &str = "cluster.toml";
@@ -59,6 +59,10 @@ pub struct Cluster {
     pub fan_out: Option<FanOut>,
     /// Each storage node's journal, fixed when its disk is first used.
     pub journal_mb: Option<u64>,
+    /// Each storage node's cache of recent records and of indexes.
+    pub storage_cache_mb: Option<u32>,
+    /// Storage nodes read their layers around the kernel's cache.
+    pub direct_reads: Option<bool>,
     #[serde(default, rename = "node")]
     pub nodes: Vec<Node>,
 }

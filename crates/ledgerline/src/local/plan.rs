@@ -8,7 +8,7 @@ use clap::value_parser;
 
 use super::process::Process;
 use crate::config::{
-    Address, Cluster, DEFAULT_GROUPS, LOCAL_FILE, MAX_REPLICAS, Node, Role, Tuning,
+    Address, Cluster, DEFAULT_GROUPS, LOCAL_FILE, MAX_REPLICAS, Node, Role, StorageTuning, Tuning,
 };
 use crate::secrets;
 
@@ -40,6 +40,8 @@ pub struct Shape {
     journal_mb: Option<u64>,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    storage_tuning: StorageTuning,
     /// Use no TLS, between nodes or for clients
     #[arg(long)]
     no_tls: bool,
@@ -68,6 +70,7 @@ impl Shape {
             cluster.etcd = self.etcd.clone();
         }
         self.tuning.apply(&mut cluster);
+        self.storage_tuning.apply(&mut cluster);
         cluster.journal_mb = self.journal_mb.or(cluster.journal_mb);
         cluster.insecure |= self.insecure;
 

@@ -152,6 +152,12 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
         limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;
         limits.journal_bytes = megabytes << 20;
     }
+    if let Some(megabytes) = cluster.storage_cache_mb {
+        limits.cache_bytes = (megabytes as usize) << 20;
+    }
+    if cluster.direct_reads == Some(true) {
+        limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
+    }
     ledgerline_storage::Config {
         name: node.name.clone(),
         zone: node.zone.clone().unwrap_or_default(),

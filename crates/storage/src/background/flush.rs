@@ -7,8 +7,7 @@ use std::sync::Arc;
 use ledgerline_log::{Lsn, PageId};
 
 use super::finish_file;
-use super::fold::Folder;
-use crate::changes::Changes;
+use super::fold::{Folder, PageInput};
 use crate::layer::{Draft, Output};
 use crate::segment::Segment;
 use crate::stack::Stack;
@@ -94,14 +93,12 @@ async fn write_layer(
 
     let mut folder =
         Folder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
-    let mut changes = Changes::default();
-    let mut rest = &order[..];
-    while let Some(&(page, _)) = rest.first() {
-        let count = rest.iter().take_while(|&&(other, _)| other == page).count();
-        changes.clear();
-        rest[..count].iter().for_each(|&(_, at)| changes.push(records[at].0, records[at].1));
-        folder.add(page, &[], &changes).await?;
-        rest = &rest[count..];
+    let mut input = PageInput::default();
+    for of_page in order.chunk_by(|one, next| one.0 == next.0) {
+        for &(_, at) in of_page {
+            input.changes.push(records[at].0, records[at].1);
+        }
+        folder.add(of_page[0].0, &mut input).await?;
     }
-    Ok(folder.finish(slices.base(), slices.end()))
+    folder.finish(slices.base(), slices.end()).await
 }

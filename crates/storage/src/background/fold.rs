@@ -4,26 +4,58 @@
 //! it has enough of them. That also bounds how many a read has to apply.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, PageId};
 
 use crate::changes::{Changes, Version};
 use crate::layer::{Builder, Draft, Key, Layer, Output, SealedImage};
-use crate::stack::{Rebuilder, Stack};
+use crate::rebuild::rebuild;
+use crate::stack::Stack;
 use crate::store::Store;
 
 /// A page that has this many times its due of records above the floor gets an image as well, so
 /// that a long snapshot does not slow the readers at the head.
 const EXTRA_IMAGE_FACTOR: usize = 2;
+/// Folding a page may take a random read of the layers below. So many are made side by side, or
+/// the disk's latency would bound how fast a node can fold.
+const READS_AT_ONCE: usize = 16;
+/// Bounds the pages that wait for those reads, since a layer must be written in order.
+const MAX_WAITING_PAGES: usize = 512;
+
+/// All that the inputs of a flush or a merge have for one page.
+#[derive(Default)]
+pub struct PageInput {
+    pub images: Vec<SealedImage>,
+    pub changes: Changes,
+}
+
+/// What becomes of one page. Images and records are named by their places in its [`PageInput`].
+struct Verdict {
+    page: PageId,
+    /// The newest image that every reader can start from.
+    base: Option<usize>,
+    /// The newest image, if it is above the horizon.
+    extra: Option<usize>,
+    /// Records before this one are in the base, or are superseded.
+    kept: usize,
+    /// Records before this one are at or below the horizon.
+    foldable: usize,
+    /// Whether to make an image at the horizon, and one after the last record.
+    folds: bool,
+    adds_head: bool,
+    /// If set, the first of those starts from the page as the layers below have it at this LSN.
+    reads_below: Option<Lsn>,
+}
 
 pub struct Folder<'a, 's> {
     store: &'a Store,
     builder: Builder<'a, 's>,
     /// The layers before those that the new one replaces.
     below: &'a [Arc<Layer>],
-    rebuilder: Rebuilder,
     /// No reader needs a state before this. The inputs are all complete and durable (R4).
     horizon: Lsn,
     /// A page is folded once its records take this much.
@@ -31,6 +63,12 @@ pub struct Folder<'a, 's> {
     folded: Lsn,
     backlog: u64,
     freed_pages: u64,
+
+    /// Pages that are not yet written, of which the first needs a read, and how many do.
+    waiting: Vec<(Verdict, PageInput)>,
+    waiting_reads: usize,
+    /// Kept only for their allocations.
+    spare: Vec<PageInput>,
 }
 
 impl<'a, 's> Folder<'a, 's> {
@@ -45,32 +83,43 @@ impl<'a, 's> Folder<'a, 's> {
         let (below, replaced) = stack.layers().split_at(below);
         Self {
             store,
-            builder: Builder::new(output),
+            builder: Builder::new(output, store.host.random()),
             below,
-            rebuilder: Rebuilder::default(),
             // A peer that we copied from may have been told a higher floor.
             horizon: store.known().floor.max(stack.folded()),
             fold_bytes,
             folded: replaced.iter().map(|layer| layer.info.folded).max().unwrap_or_default(),
             backlog: 0,
             freed_pages: 0,
+            waiting: Vec::new(),
+            waiting_reads: 0,
+            spare: Vec::new(),
         }
     }
 
-    /// Takes all that the inputs have for the next page.
-    pub async fn add(
-        &mut self,
-        page: PageId,
-        images: &[SealedImage],
-        changes: &Changes,
-    ) -> io::Result<()> {
-        let fold_bytes = self.store.limits.fold_bytes;
-        let newest_upto =
-            |lsn| images.iter().filter(|image| image.key.lsn <= lsn).max_by_key(|image| image.key);
+    /// Takes the next page, and leaves `input` empty.
+    pub async fn add(&mut self, page: PageId, input: &mut PageInput) -> io::Result<()> {
+        let verdict = self.judge(page, input);
+        if self.waiting.is_empty() && verdict.reads_below.is_none() {
+            self.write(&verdict, input, None);
+            return self.builder.spill().await;
+        }
+        self.waiting_reads += usize::from(verdict.reads_below.is_some());
+        let input = std::mem::replace(input, self.spare.pop().unwrap_or_default());
+        self.waiting.push((verdict, input));
+        if self.waiting_reads == READS_AT_ONCE || self.waiting.len() == MAX_WAITING_PAGES {
+            Box::pin(self.write_waiting()).await?;
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self, page: PageId, PageInput { images, changes }: &PageInput) -> Verdict {
+        let newest_upto = |lsn| {
+            (0..images.len()).filter(|&at| images[at].lsn <= lsn).max_by_key(|&at| images[at].lsn)
+        };
+        let after = |image: Option<usize>| image.map_or(0, |at| changes.count_upto(images[at].lsn));
         let mut base = newest_upto(self.horizon);
-        let extra = newest_upto(Lsn::MAX).filter(|image| image.key.lsn > self.horizon);
-        let after =
-            |image: Option<&SealedImage>| image.map_or(0, |it| changes.count_upto(it.key.lsn));
+        let extra = newest_upto(Lsn::MAX).filter(|&at| images[at].lsn > self.horizon);
         let (mut kept, foldable, all) =
             (after(base), changes.count_upto(self.horizon), changes.len());
 
@@ -82,81 +131,113 @@ impl<'a, 's> Folder<'a, 's> {
         let still_held = if self.below.is_empty() { foldable } else { kept };
         self.freed_pages += u64::from((still_held..all).any(|it| frees_page(changes.get(it).1)));
 
-        let mut version = None;
-        if changes.stored_bytes(kept..foldable) >= self.fold_bytes {
-            version = self.start(page, base, changes, kept, self.horizon).await;
-            version = self.add_image(page, version, changes, foldable);
-        }
-        if let Some(version) = &version {
-            (kept, self.folded) = (foldable, self.folded.max(version.lsn));
-        } else if let Some(base) = base {
-            self.builder.add_sealed(base);
-            self.folded = self.folded.max(base.key.lsn);
-        }
+        let usual_fold_bytes = self.store.limits.fold_bytes;
+        self.backlog += changes.stored_bytes(foldable..all).saturating_sub(usual_fold_bytes) as u64;
+        let folds = changes.stored_bytes(kept..foldable) >= self.fold_bytes;
+        let covered = after(extra).max(if folds { foldable } else { kept });
+        let adds_head = foldable < all
+            && changes.stored_bytes(covered..all) >= EXTRA_IMAGE_FACTOR * usual_fold_bytes;
 
-        let uncovered = changes.stored_bytes(kept.max(after(extra))..all);
+        let first_image_at = match (folds, adds_head && extra.is_none()) {
+            (true, _) => Some(self.horizon),
+            (false, true) => Some(Lsn::MAX),
+            (false, false) => None,
+        };
+        let reads_below =
+            first_image_at.filter(|_| base.is_none() && !starts_afresh(changes.get(kept).1));
+        Verdict { page, base, extra, kept, foldable, folds, adds_head, reads_below }
+    }
+
+    async fn write_waiting(&mut self) -> io::Result<()> {
+        let (access, below) = (self.store.background_access(), self.below);
+        let reads = self.waiting.iter().filter_map(|(verdict, _)| {
+            let wanted = Key { page: verdict.page, lsn: verdict.reads_below? };
+            Some(async move { Some(rebuild(access, below, wanted, None).await.ok()?.version) })
+        });
+        let mut versions = join_all(reads.collect::<Vec<_>>()).await.into_iter();
+        self.waiting_reads = 0;
+        for (verdict, mut input) in std::mem::take(&mut self.waiting) {
+            let below = verdict.reads_below.and_then(|_| versions.next()?);
+            self.write(&verdict, &mut input, below);
+            self.spare.push(input);
+            self.builder.spill().await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the page and empties `input`. If there is no version to start an image from, the page
+    /// just keeps its records, so a bad block never stops a flush.
+    fn write(&mut self, verdict: &Verdict, input: &mut PageInput, below: Option<Version>) {
+        let Verdict { page, mut kept, foldable, .. } = *verdict;
+        let PageInput { images, changes } = &*input;
+        let (base, extra) =
+            (verdict.base.map(|at| &images[at]), verdict.extra.map(|at| &images[at]));
+
+        let (mut version, mut new_base) = (below, None);
+        if verdict.folds {
+            version = version.or_else(|| start(base, changes, kept));
+            version = advance(page, version, changes, foldable);
+            new_base = version.as_ref().map(|version| self.seal(version));
+        }
         let mut head = None;
-        if foldable < all && uncovered >= EXTRA_IMAGE_FACTOR * fold_bytes {
+        if verdict.adds_head {
             if extra.is_some() || version.is_none() {
-                version = self.start(page, extra.or(base), changes, kept, Lsn::MAX).await;
+                version = start(extra.or(base), changes, kept);
             }
-            head = self.add_image(page, version, changes, all);
-        }
-        if let (None, Some(extra)) = (head, extra) {
-            self.builder.add_sealed(extra);
+            head = advance(page, version, changes, changes.len()).map(|it| self.seal(&it));
         }
 
-        for index in kept..all {
-            let (lsn, change) = changes.get(index);
+        if new_base.is_some() {
+            kept = foldable;
+        }
+        if let Some(base) = new_base.as_ref().or(base) {
+            self.builder.add_image(page, base);
+            self.folded = self.folded.max(base.lsn);
+        }
+        if let Some(upper) = head.as_ref().or(extra) {
+            let covered = changes.count_upto(upper.lsn).max(kept);
+            self.add_records(page, changes, kept..covered);
+            self.builder.add_image(page, upper);
+            kept = covered;
+        }
+        self.add_records(page, changes, kept..changes.len());
+        input.images.clear();
+        input.changes.clear();
+    }
+
+    fn seal(&mut self, version: &Version) -> SealedImage {
+        self.store.metrics.pages_folded.inc();
+        self.builder.seal_image(version)
+    }
+
+    fn add_records(&mut self, page: PageId, changes: &Changes, range: Range<usize>) {
+        for (lsn, change) in range.map(|index| changes.get(index)) {
             self.builder.add_record(Key { page, lsn }, change);
         }
-        let held_back = changes.stored_bytes(foldable..all);
-        self.backlog += held_back.saturating_sub(fold_bytes) as u64;
-        self.builder.spill().await
     }
 
-    /// A version to which `changes` from `first` on can be applied, no later than `upto`. If there
-    /// is none to be had the page just keeps its records, so a bad block never stops a flush.
-    async fn start(
-        &mut self,
-        page: PageId,
-        image: Option<&SealedImage>,
-        changes: &Changes,
-        first: usize,
-        upto: Lsn,
-    ) -> Option<Version> {
-        if let Some(image) = image {
-            let page = image.open(&mut self.rebuilder.scratch).ok()?;
-            return Some(Version { page, lsn: image.key.lsn });
-        }
-        if starts_afresh(changes.get(first).1) {
-            // It passes for the version just before that record, so that earlier ones are skipped.
-            let lsn = first.checked_sub(1).map_or(Lsn::ZERO, |before| changes.get(before).0);
-            return Some(Version { lsn, ..Version::unwritten() });
-        }
-        let rebuilt = self.rebuilder.rebuild(self.below, page, upto, None).await;
-        rebuilt.ok().map(|(version, _)| version)
+    pub async fn finish(mut self, after: Lsn, upto: Lsn) -> io::Result<Draft> {
+        self.write_waiting().await?;
+        Ok(self.builder.finish((after, upto), self.folded, self.backlog, self.freed_pages))
     }
+}
 
-    /// Writes the page as it is after the first `end` records.
-    fn add_image(
-        &mut self,
-        page: PageId,
-        start: Option<Version>,
-        changes: &Changes,
-        end: usize,
-    ) -> Option<Version> {
-        let mut version = start?;
-        if let Err(error) = version.advance(changes, end) {
-            tracing::error!("page {} cannot be rebuilt past {}: {error}", page.0, version.lsn);
-            return None;
-        }
-        self.builder.add_image(Key { page, lsn: version.lsn }, &version.page);
-        self.store.metrics.pages_folded.inc();
-        Some(version)
+/// A version to which `changes` from `first` on can be applied, if the inputs have one.
+fn start(image: Option<&SealedImage>, changes: &Changes, first: usize) -> Option<Version> {
+    if let Some(image) = image {
+        return Some(Version { page: image.open().ok()?, lsn: image.lsn });
     }
+    // It passes for the version just before that record, so that earlier ones are skipped.
+    let lsn = first.checked_sub(1).map_or(Lsn::ZERO, |before| changes.get(before).0);
+    starts_afresh(changes.get(first).1).then(|| Version { lsn, ..Version::unwritten() })
+}
 
-    pub fn finish(self, after: Lsn, upto: Lsn) -> Draft {
-        self.builder.finish((after, upto), self.folded, self.backlog, self.freed_pages)
+/// The page as it is after the first `end` records.
+fn advance(page: PageId, start: Option<Version>, changes: &Changes, end: usize) -> Option<Version> {
+    let mut version = start?;
+    if let Err(error) = version.advance(changes, end) {
+        tracing::error!("page {} cannot be rebuilt past {}: {error}", page.0, version.lsn);
+        return None;
     }
+    Some(version)
 }

@@ -1,25 +1,81 @@
 //! Merges layers, folding pages as it goes, and removes files that nothing needs.
+//!
+//! One task plans every merge, and makes the short ones itself. It hands longer ones to two other
+//! tasks, one at a time each, and meanwhile merges only above their inputs. So a long merge holds
+//! up no other, and the extra disk in use is at most one segment and the two smaller bounds.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use ledgerline_host::Priority;
+use ledgerline_log::Lsn;
 use ledgerline_protocol::SegmentId;
+use parking_lot::Mutex;
 
 use super::finish_file;
-use super::fold::Folder;
-use super::plan::{Merge, merge_bytes_for, plan};
-use crate::changes::Changes;
-use crate::files;
+use super::fold::{Folder, PageInput};
+use super::plan::{Merge, Planner};
 use crate::layer::{Cursor, Draft, Output};
+use crate::queue::Queue;
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
+use crate::{Limits, files};
 
-/// Merges may write this many bytes for each that is journaled. It is more than a segment needs in
-/// its first thousand flushes; one that needs more falls behind, and is then hurried.
-const BYTES_PER_RECORD_BYTE: u64 = 3;
+/// The merges of one task.
+#[derive(Clone, Copy)]
+struct Class {
+    /// The most input that it takes, in multiples of [`Limits::merge_bytes`].
+    most: u64,
+    /// It may write this many bytes for each that is journaled. That is more than merges of its
+    /// size need; a segment that needs more falls behind, and is then hurried.
+    bytes_per_record_byte: u64,
+}
+
+const SHORT: Class = Class { most: 16, bytes_per_record_byte: 3 };
+const LONGER: [Class; 2] = [
+    Class { most: 256, bytes_per_record_byte: 2 },
+    Class { most: u64::MAX, bytes_per_record_byte: 1 },
+];
+
+impl Class {
+    fn most_bytes(self, limits: &Limits) -> u64 {
+        self.most.saturating_mul(limits.merge_bytes)
+    }
+}
+
+/// A task that makes one long merge at a time.
+struct Lane {
+    class: Class,
+    merges: Queue<Merge>,
+    /// The segment that is being merged, and where the inputs end. The planner sets this, and the
+    /// lane clears it.
+    claim: Mutex<Option<(SegmentId, Lsn)>>,
+}
+
+impl Lane {
+    fn spawn(store: &Arc<Store>, class: Class) -> Arc<Self> {
+        let lane = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
+        let task = Box::pin(lane.clone().run(store.clone()));
+        store.host.runtime.spawn_dedicated("long-merger", Priority::Background, task);
+        lane
+    }
+
+    async fn run(self: Arc<Self>, store: Arc<Store>) {
+        while let Some(merge) = self.merges.pop().await {
+            if let Err(error) = fill_file(&store, vec![merge], self.class).await {
+                store.write_refused(&error);
+                store.host.sleep(5 * WRITE_RETRY).await;
+            }
+            *self.claim.lock() = None;
+            store.stacks_changed.notify_one();
+        }
+    }
+}
 
 pub async fn run(store: Arc<Store>) {
+    let lanes = LONGER.map(|class| Lane::spawn(&store, class));
     let mut predecessors_removed = false;
     let mut installed_ids = segment_ids(&store);
     while !store.is_stopped() {
@@ -27,16 +83,17 @@ pub async fn run(store: Arc<Store>) {
         if !predecessors_removed && !ids.is_empty() {
             predecessors_removed = remove_other_disks(&store).await.is_ok();
         }
+        store.tidy_cache();
         let removed = !installed_ids.is_subset(&ids);
         let outcome = match removed {
             true => store.install(Vec::new(), None).await.map(|()| true),
-            false => merge_some(&store).await,
+            false => merge_some(&store, &lanes).await,
         };
         match outcome {
             Ok(busy) => {
                 installed_ids = ids;
                 if !busy {
-                    // The floor rises unannounced.
+                    // The floor rises, and reads pay for merges, unannounced.
                     let changed = store.stacks_changed.notified();
                     store.host.timeout(store.limits.flush_age, changed).await;
                 }
@@ -47,6 +104,9 @@ pub async fn run(store: Arc<Store>) {
                 store.host.sleep(5 * WRITE_RETRY).await;
             }
         }
+    }
+    for lane in lanes {
+        lane.merges.close();
     }
 }
 
@@ -66,25 +126,50 @@ async fn remove_other_disks(store: &Store) -> io::Result<()> {
     Ok(())
 }
 
-/// Fills one file. False if there was nothing to merge.
-async fn merge_some(store: &Store) -> io::Result<bool> {
-    let segments: Vec<_> = store.segments().values().cloned().collect();
-    let merges = plan(&segments, store.known().floor, store.identity.id.0, &store.limits);
-    let Some(deepest) = merges.first().map(|it| it.segment.clone()) else { return Ok(false) };
-    let (metrics, limits) = (&store.metrics, &store.limits);
-    // One large merge may last for many flushes.
-    let behind = || deepest.stack().layers().len() > 2 * limits.layers;
+/// Gives work to idle lanes, and fills one file with short merges. False if there were none.
+async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
+    let limits = &store.limits;
+    // Read before the stacks, so that a lane which is idle here has its output in those.
+    let claims: Vec<_> = lanes.iter().map(|lane| *lane.claim.lock()).collect();
+    let mut idle: Vec<_> =
+        lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
+    let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
+    stacks.sort_by_key(|(_, stack)| std::cmp::Reverse(stack.layers().len()));
+    let planner = Planner::new(&stacks, store.known().floor, store.identity.id.0, limits);
+
+    let mut short = Vec::new();
+    for (segment, stack) in stacks {
+        let claimed = claims.iter().flatten().filter(|(id, _)| *id == segment.id);
+        let claimed_upto = claimed.map(|&(_, upto)| upto).max().unwrap_or_default();
+        let most_bytes = idle.last().map_or(SHORT, |lane| lane.class).most_bytes(limits);
+        let Some(merge) = planner.plan(segment, stack, claimed_upto, most_bytes) else { continue };
+        let fits = |class: Class| merge.input_bytes() <= class.most_bytes(limits);
+        if fits(SHORT) {
+            short.push(merge);
+        } else if let Some(at) = idle.iter().position(|lane| fits(lane.class)) {
+            let lane = idle.remove(at);
+            *lane.claim.lock() = Some((merge.segment.id, merge.stack.upto()));
+            lane.merges.push(merge);
+        }
+    }
+    if short.is_empty() {
+        return Ok(false);
+    }
+    fill_file(store, short, SHORT).await.map(|()| true)
+}
+
+/// Makes the first of `merges`, and more of them until the file is worth its fsyncs.
+async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<()> {
+    let (metrics, deepest) = (&store.metrics, merges[0].segment.clone());
+    // One merge may last for many flushes.
+    let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;
     let earned = || {
-        metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE
-            + merge_bytes_for(metrics.blocks_read.get(), limits)
+        metrics.record_bytes.get() * class.bytes_per_record_byte + store.read_credit.load(Relaxed)
     };
     let mut output = Output::new(store, &metrics.merge_written, behind).metered(earned);
     let drafts = write_layers(store, &mut output, merges).await;
     let additions = finish_file(output, drafts).await?;
-    if !additions.is_empty() {
-        store.install(additions, None).await?;
-    }
-    Ok(true)
+    if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
 }
 
 async fn write_layers(
@@ -104,26 +189,34 @@ async fn write_layers(
     Ok(drafts)
 }
 
-/// `None` if an input has a bad block.
+/// `None` if an input has a bad block, or the layer is no longer wanted.
 async fn write_layer(
     store: &Store,
     output: &mut Output<'_>,
     merge: &Merge,
 ) -> io::Result<Option<Draft>> {
-    let inputs = &merge.stack.layers()[merge.from..];
-    let mut cursors: Vec<_> =
-        inputs.iter().map(|layer| Cursor::new(layer, store.limits.step_bytes)).collect();
+    /// How often a merge looks whether its segment has been removed, in pages.
+    const PAGES_PER_LOOK: u64 = 4096;
+    let mut cursors = Vec::new();
+    for layer in merge.inputs() {
+        let opened = Cursor::open(layer, store.background_access(), store.limits.step_bytes).await;
+        let Ok(cursor) = opened else { return Ok(None) };
+        cursors.push(cursor);
+    }
+    let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
     let mut folder = Folder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
-    let (mut images, mut changes) = (Vec::new(), Changes::default());
-    while let Some(page) = cursors.iter().filter_map(Cursor::page).min() {
-        images.clear();
-        changes.clear();
+    let mut input = PageInput::default();
+    for count in 1.. {
+        let Some(page) = cursors.iter().filter_map(Cursor::page).min() else { break };
+        if count % PAGES_PER_LOOK == 0 && (store.is_stopped() || !is_held()) {
+            return Ok(None);
+        }
         for cursor in cursors.iter_mut().filter(|cursor| cursor.page() == Some(page)) {
-            if cursor.take(page, &mut images, &mut changes).await.is_err() {
+            if cursor.take(page, &mut input.images, &mut input.changes).await.is_err() {
                 return Ok(None);
             }
         }
-        folder.add(page, &images, &changes).await?;
+        folder.add(page, &mut input).await?;
     }
-    Ok(Some(folder.finish(inputs[0].info.after, merge.stack.upto())))
+    folder.finish(merge.inputs()[0].info.after, merge.stack.upto()).await.map(Some)
 }

@@ -1,20 +1,18 @@
 //! Chooses which layers to merge. A merge always takes a segment's layers from some one upwards.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use crate::Limits;
+use crate::layer::Layer;
 use crate::segment::Segment;
 use crate::stack::Stack;
 
 /// Segments grow in step, so each rewrites its bottom layer early by a share of its own.
 const MOST_HASTE_PERCENT: u64 = 40;
 
-/// Merging this fraction of a block costs about what it does to open one for a read, disk included.
-const BLOCK_READS_PER_MERGED_BLOCK: u64 = 12;
 /// Where reads pay for rewriting the images anyway, a page is folded with this fraction of the usual
 /// records.
 const FOLD_SHARE_FOR_READS: usize = 8;
@@ -31,40 +29,76 @@ pub struct Merge {
     pub fold_bytes: usize,
 }
 
-/// What is worth merging now, the deepest stacks first. `salt` differs between nodes, so that the
-/// copies of a group do not all merge at once.
-pub fn plan(segments: &[Arc<Segment>], floor: Lsn, salt: u64, limits: &Limits) -> Vec<Merge> {
-    let stacks: Vec<_> = segments.iter().map(|segment| segment.stack()).collect();
-    let wasteful = most_wasteful_file(&stacks, limits);
-    let mut merges = Vec::new();
-    for (segment, stack) in segments.iter().zip(stacks) {
-        if stack.damaged().is_some() {
-            continue;
-        }
-        let layers = stack.layers();
+impl Merge {
+    pub fn inputs(&self) -> &[Arc<Layer>] {
+        &self.stack.layers()[self.from..]
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.inputs().iter().map(|layer| layer.info.bytes).sum()
+    }
+}
+
+pub struct Planner<'a> {
+    limits: &'a Limits,
+    floor: Lsn,
+    /// Differs between nodes, so that the copies of a group do not all merge at once.
+    salt: u64,
+    /// The number of a file that should be emptied.
+    wasteful: Option<u64>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        stacks: &[(Arc<Segment>, Arc<Stack>)],
+        floor: Lsn,
+        salt: u64,
+        limits: &'a Limits,
+    ) -> Self {
+        let layers = stacks.iter().flat_map(|(_, stack)| stack.layers());
+        Self { limits, floor, salt, wasteful: most_wasteful_file(layers, limits) }
+    }
+
+    /// What is worth merging in one segment now. The inputs are sound, end after `claimed_upto`,
+    /// and take no more than `most_bytes`.
+    pub fn plan(
+        &self,
+        segment: Arc<Segment>,
+        stack: Arc<Stack>,
+        claimed_upto: Lsn,
+        most_bytes: u64,
+    ) -> Option<Merge> {
+        let (layers, limits) = (stack.layers(), self.limits);
         let sizes: Vec<u64> = layers.iter().map(|layer| layer.info.bytes).collect();
-        let spread = (salt ^ u64::from(segment.id.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let debts: Vec<u64> = layers.iter().map(|layer| layer.read_debt()).collect();
+        let bytes_from = |at: usize| sizes[at..].iter().sum::<u64>();
+        let is_barred = |&at: &usize| {
+            layers[at].is_damaged()
+                || layers[at].info.upto <= claimed_upto
+                || bytes_from(at) > most_bytes
+        };
+        let lowest = (0..layers.len()).rfind(is_barred).map_or(0, |barred| barred + 1);
+
+        let spread =
+            (self.salt ^ u64::from(segment.id.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let depth = limits.layers + spread as usize % (limits.layers / 2 + 1);
         let haste = (spread >> 16) % (MOST_HASTE_PERCENT + 1);
-        let for_shape = by_size(&sizes, depth, limits.merge_bytes / 8, haste);
-        let for_file = layers.iter().position(|layer| Some(layer.file.number) == wasteful);
-        let for_floor = (0..layers.len()).find(|&at| {
+        let for_shape = match lowest {
+            0 => by_size(&sizes, depth, limits.merge_bytes / 8, haste),
+            _ => by_depth_above(&sizes, depth, lowest),
+        };
+        let for_file = layers.iter().position(|layer| Some(layer.file.number) == self.wasteful);
+        let for_floor = (lowest..layers.len()).find(|&at| {
             let info = &layers[at].info;
-            let worthwhile = sizes[at..].iter().sum::<u64>().max(limits.merge_bytes / 8);
-            info.upto <= floor && info.backlog > worthwhile
+            info.upto <= self.floor && info.backlog > bytes_from(at).max(limits.merge_bytes / 8)
         });
-        let paid: Vec<_> = layers.iter().map(|it| merge_bytes_for(it.reads(), limits)).collect();
-        let for_reads = by_reads(&sizes, &paid);
-        let for_space = frees_enough(&stack, floor).then_some(0);
+        let for_reads = by_reads(&sizes[lowest..], &debts[lowest..]).map(|from| lowest + from);
+        let for_space = frees_enough(&stack, self.floor).then_some(0);
         let reasons = [for_shape, for_file, for_floor, for_reads, for_space];
-        if let Some(from) = reasons.into_iter().flatten().min() {
-            let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
-            let fold_bytes = limits.fold_bytes / share;
-            merges.push(Merge { segment: segment.clone(), stack, from, fold_bytes });
-        }
+        let from = reasons.into_iter().flatten().filter(|&from| from >= lowest).min()?;
+        let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
+        Some(Merge { segment, stack, from, fold_bytes: limits.fold_bytes / share })
     }
-    merges.sort_by_key(|merge| Reverse(merge.stack.layers().len()));
-    merges
 }
 
 /// Size-tiered: a layer is rewritten only when those above it have grown to its own size, so each
@@ -74,6 +108,20 @@ fn by_size(sizes: &[u64], depth: usize, least_bytes: u64, haste_percent: u64) ->
     if upper.iter().sum::<u64>() >= least_bytes.max(bottom - bottom * haste_percent / 100) {
         return Some(0);
     }
+    by_depth(sizes, depth)
+}
+
+/// Keeps the layers from `lowest` on few, while those below cannot be merged.
+fn by_depth_above(sizes: &[u64], depth: usize, lowest: usize) -> Option<usize> {
+    match by_depth(sizes, depth)? {
+        from if from >= lowest => Some(from),
+        _ => {
+            Some(lowest + by_depth(&sizes[lowest..], depth.saturating_sub(lowest).max(depth / 2))?)
+        }
+    }
+}
+
+fn by_depth(sizes: &[u64], depth: usize) -> Option<usize> {
     if sizes.len() <= depth.max(1) {
         return None;
     }
@@ -99,24 +147,22 @@ fn frees_enough(stack: &Stack, floor: Lsn) -> bool {
     freed > 0 && freed.saturating_mul(STORED_PAGE_BYTES * FREED_SHARE) >= bytes
 }
 
-/// How many bytes can be merged for the cost of reading so many blocks.
-pub fn merge_bytes_for(blocks_read: u64, limits: &Limits) -> u64 {
-    blocks_read * (limits.block_bytes as u64 / BLOCK_READS_PER_MERGED_BLOCK)
-}
-
-/// A read opens a block of every layer. Layers are merged once reads have paid as much for their
-/// being apart as the merge will cost, so neither cost can be much above the other. Of a group's six
-/// copies, those that nobody reads are spared.
-fn by_reads(sizes: &[u64], paid: &[u64]) -> Option<usize> {
+/// Layers are merged once reads have paid as much for their being apart as the merge will cost, so
+/// neither cost can be much above the other. Of a group's six copies, those that nobody reads are
+/// spared, and so is a layer that no read needs together with a later one.
+fn by_reads(sizes: &[u64], debts: &[u64]) -> Option<usize> {
     let sum = |bytes: &[u64]| bytes.iter().sum::<u64>();
-    (0..sizes.len().saturating_sub(1)).find(|&from| sum(&paid[from + 1..]) >= sum(&sizes[from..]))
+    (0..sizes.len().saturating_sub(1)).find(|&from| sum(&debts[from..]) >= sum(&sizes[from..]))
 }
 
 /// A file is removed only with its last layer. When files hold too much that is dead, the one with
 /// the least share alive is emptied.
-fn most_wasteful_file(stacks: &[Arc<Stack>], limits: &Limits) -> Option<u64> {
+fn most_wasteful_file<'a>(
+    layers: impl Iterator<Item = &'a Arc<Layer>>,
+    limits: &Limits,
+) -> Option<u64> {
     let mut files = BTreeMap::<u64, (u64, u64)>::new();
-    for layer in stacks.iter().flat_map(|stack| stack.layers()) {
+    for layer in layers {
         files.entry(layer.file.number).or_insert((0, layer.file.bytes)).0 += layer.info.bytes;
     }
     let live: u64 = files.values().map(|(live, _)| live).sum();
@@ -146,6 +192,20 @@ mod tests {
     }
 
     #[test]
+    fn layers_stay_few_above_a_merge_that_never_ends() {
+        let mut sizes = vec![10_000; 9];
+        for _ in 0..2000 {
+            sizes.push(1);
+            if let Some(from) = by_depth_above(&sizes, 10, 9) {
+                assert!(from >= 9);
+                let merged = sizes.drain(from..).sum();
+                sizes.push(merged);
+            }
+            assert!(sizes.len() <= 9 + 5);
+        }
+    }
+
+    #[test]
     fn a_segment_that_is_read_keeps_fewer_layers_and_rewrites_no_more_than_its_reads_cost() {
         const PAID_PER_FLUSH: u64 = 4;
         let (mut sizes, mut paid) = (vec![200], vec![0]);
@@ -159,7 +219,8 @@ mod tests {
                 sizes.push(merged);
                 paid.splice(from.., [0]);
             }
-            paid.iter_mut().for_each(|paid| *paid += PAID_PER_FLUSH);
+            // A read that needs two layers is charged to the lower.
+            paid.iter_mut().rev().skip(1).for_each(|paid| *paid += PAID_PER_FLUSH);
             all_paid += PAID_PER_FLUSH * paid.len() as u64;
             depths += sizes.len();
         }

@@ -1,75 +1,106 @@
-//! The bytes of a layer: checksummed blocks, the records inside them, and the index.
+//! The blocks of a layer. A block holds the images and records of neighbouring pages, so that one
+//! disk read gets all that the layer has for a page.
+//!
+//! ```text
+//! block     | version 1 | length of the images | images | a section of records | checksum 4 |
+//! image     | key | length | a section with the packed page |
+//! record    | key | length | operations |
+//! section   | 0 | bytes |   or   | 1 | length | LZ4 block |
+//! ```
+//!
+//! Each image is compressed by itself, so that a merge can move it without opening it.
 
-use ledgerline_log::{Lsn, Malformed, PageId, varint};
+use std::borrow::Cow;
+
+use ledgerline_log::{Lsn, Malformed, Page, PageId, varint};
 
 use crate::files::DISK_VERSION;
 
-const PLAIN: u8 = DISK_VERSION << 1;
-const COMPRESSED: u8 = PLAIN | 1;
-const LENGTH_BITS: u32 = 27;
+const PLAIN: u8 = 0;
+const COMPRESSED: u8 = 1;
 /// More than a block can be, since no record is larger than a message.
-const MAX_BLOCK_BYTES: usize = (1 << LENGTH_BITS) - 1;
+pub const MAX_BLOCK_BYTES: u64 = 1 << 27;
 /// LZ4 cannot shrink its input by more than this.
-const MAX_RATIO: usize = 256;
-/// A block is kept compressed if that saves this fraction of it.
+const MAX_RATIO: u64 = 256;
+/// A section is kept compressed if that saves this fraction of it.
 const LEAST_SAVING: usize = 5;
+/// After a section that did not compress, so many of its kind are not tried.
+const UNTRIED_SECTIONS: u8 = 15;
 const BAD_BLOCK: Malformed = Malformed("block");
-const BAD_INDEX: Malformed = Malformed("index");
 
-/// Layers are sorted by this.
+/// Layers are sorted by this. An image bears the LSN of the last record that is folded into it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub page: PageId,
     pub lsn: Lsn,
 }
 
-/// Where a block lies in its layer. Its key is that of its image, or of its first record.
+/// Where a block or a page of the index lies in its layer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Extent {
+    pub fn end(self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
+/// A random number of each layer's own. With a block's offset it seeds the block's checksum, so
+/// that a sound block in the wrong place, or of another layer, is a bad one.
 #[derive(Clone, Copy, Debug)]
-pub struct Entry {
-    pub key: Key,
-    /// Offset and length in one word, since an entry for every page is kept in memory.
-    extent: u64,
+pub struct Salt(pub u64);
+
+impl Salt {
+    fn checksum(self, offset: u64, bytes: &[u8]) -> [u8; 4] {
+        let mixed = offset.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.0;
+        crc32c::crc32c_append((mixed ^ mixed >> 32) as u32, bytes).to_le_bytes()
+    }
+
+    /// Appends what `write` does, between the version and a checksum, to lie at `offset`.
+    pub fn seal(self, offset: u64, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        let start = out.len();
+        out.push(DISK_VERSION);
+        write(out);
+        let sum = self.checksum(offset, &out[start..]);
+        out.extend(sum);
+        Extent { offset, length: (out.len() - start) as u32 }
+    }
+
+    pub fn is_sound(self, offset: u64, stored: &[u8]) -> bool {
+        stored.split_last_chunk().is_some_and(|(covered, sum)| {
+            covered.first() == Some(&DISK_VERSION) && self.checksum(offset, covered) == *sum
+        })
+    }
 }
 
-impl Entry {
-    pub fn new(key: Key, offset: u64, length: usize) -> Self {
-        assert!(length <= MAX_BLOCK_BYTES && offset >> (64 - LENGTH_BITS) == 0);
-        Self { key, extent: offset << LENGTH_BITS | length as u64 }
-    }
-
-    pub fn offset(&self) -> u64 {
-        self.extent >> LENGTH_BITS
-    }
-
-    pub fn length(&self) -> usize {
-        self.extent as usize & MAX_BLOCK_BYTES
-    }
-
-    pub fn end(&self) -> u64 {
-        self.offset() + self.length() as u64
-    }
+/// What lies between the version and the checksum of sound bytes.
+pub fn body(sound: &[u8]) -> &[u8] {
+    &sound[1..sound.len() - 4]
 }
 
-/// Covers the key too, so that a sound block in the wrong place is a bad one.
-fn checksum(key: Key, body: &[u8]) -> [u8; 4] {
-    let mixed = key.page.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ key.lsn.0;
-    crc32c::crc32c_append((mixed ^ mixed >> 32) as u32, body).to_le_bytes()
+/// Writes sections of one kind, which mostly compress as well or as badly as their neighbours.
+#[derive(Default)]
+pub struct Compressor {
+    untried: u8,
 }
 
-/// Appends `plain` as a block. It is compressed if `worth_trying` and that saves enough to pay for
-/// opening it; says whether it was.
-pub fn seal(key: Key, plain: &[u8], worth_trying: bool, out: &mut Vec<u8>) -> bool {
-    let start = out.len();
-    let compressed =
-        worth_trying && compress(plain, out) < plain.len() - plain.len() / LEAST_SAVING;
-    if !compressed {
+impl Compressor {
+    pub fn put_section(&mut self, plain: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        if !plain.is_empty() {
+            if self.untried == 0 && compress(plain, out) < plain.len() - plain.len() / LEAST_SAVING
+            {
+                return;
+            }
+            self.untried = self.untried.checked_sub(1).unwrap_or(UNTRIED_SECTIONS);
+        }
         out.truncate(start);
         out.push(PLAIN);
         out.extend_from_slice(plain);
     }
-    let sum = checksum(key, &out[start..]);
-    out.extend(sum);
-    compressed
 }
 
 fn compress(plain: &[u8], out: &mut Vec<u8>) -> usize {
@@ -82,131 +113,143 @@ fn compress(plain: &[u8], out: &mut Vec<u8>) -> usize {
     length
 }
 
-/// The block without its checksum, if that holds.
-pub fn check(key: Key, stored: &[u8]) -> Result<&[u8], Malformed> {
-    let (body, sum) = stored.split_last_chunk().ok_or(BAD_BLOCK)?;
-    if checksum(key, body) == *sum { Ok(body) } else { Err(BAD_BLOCK) }
-}
-
-/// Replaces `plain` with the block's contents.
-pub fn open(key: Key, stored: &[u8], plain: &mut Vec<u8>) -> Result<(), Malformed> {
-    match check(key, stored)?.split_first() {
-        Some((&PLAIN, body)) => body.clone_into(plain),
-        Some((&COMPRESSED, mut body)) => {
-            let length = varint::take(&mut body)?;
-            if length > MAX_BLOCK_BYTES.min(body.len() * MAX_RATIO) as u64 {
+pub fn open_section(section: &[u8]) -> Result<Cow<'_, [u8]>, Malformed> {
+    match section.split_first() {
+        Some((&PLAIN, plain)) => Ok(Cow::Borrowed(plain)),
+        Some((&COMPRESSED, mut compressed)) => {
+            let length = varint::take(&mut compressed)?;
+            if length > MAX_BLOCK_BYTES.min(compressed.len() as u64 * MAX_RATIO) {
                 return Err(BAD_BLOCK);
             }
-            plain.resize(length as usize, 0);
-            if lz4_flex::decompress_into(body, plain).ok() != Some(plain.len()) {
-                return Err(BAD_BLOCK);
+            let mut plain = vec![0; length as usize];
+            match lz4_flex::decompress_into(compressed, &mut plain) {
+                Ok(length) if length == plain.len() => Ok(Cow::Owned(plain)),
+                _ => Err(BAD_BLOCK),
             }
         }
-        _ => return Err(BAD_BLOCK),
-    }
-    Ok(())
-}
-
-#[inline]
-fn put_key(out: &mut Vec<u8>, previous: Key, key: Key) {
-    varint::put(out, key.page.0 - previous.page.0);
-    let step = key.lsn.0.wrapping_sub(previous.lsn.0) as i64;
-    varint::put(out, (step << 1 ^ step >> 63) as u64);
-}
-
-#[inline]
-fn take_key(input: &mut &[u8], previous: Key) -> Result<Key, Malformed> {
-    let page = previous.page.0.checked_add(varint::take(input)?).ok_or(BAD_BLOCK)?;
-    let zigzag = varint::take(input)?;
-    let step = zigzag >> 1 ^ (zigzag & 1).wrapping_neg();
-    Ok(Key { page: PageId(page), lsn: Lsn(previous.lsn.0.wrapping_add(step)) })
-}
-
-/// The first record of a block follows the block's own key.
-#[inline]
-pub fn put_record(out: &mut Vec<u8>, previous: Key, key: Key, change: &[u8]) {
-    put_key(out, previous, key);
-    varint::put_bytes(out, change);
-}
-
-#[inline]
-pub fn take_record<'a>(input: &mut &'a [u8], previous: Key) -> Result<(Key, &'a [u8]), Malformed> {
-    Ok((take_key(input, previous)?, varint::take_bytes(input)?))
-}
-
-pub fn put_index(out: &mut Vec<u8>, entries: &[Entry]) {
-    varint::put(out, entries.len() as u64);
-    let (mut key, mut end) = (Key::default(), 0);
-    for entry in entries {
-        put_key(out, key, entry.key);
-        varint::put(out, entry.offset() - end);
-        varint::put(out, entry.length() as u64);
-        (key, end) = (entry.key, entry.end());
+        _ => Err(BAD_BLOCK),
     }
 }
 
-/// The entries are in order, by key and by offset, and lie within the first `bytes` of the layer.
-pub fn take_index(input: &mut &[u8], bytes: u64) -> Result<Box<[Entry]>, Malformed> {
-    let count = varint::take(input)?;
-    if count > input.len() as u64 / 4 || bytes >> (64 - LENGTH_BITS) != 0 {
-        return Err(BAD_INDEX);
+pub fn open_image(section: &[u8]) -> Result<Page, Malformed> {
+    Page::unpack(&open_section(section)?)
+}
+
+/// The two parts of a block.
+pub struct Parts<'a> {
+    pub images: Items<'a>,
+    /// A section whose contents are [`Items`].
+    pub records: &'a [u8],
+}
+
+pub fn parts(sound: &[u8]) -> Result<Parts<'_>, Malformed> {
+    let mut rest = body(sound);
+    Ok(Parts { images: Items::new(varint::take_bytes(&mut rest)?), records: rest })
+}
+
+/// Images or records in key order. Each key is written as its distance from the one before.
+#[derive(Default)]
+pub struct ItemWriter {
+    pub bytes: Vec<u8>,
+    previous: Key,
+}
+
+impl ItemWriter {
+    #[inline]
+    pub fn put(&mut self, key: Key, item: &[u8]) {
+        varint::put(&mut self.bytes, key.page.0 - self.previous.page.0);
+        let step = key.lsn.0.wrapping_sub(self.previous.lsn.0) as i64;
+        varint::put(&mut self.bytes, (step << 1 ^ step >> 63) as u64);
+        varint::put_bytes(&mut self.bytes, item);
+        self.previous = key;
     }
-    let mut entries = Vec::with_capacity(count as usize);
-    let (mut previous, mut end) = (Key::default(), 0_u64);
-    for _ in 0..count {
-        let key = take_key(input, previous)?;
-        let offset = end.saturating_add(varint::take(input)?);
-        let length = varint::take(input)?;
-        end = offset.saturating_add(length);
-        if key <= previous || end > bytes || length > MAX_BLOCK_BYTES as u64 {
-            return Err(BAD_INDEX);
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.previous = Key::default();
+    }
+}
+
+/// Reads what an [`ItemWriter`] wrote.
+pub struct Items<'a> {
+    rest: &'a [u8],
+    previous: Key,
+}
+
+impl<'a> Items<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes, previous: Key::default() }
+    }
+
+    pub fn bytes_left(&self) -> usize {
+        self.rest.len()
+    }
+
+    #[inline]
+    pub fn take(&mut self) -> Result<Option<(Key, &'a [u8])>, Malformed> {
+        if self.rest.is_empty() {
+            return Ok(None);
         }
-        entries.push(Entry::new(key, offset, length as usize));
-        previous = key;
+        let page = self.previous.page.0.checked_add(varint::take(&mut self.rest)?);
+        let zigzag = varint::take(&mut self.rest)?;
+        let lsn = self.previous.lsn.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        self.previous = Key { page: PageId(page.ok_or(BAD_BLOCK)?), lsn: Lsn(lsn) };
+        Ok(Some((self.previous, varint::take_bytes(&mut self.rest)?)))
     }
-    Ok(entries.into())
+
+    /// Visits the page's items that are no later than `last`.
+    #[inline]
+    pub fn visit_upto(
+        mut self,
+        last: Key,
+        mut visit: impl FnMut(Lsn, &'a [u8]),
+    ) -> Result<(), Malformed> {
+        while let Some((key, item)) = self.take()?.filter(|(key, _)| *key <= last) {
+            if key.page == last.page {
+                visit(key.lsn, item);
+            }
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use proptest::prelude::*;
 
     use super::*;
 
     /// Mostly small numbers and continuation bytes, which get furthest into a parser.
-    fn bytes() -> impl Strategy<Value = Vec<u8>> {
+    pub fn bytes() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop_oneof![0..6_u8, Just(0xff), any::<u8>()], 0..80)
     }
 
     proptest! {
         #[test]
-        fn nonsense_behind_a_good_checksum_is_an_error_and_no_panic(
-            kind in PLAIN..=COMPRESSED,
-            body in bytes(),
-        ) {
-            let mut stored = [&[kind][..], &body].concat();
-            stored.extend(checksum(Key::default(), &stored));
-            let mut plain = Vec::new();
-            open(Key::default(), &stored, &mut plain).ok();
-            prop_assert!(plain.len() <= body.len() * MAX_RATIO);
-
-            let (mut input, mut key) = (&body[..], Key::default());
-            while let Ok((next, _)) = take_record(&mut input, key) {
-                key = next;
+        fn nonsense_behind_a_good_checksum_is_an_error_and_no_panic(nonsense in bytes()) {
+            let mut stored = Vec::new();
+            Salt(1).seal(0, &mut stored, |out| out.extend(&nonsense));
+            if let Ok(Parts { mut images, records }) = parts(&stored) {
+                while let Ok(Some((_, image))) = images.take() {
+                    open_image(image).ok();
+                }
+                open_section(records).ok();
             }
-            if let Ok(entries) = take_index(&mut &body[..], 1000) {
-                prop_assert!(entries.iter().all(|entry| entry.end() <= 1000));
+            if let Ok(plain) = open_section(&nonsense) {
+                prop_assert!(plain.len() <= nonsense.len() * MAX_RATIO as usize);
             }
+            let mut records = Items::new(&nonsense);
+            while let Ok(Some(_)) = records.take() {}
         }
 
         #[test]
-        fn a_block_opens_only_under_its_own_key(plain in bytes(), page in 1..u64::MAX) {
-            let (key, mut stored, mut opened) = (Key::default(), Vec::new(), Vec::new());
-            seal(key, &plain, true, &mut stored);
-            prop_assert_eq!(open(key, &stored, &mut opened), Ok(()));
-            prop_assert_eq!(&opened, &plain);
-            let other = Key { page: PageId(page), ..key };
-            prop_assert!(open(other, &stored, &mut opened).is_err());
+        fn a_block_opens_only_in_its_own_place(plain in bytes(), other in 1..u64::from(u32::MAX)) {
+            let mut stored = Vec::new();
+            Salt(0).seal(0, &mut stored, |out| Compressor::default().put_section(&plain, out));
+            prop_assert!(Salt(0).is_sound(0, &stored));
+            prop_assert_eq!(&*open_section(body(&stored)).unwrap(), &plain[..]);
+            prop_assert!(!Salt(0).is_sound(other, &stored));
+            prop_assert!(!Salt(other).is_sound(0, &stored));
         }
     }
 }

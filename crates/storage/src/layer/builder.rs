@@ -3,121 +3,129 @@
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_log::{Lsn, Page};
+use bytes::Bytes;
+use ledgerline_log::page::starts_afresh;
+use ledgerline_log::{Lsn, PageId, varint};
 
-use super::{Entry, Index, Key, Layer, LayerFile, LayerInfo, Output, SealedImage, block};
+use super::block::{Compressor, ItemWriter, Salt};
+use super::index::{Directory, IndexWriter, Run};
+use super::{Key, Layer, LayerFile, LayerInfo, Output, SealedImage};
+use crate::changes::Version;
 
-/// After a block that did not compress, so many of its kind are not tried.
-const UNTRIED_BLOCKS: u8 = 15;
-
-/// Seals blocks of one kind, which mostly compress as well or as badly as their neighbours.
-#[derive(Default)]
-struct Sealer {
-    untried: u8,
-}
-
-impl Sealer {
-    fn seal(&mut self, key: Key, plain: &[u8], out: &mut Vec<u8>) {
-        if !block::seal(key, plain, self.untried == 0, out) {
-            self.untried = self.untried.checked_sub(1).unwrap_or(UNTRIED_BLOCKS);
-        }
-    }
-}
+/// A page's run is cut at this many blocks' worth. That is more than an image and the records that
+/// it takes to fold it, so only pages that a snapshot keeps from being folded have several runs.
+const BLOCKS_PER_RUN: usize = 4;
 
 pub struct Builder<'o, 's> {
     output: &'o mut Output<'s>,
+    /// Of the layer in its file.
     start: u64,
-    images: Vec<Entry>,
-    records: Vec<Entry>,
-    /// The block being filled, with its first and last keys.
-    plain: Vec<u8>,
-    first: Key,
-    last: Key,
-    /// Sealed blocks of records wait here, so that each kind lies in long stretches.
-    waiting: Vec<u8>,
-    waiting_blocks: Vec<(Key, usize)>,
+    salt: Salt,
     block_bytes: usize,
-    image_sealer: Sealer,
-    record_sealer: Sealer,
+    index: IndexWriter,
+    image_count: u64,
+    image_compressor: Compressor,
+    record_compressor: Compressor,
+
+    /// The block that is being filled.
+    images: ItemWriter,
+    records: ItemWriter,
+    runs: Vec<Run>,
+    /// How full the block was when its last run began.
+    last_run_start: usize,
 }
 
 /// A layer in a file that is still being written.
 pub struct Draft {
     offset: u64,
     info: LayerInfo,
-    index: Index,
+    directory: Directory,
 }
 
 impl Draft {
     pub fn into_layer(self, file: Arc<LayerFile>) -> Arc<Layer> {
-        Arc::new(Layer::new(file, self.offset, self.info, Some(self.index)))
+        let layer = Layer::open(file, self.offset, self.info);
+        layer.directory.get_or_init(|| self.directory);
+        Arc::new(layer)
     }
 }
 
 impl<'o, 's> Builder<'o, 's> {
-    pub fn new(output: &'o mut Output<'s>) -> Self {
+    /// `salt` is a random number.
+    pub fn new(output: &'o mut Output<'s>, salt: u64) -> Self {
+        let block_bytes = output.limits().block_bytes;
         Self {
             start: output.position(),
-            block_bytes: output.limits().block_bytes,
             output,
-            images: Vec::new(),
-            records: Vec::new(),
-            plain: Vec::new(),
-            first: Key::default(),
-            last: Key::default(),
-            waiting: Vec::new(),
-            waiting_blocks: Vec::new(),
-            image_sealer: Sealer::default(),
-            record_sealer: Sealer::default(),
+            salt: Salt(salt),
+            block_bytes,
+            index: IndexWriter::new(block_bytes),
+            image_count: 0,
+            image_compressor: Compressor::default(),
+            record_compressor: Compressor::default(),
+            images: ItemWriter::default(),
+            records: ItemWriter::default(),
+            runs: Vec::new(),
+            last_run_start: 0,
         }
     }
 
-    pub fn add_image(&mut self, key: Key, page: &Page) {
-        let position = self.output.position();
-        page.pack(|packed| self.image_sealer.seal(key, packed, self.output.buffer()));
-        self.note_image(key, position);
+    pub fn seal_image(&mut self, version: &Version) -> SealedImage {
+        let mut section = Vec::new();
+        version.page.pack(|packed| self.image_compressor.put_section(packed, &mut section));
+        SealedImage { lsn: version.lsn, section: Bytes::from(section) }
     }
 
-    pub fn add_sealed(&mut self, image: &SealedImage) {
-        let position = self.output.position();
-        self.output.buffer().extend_from_slice(&image.stored);
-        self.note_image(image.key, position);
-    }
-
-    fn note_image(&mut self, key: Key, position: u64) {
-        let length = (self.output.position() - position) as usize;
-        self.images.push(Entry::new(key, position - self.start, length));
+    /// An image comes after the record whose LSN it bears, if that is kept too.
+    pub fn add_image(&mut self, page: PageId, image: &SealedImage) {
+        let key = Key { page, lsn: image.lsn };
+        self.enter_run(key, true);
+        self.images.put(key, &image.section);
+        self.image_count += 1;
     }
 
     #[inline]
     pub fn add_record(&mut self, key: Key, change: &[u8]) {
-        if self.plain.is_empty() {
-            (self.first, self.last) = (key, key);
-        }
-        block::put_record(&mut self.plain, self.last, key, change);
-        self.last = key;
-        if self.plain.len() >= self.block_bytes {
-            self.seal_records();
-        }
+        self.enter_run(key, starts_afresh(change));
+        self.records.put(key, change);
     }
 
-    fn seal_records(&mut self) {
-        let before = self.waiting.len();
-        self.record_sealer.seal(self.first, &self.plain, &mut self.waiting);
-        self.waiting_blocks.push((self.first, self.waiting.len() - before));
-        self.plain.clear();
-        if self.waiting.len() >= self.output.limits().step_bytes {
-            self.place_records();
+    /// Begins a run, and perhaps a block, if the next item calls for one.
+    #[inline]
+    fn enter_run(&mut self, key: Key, is_base: bool) {
+        let filled = self.filled();
+        // A read that starts from a base should not have to fetch much that precedes it.
+        let longest_run = self.block_bytes * if is_base { 1 } else { BLOCKS_PER_RUN };
+        let start = match self.runs.last_mut().filter(|run| run.page == key.page) {
+            Some(run) if filled - self.last_run_start < longest_run => {
+                return run.has_base |= is_base;
+            }
+            Some(_) => key.lsn,
+            None => Lsn::ZERO,
+        };
+        if filled >= self.block_bytes {
+            self.close_block();
         }
+        self.last_run_start = self.filled();
+        self.runs.push(Run { page: key.page, start, has_base: is_base, ..Run::default() });
     }
 
-    fn place_records(&mut self) {
-        let mut offset = self.output.position() - self.start;
-        for (key, length) in self.waiting_blocks.drain(..) {
-            self.records.push(Entry::new(key, offset, length));
-            offset += length as u64;
+    #[inline]
+    fn filled(&self) -> usize {
+        self.images.bytes.len() + self.records.bytes.len()
+    }
+
+    fn close_block(&mut self) {
+        let offset = self.output.position() - self.start;
+        let block = self.salt.seal(offset, self.output.buffer(), |out| {
+            varint::put_bytes(out, &self.images.bytes);
+            self.record_compressor.put_section(&self.records.bytes, out);
+        });
+        for run in self.runs.drain(..) {
+            self.index.push(Run { block, ..run });
         }
-        self.output.buffer().append(&mut self.waiting);
+        self.images.clear();
+        self.records.clear();
     }
 
     /// Lets the file catch up; to be called between pages.
@@ -132,30 +140,23 @@ impl<'o, 's> Builder<'o, 's> {
         backlog: u64,
         freed_pages: u64,
     ) -> Draft {
-        if !self.plain.is_empty() {
-            self.seal_records();
+        if !self.runs.is_empty() {
+            self.close_block();
         }
-        self.place_records();
-        let buffer = self.output.buffer();
-        let index_start = buffer.len();
-        block::put_index(buffer, &self.images);
-        block::put_index(buffer, &self.records);
-        let index_bytes = (buffer.len() - index_start) as u32;
-        let index_checksum = crc32c::crc32c(&buffer[index_start..]);
-        let bytes = self.output.position() - self.start;
-        Draft {
-            offset: self.start,
-            info: LayerInfo {
-                after,
-                upto,
-                folded,
-                bytes,
-                index_bytes,
-                index_checksum,
-                backlog,
-                freed_pages,
-            },
-            index: Index { images: self.images.into(), records: self.records.into() },
-        }
+        let index_start = self.output.position() - self.start;
+        let (directory, encoded) =
+            self.index.finish((self.salt, self.image_count), index_start, self.output.buffer());
+        self.output.buffer().extend_from_slice(&encoded);
+        let info = LayerInfo {
+            after,
+            upto,
+            folded,
+            bytes: self.output.position() - self.start,
+            index_bytes: encoded.len() as u32,
+            index_checksum: crc32c::crc32c(&encoded),
+            backlog,
+            freed_pages,
+        };
+        Draft { offset: self.start, info, directory }
     }
 }

@@ -1,67 +1,68 @@
-//! Reads a layer from end to end, a page at a time, in large steps.
+//! Reads a layer from end to end, in large steps, and leaves nothing in the node's cache.
 
-use ledgerline_log::PageId;
+use std::collections::VecDeque;
+use std::ops::Range;
 
-use super::{BadBlock, Entry, Key, Layer, SealedImage, adjacent, block};
+use bytes::Bytes;
+use ledgerline_log::{Malformed, PageId};
+
+use super::block::{self, Extent, Items, Parts};
+use super::index::{Directory, IndexPlace};
+use super::{Access, BadBlock, Key, Layer, SealedImage};
 use crate::changes::Changes;
 
+/// Goes through a layer a page at a time.
 pub struct Cursor<'a> {
     layer: &'a Layer,
-    images: Blocks<'a>,
-    records: Blocks<'a>,
-    /// The open block, and how much of it has been taken.
-    plain: Vec<u8>,
-    taken: usize,
-    /// The key that the next record is encoded against.
-    previous: Key,
-    /// The page of the next record.
-    next: Option<PageId>,
-}
-
-/// The blocks of one kind that are still to come, with some of them read ahead.
-struct Blocks<'a> {
-    entries: &'a [Entry],
+    access: Access<'a>,
+    directory: &'a Directory,
     step_bytes: usize,
-    window: Vec<u8>,
+    /// What is still to come: index pages, and before them the blocks that the last one named.
+    index_pages: &'a [IndexPlace],
+    blocks: VecDeque<Extent>,
+    /// Bytes of the layer that have been read ahead.
+    window: Bytes,
     window_start: u64,
-}
 
-impl Blocks<'_> {
-    /// The next block, whose checksum holds.
-    async fn take(&mut self, layer: &Layer) -> Result<(Key, &[u8]), BadBlock> {
-        let entry = self.entries[0];
-        if entry.end() > self.window_start + self.window.len() as u64 {
-            let end = self.entries[adjacent(self.entries, self.step_bytes) - 1].end();
-            self.window_start = entry.offset();
-            layer.read(entry.offset(), (end - entry.offset()) as usize, &mut self.window).await?;
-        }
-        self.entries = &self.entries[1..];
-        let start = (entry.offset() - self.window_start) as usize;
-        let place = start..start + entry.length();
-        if block::check(entry.key, &self.window[place.clone()]).is_err() {
-            layer.mend(entry.offset(), entry.length()).await;
-            layer.read(self.window_start, self.window.len(), &mut self.window).await?;
-            block::check(entry.key, &self.window[place.clone()]).map_err(|it| layer.bad(it))?;
-        }
-        Ok((entry.key, &self.window[place]))
-    }
-
-    fn page(&self) -> Option<PageId> {
-        self.entries.first().map(|entry| entry.key.page)
-    }
+    /// What has not been taken from the open block. Both are empty only at the layer's end.
+    images: VecDeque<(PageId, SealedImage)>,
+    records: VecDeque<(Key, Range<usize>)>,
+    /// The open block's records, to which those ranges refer.
+    plain: Vec<u8>,
 }
 
 impl<'a> Cursor<'a> {
-    pub fn new(layer: &'a Layer, step_bytes: usize) -> Self {
-        let blocks = |entries| Blocks { entries, step_bytes, window: Vec::new(), window_start: 0 };
-        let (images, records) = (blocks(&layer.index.images), blocks(&layer.index.records));
-        let next = records.page();
-        Self { layer, images, records, plain: Vec::new(), taken: 0, previous: Key::default(), next }
+    pub async fn open(
+        layer: &'a Layer,
+        access: Access<'a>,
+        step_bytes: usize,
+    ) -> Result<Self, BadBlock> {
+        let directory = layer.directory(access).await?;
+        let mut cursor = Self {
+            layer,
+            access,
+            directory,
+            step_bytes,
+            index_pages: &directory.pages,
+            blocks: VecDeque::new(),
+            window: Bytes::new(),
+            window_start: 0,
+            images: VecDeque::new(),
+            records: VecDeque::new(),
+            plain: Vec::new(),
+        };
+        cursor.refill().await?;
+        Ok(cursor)
     }
 
     /// The lowest page that has not been taken.
+    #[inline]
     pub fn page(&self) -> Option<PageId> {
-        [self.images.page(), self.next].into_iter().flatten().min()
+        match (self.images.front(), self.records.front()) {
+            (Some((page, _)), Some((key, _))) => Some(key.page.min(*page)),
+            (Some((page, _)), None) => Some(*page),
+            (None, record) => record.map(|(key, _)| key.page),
+        }
     }
 
     /// Adds what the layer has for `page`, which must be no later than [`Self::page`].
@@ -71,35 +72,71 @@ impl<'a> Cursor<'a> {
         images: &mut Vec<SealedImage>,
         changes: &mut Changes,
     ) -> Result<(), BadBlock> {
-        let layer = self.layer;
-        while self.images.page() == Some(page) {
-            let (key, stored) = self.images.take(layer).await?;
-            images.push(SealedImage { key, stored: stored.to_vec() });
-        }
-        while self.next == Some(page) {
-            if self.taken == self.plain.len() {
-                let (key, stored) = self.records.take(layer).await?;
-                block::open(key, stored, &mut self.plain).map_err(|error| layer.bad(error))?;
-                (self.previous, self.taken) = (key, 0);
+        while self.page() == Some(page) {
+            while let Some((_, image)) = self.images.pop_front_if(|(it, _)| *it == page) {
+                images.push(image);
             }
-            self.take_from_block(page, changes)?;
+            while let Some((key, place)) = self.records.pop_front_if(|(key, _)| key.page == page) {
+                changes.push(key.lsn, &self.plain[place]);
+            }
+            if self.page().is_none() {
+                self.refill().await?;
+            }
         }
-        if self.next.is_some_and(|next| next < page) { Err(layer.bad(())) } else { Ok(()) }
+        if self.page().is_some_and(|next| next < page) { Err(self.layer.bad(())) } else { Ok(()) }
     }
 
-    fn take_from_block(&mut self, page: PageId, changes: &mut Changes) -> Result<(), BadBlock> {
-        let mut rest = &self.plain[self.taken..];
-        while !rest.is_empty() {
-            let (key, change) = block::take_record(&mut rest, self.previous)
-                .map_err(|error| self.layer.bad(error))?;
-            if key.page != page {
-                self.next = Some(key.page);
-                return Ok(());
-            }
-            changes.push(key.lsn, change);
-            (self.previous, self.taken) = (key, self.plain.len() - rest.len());
+    async fn refill(&mut self) -> Result<(), BadBlock> {
+        while self.page().is_none()
+            && let Some(extent) = self.next_extent().await?
+        {
+            let block = self.read(extent).await?;
+            self.open_block(&block).map_err(|error| self.layer.bad(error))?;
         }
-        self.next = self.records.page();
+        Ok(())
+    }
+
+    async fn next_extent(&mut self) -> Result<Option<Extent>, BadBlock> {
+        while self.blocks.is_empty()
+            && let Some(place) = self.index_pages.split_off_first()
+        {
+            let index = self.layer.read_index_page(self.access, self.directory, place).await?;
+            self.blocks = index.blocks().into();
+        }
+        Ok(self.blocks.pop_front())
+    }
+
+    /// A block whose checksum holds.
+    async fn read(&mut self, extent: Extent) -> Result<Bytes, BadBlock> {
+        let Self { layer, access, directory, .. } = *self;
+        if extent.offset < self.window_start
+            || extent.end() > self.window_start + self.window.len() as u64
+        {
+            let ahead = (layer.info.bytes - extent.offset).min(self.step_bytes as u64);
+            let step = Extent { length: extent.length.max(ahead as u32), ..extent };
+            self.window = layer.read_unchecked(access, step).await.unwrap_or_default().into();
+            self.window_start = extent.offset;
+        }
+        let start = (extent.offset - self.window_start) as usize;
+        match self.window.get(start..start + extent.length as usize) {
+            Some(block) if directory.salt.is_sound(extent.offset, block) => {
+                Ok(self.window.slice_ref(block))
+            }
+            _ => Ok(layer.read_block(access, directory, extent).await?.into()),
+        }
+    }
+
+    fn open_block(&mut self, block: &Bytes) -> Result<(), Malformed> {
+        let Parts { mut images, records } = block::parts(block)?;
+        while let Some((Key { page, lsn }, section)) = images.take()? {
+            self.images.push_back((page, SealedImage { lsn, section: block.slice_ref(section) }));
+        }
+        self.plain = block::open_section(records)?.into_owned();
+        let mut records = Items::new(&self.plain);
+        while let Some((key, change)) = records.take()? {
+            let end = self.plain.len() - records.bytes_left();
+            self.records.push_back((key, end - change.len()..end));
+        }
         Ok(())
     }
 }

@@ -5,10 +5,10 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use ledgerline_host::{Disk, File};
+use ledgerline_host::{Disk, File, KernelCache, RandomReader};
 use parking_lot::Mutex;
 
 use super::parity::{Stripe, StripeShape};
@@ -19,6 +19,8 @@ pub struct LayerFile {
     pub number: u64,
     pub handle: Arc<dyn File>,
     pub bytes: u64,
+    /// Opened by the first read that wants it.
+    random_reader: OnceLock<Option<Arc<dyn RandomReader>>>,
     shape: StripeShape,
     /// A parity file says nothing that the layers do not, so the scrubber replaces a lost one.
     parity: Mutex<Option<Arc<dyn File>>>,
@@ -51,7 +53,8 @@ impl LayerFile {
         parity: Option<Arc<dyn File>>,
     ) -> Arc<Self> {
         let (parity, mended) = (Mutex::new(parity), AtomicU64::new(0));
-        Arc::new(Self { number, handle, bytes, shape: identity.stripe, parity, mended })
+        let (shape, random_reader) = (identity.stripe, OnceLock::new());
+        Arc::new(Self { number, handle, bytes, random_reader, shape, parity, mended })
     }
 
     pub async fn open(
@@ -64,6 +67,10 @@ impl LayerFile {
         let bytes = handle.size().await?;
         let parity = disk.open(&identity.parity_file(number)).await.ok();
         Ok(Self::new(identity, number, (handle, bytes), parity))
+    }
+
+    pub(super) fn random_reader(&self, cache: KernelCache) -> Option<&dyn RandomReader> {
+        self.random_reader.get_or_init(|| self.handle.random_reader(cache)).as_deref()
     }
 
     pub fn stripes(&self) -> u64 {

@@ -123,6 +123,8 @@ fn damage_that_parity_cannot_mend_is_repaired_by_a_peer_at_no_cost_of_a_vote() {
 fn a_node_that_keeps_restarting_still_scrubs_all_that_it_holds() {
     simulate(3, 1, async |fleet| {
         fill(fleet, &[0]).await;
+        // Or the loss of power could bring back a merged file, which the next start removes again.
+        fleet.machines[0].process().unwrap().disk().sync_names().await.unwrap();
         fleet.machines[0].power_off();
         let before = contents(fleet, "layers");
         spoil(fleet, "layers", u64::MAX, 4096 + 64);

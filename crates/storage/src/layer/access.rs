@@ -1,0 +1,169 @@
+//! How the parts of a layer are fetched: from the cache or the disk, checked, and mended if bad.
+
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_host::{Counter, KernelCache};
+use ledgerline_log::PageId;
+
+use super::block::{self, Extent};
+use super::index::{Directory, IndexPage, IndexPlace, Run};
+use super::{BadBlock, Cache, Layer};
+
+/// Bounds what a peer's description of a layer can make us allocate.
+const MAX_DIRECTORY_BYTES: u32 = 16 << 20;
+
+/// What reading a layer needs of its node.
+#[derive(Clone, Copy)]
+pub struct Access<'a> {
+    pub cache: &'a Cache,
+    pub kernel_cache: KernelCache,
+    pub disk_reads: &'a Counter,
+    pub disk_bytes: &'a Counter,
+}
+
+impl Layer {
+    /// Adds the page's runs to `out`, oldest first.
+    pub async fn find_runs(
+        &self,
+        access: Access<'_>,
+        page: PageId,
+        out: &mut Vec<Run>,
+    ) -> Result<(), BadBlock> {
+        let directory = self.directory(access).await?;
+        let Some(place) = directory.find(page) else { return Ok(()) };
+        let key = (self.id(), place.extent.offset);
+        let index = match access.cache.index.get(key) {
+            Some(index) => index,
+            None => {
+                let read = Box::pin(self.read_index_page(access, directory, place));
+                let index = Arc::new(read.await?);
+                access.cache.index.insert(key, index.clone(), index.memory_bytes());
+                index
+            }
+        };
+        out.extend(index.runs_of(page));
+        Ok(())
+    }
+
+    /// Adds every page that the layer has, in order. It reads only the index.
+    pub async fn list_pages(
+        &self,
+        access: Access<'_>,
+        out: &mut Vec<PageId>,
+    ) -> Result<(), BadBlock> {
+        let directory = self.directory(access).await?;
+        for place in &directory.pages {
+            let index = self.read_index_page(access, directory, place).await?;
+            out.extend(index.runs().map(|run| run.page));
+        }
+        Ok(())
+    }
+
+    /// The run's whole block.
+    pub async fn read_run(&self, access: Access<'_>, run: Run) -> Result<Vec<u8>, BadBlock> {
+        self.read_block(access, self.directory(access).await?, run.block).await
+    }
+
+    /// The records of the run's block, if they are in memory.
+    pub fn cached_records(&self, access: Access<'_>, run: Run) -> Option<Arc<[u8]>> {
+        access.cache.records.get((self.id(), run.block.offset))
+    }
+
+    /// Reads the records of the run's block, and leaves them in the cache.
+    pub async fn read_records(&self, access: Access<'_>, run: Run) -> Result<Arc<[u8]>, BadBlock> {
+        let block = self.read_run(access, run).await?;
+        let opened = block::parts(&block).and_then(|parts| block::open_section(parts.records));
+        let records = Arc::<[u8]>::from(opened.map_err(|error| self.bad(error))?);
+        access.cache.records.insert((self.id(), run.block.offset), records.clone(), records.len());
+        Ok(records)
+    }
+
+    /// Read when it is first needed, so that a node starts without reading any layer.
+    pub(super) async fn directory(&self, access: Access<'_>) -> Result<&Directory, BadBlock> {
+        if let Some(directory) = self.directory.get() {
+            return Ok(directory);
+        }
+        let extent = self.directory_extent()?;
+        let read = self.read_sound(access, extent, |bytes| self.is_directory(bytes));
+        let directory = self.decode_directory(&Box::pin(read).await?)?;
+        Ok(self.directory.get_or_init(|| directory))
+    }
+
+    pub(super) fn directory_extent(&self) -> Result<Extent, BadBlock> {
+        let length = self.info.index_bytes;
+        let fits =
+            length <= MAX_DIRECTORY_BYTES && self.offset.checked_add(self.info.bytes).is_some();
+        let offset = self.info.bytes.checked_sub(length.into()).filter(|_| fits);
+        Ok(Extent { offset: offset.ok_or_else(|| self.bad(()))?, length })
+    }
+
+    pub(super) fn is_directory(&self, bytes: &[u8]) -> bool {
+        crc32c::crc32c(bytes) == self.info.index_checksum
+    }
+
+    pub(super) fn decode_directory(&self, bytes: &[u8]) -> Result<Directory, BadBlock> {
+        Directory::decode(bytes, self.directory_extent()?.offset).map_err(|error| self.bad(error))
+    }
+
+    pub(super) async fn read_index_page(
+        &self,
+        access: Access<'_>,
+        directory: &Directory,
+        place: &IndexPlace,
+    ) -> Result<IndexPage, BadBlock> {
+        let stored = self.read_block(access, directory, place.extent).await?;
+        IndexPage::decode(place, block::body(&stored)).map_err(|error| self.bad(error))
+    }
+
+    pub(super) async fn read_block(
+        &self,
+        access: Access<'_>,
+        directory: &Directory,
+        extent: Extent,
+    ) -> Result<Vec<u8>, BadBlock> {
+        self.read_sound(access, extent, |bytes| directory.salt.is_sound(extent.offset, bytes)).await
+    }
+
+    async fn read_sound(
+        &self,
+        access: Access<'_>,
+        extent: Extent,
+        is_sound: impl Fn(&[u8]) -> bool,
+    ) -> Result<Vec<u8>, BadBlock> {
+        match self.read_unchecked(access, extent).await {
+            Ok(bytes) if is_sound(&bytes) => Ok(bytes),
+            _ => {
+                self.mend(extent.offset, extent.length as usize).await;
+                self.read_plainly(extent, is_sound).await
+            }
+        }
+    }
+
+    /// Blocks the thread, and mends nothing. The layer is damaged if the bytes are not sound.
+    pub(super) async fn read_plainly(
+        &self,
+        extent: Extent,
+        is_sound: impl Fn(&[u8]) -> bool,
+    ) -> Result<Vec<u8>, BadBlock> {
+        let mut bytes = vec![0; extent.length as usize];
+        let read = self.file.handle.read_at(self.offset + extent.offset, &mut bytes).await;
+        if read.is_ok() && is_sound(&bytes) { Ok(bytes) } else { Err(self.bad(())) }
+    }
+
+    pub(super) async fn read_unchecked(
+        &self,
+        access: Access<'_>,
+        extent: Extent,
+    ) -> io::Result<Vec<u8>> {
+        access.disk_reads.inc();
+        access.disk_bytes.inc_by(extent.length.into());
+        let (offset, length) = (self.offset + extent.offset, extent.length as usize);
+        if let Some(reader) = self.file.random_reader(access.kernel_cache) {
+            return reader.read(offset, length).await;
+        }
+        let mut bytes = vec![0; length];
+        self.file.handle.read_at(offset, &mut bytes).await?;
+        Ok(bytes)
+    }
+}
