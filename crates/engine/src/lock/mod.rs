@@ -5,6 +5,7 @@
 //! moves everyone's notes for that name into the table. PostgreSQL does the same.
 
 mod mode;
+mod runs;
 mod table;
 mod wait;
 
@@ -17,6 +18,8 @@ use std::time::Duration;
 use ledgerline_host::Host;
 pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
+use runs::Runs;
+pub(crate) use runs::{RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
 use wait::Waiting;
@@ -35,6 +38,7 @@ pub(crate) struct Locks {
     host: Host,
     counters: Arc<Counters>,
     table: Table,
+    runs: Box<Runs>,
     /// By the hash of a name: the strong locks on objects that are held or wanted.
     strong: Box<[AtomicU32]>,
     /// Locked before any owner's state, which is locked before the table.
@@ -111,6 +115,7 @@ impl Locks {
             host,
             counters,
             table: Table::new(),
+            runs: Box::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
             owners: Mutex::default(),
             next_owner: AtomicU32::new(0),

@@ -156,7 +156,7 @@ impl Table {
         }
     }
 
-    /// Records a weak lock that its owner already has by the fast path.
+    /// Records a lock that its owner already has, by the fast path for weak locks or in a run.
     pub fn adopt(&self, owner: u32, key: u64, mode: LockMode) {
         let mut shard = self.shard(key).lock();
         match shard.get(key) {
@@ -220,6 +220,12 @@ impl Table {
     #[inline]
     pub fn expect(&self, key: u64) {
         ledgerline_log::prefetch::for_writing(self.guarded(key));
+    }
+
+    /// Whether anybody holds the lock or waits for it.
+    #[inline]
+    pub fn has_entry(&self, key: u64) -> bool {
+        self.shard(key).lock().get(key).is_some()
     }
 
     pub fn count_waiters(&self, key: u64) -> usize {

@@ -7,6 +7,7 @@ mod dependence;
 mod follow;
 mod large;
 mod rows;
+mod runs;
 mod trees;
 
 use std::sync::Arc;
@@ -67,6 +68,8 @@ pub struct Transaction {
     /// The rows that it has deleted or moved, in order, each with its write's stamp.
     departed: Vec<(u32, Departure)>,
     row_locks: SmallVec<[HeldRow; 8]>,
+    /// Empty unless it is large. These hold row locks too.
+    inserts: Vec<runs::Inserts>,
     last_read: rows::LastRead,
     foresight: Option<Box<Foresight>>,
     /// The cache's turnover at the first write.
@@ -96,6 +99,7 @@ impl Transaction {
             writes: Writes::default(),
             departed: Vec::new(),
             row_locks: SmallVec::new(),
+            inserts: Vec::new(),
             last_read: Default::default(),
             foresight: None,
             turnover: 0,
@@ -108,7 +112,8 @@ impl Transaction {
 
     /// Begins anew, after `commit_in_place` or `rollback_in_place`. Cheaper than [`Client::begin`].
     pub fn restart(&mut self, isolation: Isolation) {
-        if !self.writes.is_empty() || !self.row_locks.is_empty() || self.trees.is_some() {
+        let has_locks = !self.row_locks.is_empty() || !self.inserts.is_empty();
+        if !self.writes.is_empty() || has_locks || self.trees.is_some() {
             self.end();
         }
         self.view = self.client.view();
@@ -246,6 +251,7 @@ impl Transaction {
         self.writes.truncate(savepoint.stamp);
         self.departed.truncate(self.departed.partition_point(|row| row.0 < savepoint.stamp));
         self.unlock_rows(savepoint.row_locks);
+        self.truncate_runs(savepoint.stamp);
         self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
         // The buffers of its writes and row locks keep their size, and so their charge.
         self.named_lock_memory.shrink_to(savepoint.named_locks * NAMED_LOCK_BYTES);
@@ -285,6 +291,7 @@ impl Transaction {
     fn end(&mut self) {
         self.settle_reads_broadly();
         self.unlock_rows(0);
+        self.end_runs();
         if self.row_locks.spilled() {
             self.row_locks.shrink_to_fit();
         }

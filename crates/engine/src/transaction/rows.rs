@@ -5,7 +5,7 @@ use ledgerline_log::page::Cell;
 
 use super::{Isolation, Transaction};
 use crate::commit::{Departure, RowKey};
-use crate::lock::HeldRow;
+use crate::lock::{HeldRow, RUN_LOCK};
 use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked};
 use crate::{
     Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
@@ -194,11 +194,17 @@ impl Transaction {
     /// was deleted since.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
-        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
+        let in_run = self.lock_in_run(row).await?;
+        if !in_run {
+            self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
+        }
         let newest = self.read_newest(row, Need::Value).await?;
         self.depend_on(row, newest.source);
         if newest.value.is_some() {
             self.unlock_rows(held);
+            if in_run {
+                self.truncate_runs(self.writes.stamp());
+            }
             self.note_duplicate(row, newest.source)?;
             return Ok(newest.value);
         }
@@ -310,9 +316,11 @@ impl Transaction {
         self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
         if !self.owns(row.tree) {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
-                Some(true) => self.row_locks.push(wanted),
+                Some(true) if self.keep_granted(row, wanted) => {}
                 Some(false) => {}
-                None => return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await,
+                Some(true) | None => {
+                    return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await;
+                }
             }
         }
         Ok(true)
@@ -325,6 +333,11 @@ impl Transaction {
         wait: Wait,
         snapshot: Option<&Snapshot>,
     ) -> Result<bool> {
+        // Another owner may have the table's entry for a moment, until it finds the key in the run.
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
+            return Ok(true);
+        }
         // A row that many wait for is in the overlay, so this seldom reads a page.
         if let Some(snapshot) = snapshot
             && self.writes.find(row, u32::MAX).is_none()
@@ -334,10 +347,24 @@ impl Transaction {
             self.note_read(row);
             return Ok(false);
         }
-        if self.client.engine().locks.wait_for_row(self.client.owner(), wanted, wait).await? {
-            self.row_locks.push(wanted);
+        loop {
+            let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted) {
+                return Ok(true);
+            }
         }
-        Ok(true)
+    }
+
+    /// Takes note of a lock that the table has just granted. False if it was taken back, because
+    /// the key is in another transaction's run.
+    #[inline]
+    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> bool {
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted);
+        if is_kept {
+            self.row_locks.push(granted);
+        }
+        is_kept
     }
 
     /// Also leaves the key's place in `last_read`. The value means nothing unless that is the need.

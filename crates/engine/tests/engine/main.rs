@@ -9,6 +9,7 @@ mod isolation;
 mod large;
 mod locks;
 mod model;
+mod runs;
 mod trees;
 
 use std::ops::Bound::Unbounded;

@@ -1,0 +1,235 @@
+//! Locks on runs of rising keys, which a bulk load holds without entries in the lock table.
+//!
+//! A run lists its keys in order, and holds each in `NoKeyUpdate` mode. It locks those keys and not
+//! the gaps between them, so nobody waits who would not have waited for a lock on each row. Whoever
+//! wants one of the keys first enters its lock in the table on the run's behalf, and then waits there
+//! as usual. So queues, timeouts and the search for deadlocks know nothing of runs. InnoDB makes its
+//! implicit locks explicit in the same way.
+//!
+//! Two owners never both get a key, because each announces itself before it looks for the other:
+//!
+//! - A run takes a key only if the table has no entry for it, and looks under the run's mutex.
+//! - Anyone else takes the lock in the table, and then looks in the run, under that mutex. If the key
+//!   is there the run was first, and the lock is given back.
+//! - The runs of one tree cover ranges that do not overlap, so they need not look at each other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use ledgerline_log::page::compare_keys;
+use parking_lot::{Mutex, RwLock};
+
+use super::{HeldRow, Locks, Owner, RowLock};
+use crate::{Key, TreeId};
+
+/// The mode in which a run holds its keys: that of an insert.
+pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
+const TREE_SLOTS: usize = 256;
+/// Keys are kept in blocks, so that a growing run never copies them all while others wait for it.
+const KEYS_PER_BLOCK: usize = 4096;
+
+/// A tree in one term. Runs belong to a term, as row locks do.
+pub(crate) type Keyspace = (u64, TreeId);
+
+/// All the runs that are held.
+pub(super) struct Runs {
+    /// How many there are, by the tree's id. While that is zero, a row lock costs nothing more.
+    counts: [AtomicU32; TREE_SLOTS],
+    /// By their first keys. Locked before a run's keys, which are locked before the table.
+    by_start: RwLock<BTreeMap<Keyspace, BTreeMap<Key, Arc<Run>>>>,
+}
+
+pub(crate) struct Run {
+    owner: u32,
+    space: Keyspace,
+    /// No key of the run is lower.
+    start: Key,
+    keys: Mutex<Keys>,
+}
+
+#[derive(Default)]
+struct Keys {
+    /// In rising order of both keys and stamps. None is empty.
+    blocks: Vec<Block>,
+    /// Above every key of the run, and not above the start of the tree's next run.
+    limit: Option<Key>,
+    /// The locks that others have entered in the table for this run, by stamp and hash.
+    explicit: BTreeMap<(u32, u64), HeldRow>,
+}
+
+#[derive(Default)]
+struct Block {
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    start: u32,
+    end: u32,
+    /// That of the write for which the key was locked.
+    stamp: u32,
+}
+
+impl Default for Runs {
+    fn default() -> Self {
+        Self { counts: std::array::from_fn(|_| AtomicU32::new(0)), by_start: RwLock::default() }
+    }
+}
+
+impl Runs {
+    #[inline]
+    fn count(&self, (_, tree): Keyspace) -> &AtomicU32 {
+        &self.counts[tree.0 as usize % TREE_SLOTS]
+    }
+
+    /// The only run that may have this key.
+    fn covering(&self, space: Keyspace, key: &[u8]) -> Option<Arc<Run>> {
+        last_starting_by(self.by_start.read().get(&space)?, key).cloned()
+    }
+}
+
+impl Locks {
+    /// Starts an empty run at `start`, unless that lies among the keys of another.
+    pub fn start_run(&self, owner: &Owner, space: Keyspace, start: &[u8]) -> Option<Arc<Run>> {
+        let (mut by_start, start) = (self.runs.by_start.write(), Key::from_slice(start));
+        let of_tree = by_start.entry(space).or_default();
+        if let Some(below) = last_starting_by(of_tree, &start) {
+            let mut keys = below.keys.lock();
+            if keys.last().unwrap_or(&below.start) >= &start[..] {
+                return None;
+            }
+            keys.limit = Some(start.clone());
+        }
+        let limit = of_tree.range(start.clone()..).next().map(|(above, _)| above.clone());
+        let keys = Mutex::new(Keys { limit, ..Keys::default() });
+        let run = Arc::new(Run { owner: owner.id, space, start: start.clone(), keys });
+        of_tree.insert(start, run.clone());
+        self.runs.count(space).fetch_add(1, Release);
+        Some(run)
+    }
+
+    /// Locks `key`, whose [`HeldRow::key`] is `hash`, as part of the run. False if it does not come
+    /// next in the run's range, or if anybody holds or wants its lock.
+    #[inline]
+    pub fn extend_run(&self, run: &Run, key: &[u8], hash: u64, stamp: u32) -> bool {
+        self.table.expect(hash);
+        let mut keys = run.keys.lock();
+        let rises = match keys.last() {
+            Some(last) => compare_keys(key, last).is_gt(),
+            None => compare_keys(key, &run.start).is_ge(),
+        };
+        let is_free = rises
+            && keys.limit.as_ref().is_none_or(|limit| compare_keys(key, limit).is_lt())
+            && !self.table.has_entry(hash);
+        if is_free {
+            keys.push(key, stamp);
+        }
+        is_free
+    }
+
+    /// Releases the keys that were locked from `stamp` on.
+    pub fn truncate_run(&self, run: &Run, stamp: u32) {
+        let mut keys = run.keys.lock();
+        let _freed_after_unlocking = keys.truncate(stamp);
+        for row in keys.explicit.split_off(&(stamp, 0)).into_values() {
+            self.table.release(run.owner, row.request());
+        }
+        drop(keys);
+    }
+
+    pub fn end_run(&self, run: &Run) {
+        self.truncate_run(run, 0);
+        let mut by_start = self.runs.by_start.write();
+        let of_tree = by_start.get_mut(&run.space).expect("a run is listed until it ends");
+        of_tree.remove(&run.start);
+        if of_tree.is_empty() {
+            by_start.remove(&run.space);
+        }
+        self.runs.count(run.space).fetch_sub(1, Release);
+    }
+
+    /// Must follow each grant of a row lock by the table. False if another owner's run has the key.
+    /// The grant is then undone, and the next request finds the run's owner holding the lock.
+    #[inline]
+    pub fn confirm_row(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
+        // A run is counted before it looks at a shard of the table, and this owner has locked that
+        // shard since. So it sees the count of any run that missed its entry.
+        self.runs.count(space).load(Acquire) == 0 || !self.yield_to_run(owner, space, key, row)
+    }
+
+    /// Whether one of this owner's runs has the key.
+    pub fn holds_in_run(&self, owner: &Owner, space: Keyspace, key: &[u8]) -> bool {
+        self.runs.count(space).load(Acquire) > 0
+            && (self.runs.covering(space, key))
+                .is_some_and(|run| run.owner == owner.id && run.keys.lock().find(key).is_some())
+    }
+
+    fn yield_to_run(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
+        if !row.lock.mode().conflicts_with(RUN_LOCK.mode().bit(false)) {
+            return false;
+        }
+        let Some(run) = self.runs.covering(space, key).filter(|run| run.owner != owner.id) else {
+            return false;
+        };
+        let mut keys = run.keys.lock();
+        let Some(stamp) = keys.find(key) else { return false };
+        keys.explicit.insert((stamp, row.key), HeldRow { key: row.key, lock: RUN_LOCK });
+        self.table.adopt(run.owner, row.key, RUN_LOCK.mode());
+        self.unlock_row(owner, row);
+        true
+    }
+}
+
+fn last_starting_by<'a>(runs: &'a BTreeMap<Key, Arc<Run>>, key: &[u8]) -> Option<&'a Arc<Run>> {
+    use std::ops::Bound::{Included, Unbounded};
+    runs.range::<[u8], _>((Unbounded, Included(key))).next_back().map(|(_, run)| run)
+}
+
+impl Keys {
+    #[inline]
+    fn last(&self) -> Option<&[u8]> {
+        let block = self.blocks.last()?;
+        block.entries.last().map(|entry| block.key(entry))
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], stamp: u32) {
+        if self.blocks.last().is_none_or(|block| block.entries.len() == KEYS_PER_BLOCK) {
+            self.blocks.push(Block::default());
+        }
+        let block = self.blocks.last_mut().expect("there is a block with room");
+        let start = block.bytes.len() as u32;
+        block.bytes.extend_from_slice(key);
+        block.entries.push(Entry { start, end: block.bytes.len() as u32, stamp });
+    }
+
+    /// The key's stamp, if it is here.
+    fn find(&self, key: &[u8]) -> Option<u32> {
+        self.last().filter(|last| key <= *last)?;
+        let after = self.blocks.partition_point(|block| block.key(&block.entries[0]) <= key);
+        let block = &self.blocks[after.checked_sub(1)?];
+        let at = block.entries.binary_search_by(|entry| block.key(entry).cmp(key)).ok()?;
+        Some(block.entries[at].stamp)
+    }
+
+    /// Forgets the keys from `stamp` on, and returns the blocks that held no others.
+    fn truncate(&mut self, stamp: u32) -> Vec<Block> {
+        let kept = self.blocks.partition_point(|block| block.entries[0].stamp < stamp);
+        let emptied = self.blocks.split_off(kept);
+        if let Some(Block { bytes, entries }) = self.blocks.last_mut() {
+            entries.truncate(entries.partition_point(|entry| entry.stamp < stamp));
+            bytes.truncate(entries.last().map_or(0, |entry| entry.end as usize));
+        }
+        emptied
+    }
+}
+
+impl Block {
+    #[inline]
+    fn key(&self, entry: &Entry) -> &[u8] {
+        &self.bytes[entry.start as usize..entry.end as usize]
+    }
+}

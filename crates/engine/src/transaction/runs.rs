@@ -1,0 +1,92 @@
+//! Noticing that a transaction inserts rising keys, so that it can lock them as runs
+//! (`lock/runs.rs`) and not one by one.
+
+use std::sync::Arc;
+
+use super::Transaction;
+use crate::commit::RowKey;
+use crate::lock::Run;
+use crate::{Key, Result, TreeId};
+
+/// A transaction with fewer row locks than this is not watched at all.
+const MIN_ROW_LOCKS: usize = 128;
+/// Rising keys in a row that start a tree's first run. Keys in random order never come to so many.
+const FIRST_STREAK: usize = 32;
+/// Bounds the search for a tree's state, which every insert makes.
+const MAX_WATCHED_TREES: usize = 16;
+
+/// A large transaction's inserts into one tree.
+pub(super) struct Inserts {
+    tree: TreeId,
+    /// Oldest first. Only the last one grows.
+    runs: Vec<Arc<Run>>,
+    /// The last key that no run took, and how many such keys have risen in a row.
+    last_key: Key,
+    streak: usize,
+    /// The streak that starts a run. It doubles with each attempt, so that loads whose keys
+    /// interleave soon stop cutting each other's runs short.
+    needed_streak: usize,
+}
+
+impl Transaction {
+    /// Takes an insert's lock as part of a run. False if it must be taken in the usual way.
+    #[inline]
+    pub(super) async fn lock_in_run(&mut self, row: RowKey<'_>) -> Result<bool> {
+        if self.row_locks.len() < MIN_ROW_LOCKS && self.inserts.is_empty() || self.owns(row.tree) {
+            return Ok(false);
+        }
+        if self.has_run_long(1) {
+            self.pause().await?;
+        }
+        Ok(self.extend_or_start_run(self.writer()?.term, row))
+    }
+
+    fn extend_or_start_run(&mut self, term: u64, row: RowKey<'_>) -> bool {
+        let Some(inserts) = watch(&mut self.inserts, row.tree) else { return false };
+        let (locks, stamp) = (&self.client.engine().locks, self.writes.stamp());
+        let extend = |run: &Run| locks.extend_run(run, row.key, row.hash ^ term, stamp);
+        if inserts.runs.last().is_some_and(|run| extend(run)) {
+            inserts.streak = 0;
+            return true;
+        }
+        inserts.streak = if row.key > &inserts.last_key[..] { inserts.streak + 1 } else { 0 };
+        inserts.last_key.clear();
+        inserts.last_key.extend_from_slice(row.key);
+        if inserts.streak < inserts.needed_streak {
+            return false;
+        }
+        (inserts.streak, inserts.needed_streak) = (0, 2 * inserts.needed_streak);
+        let Some(run) = locks.start_run(self.client.owner(), (term, row.tree), row.key) else {
+            return false;
+        };
+        let is_locked = extend(&run);
+        inserts.runs.push(run);
+        is_locked
+    }
+
+    /// Releases the keys that runs took for the writes from `stamp` on.
+    #[inline]
+    pub(super) fn truncate_runs(&mut self, stamp: u32) {
+        for run in self.inserts.iter().flat_map(|inserts| &inserts.runs) {
+            self.client.engine().locks.truncate_run(run, stamp);
+        }
+    }
+
+    #[inline]
+    pub(super) fn end_runs(&mut self) {
+        if !self.inserts.is_empty() {
+            for run in self.inserts.drain(..).flat_map(|inserts| inserts.runs) {
+                self.client.engine().locks.end_run(&run);
+            }
+        }
+    }
+}
+
+fn watch(watched: &mut Vec<Inserts>, tree: TreeId) -> Option<&mut Inserts> {
+    let at = watched.iter().position(|inserts| inserts.tree == tree).unwrap_or(watched.len());
+    if at == watched.len() && at < MAX_WATCHED_TREES {
+        let (runs, last_key) = Default::default();
+        watched.push(Inserts { tree, runs, last_key, streak: 0, needed_streak: FIRST_STREAK });
+    }
+    watched.get_mut(at)
+}
