@@ -15,6 +15,8 @@ use crate::{Key, TreeId};
 
 /// Up to this many writes are searched one by one.
 const UNINDEXED_WRITES: usize = 16;
+/// A load may begin with this many writes out of order, such as a row that describes it.
+const MAX_HEAD_WRITES: usize = 8;
 const NONE: u32 = u32::MAX;
 
 /// A key with its hash, which also names the row's lock.
@@ -56,6 +58,9 @@ pub(crate) struct Writes {
     /// Each key's newest write. Empty while there are few, or while their keys only rise, as a bulk
     /// load's do: a large index costs two waits for memory a row.
     index: HashTable<u32>,
+    /// While there are many writes and no index: the keys rise after this many writes, and no key
+    /// is written twice.
+    head: u32,
     next_stamp: u32,
     /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
     /// many writes that covers.
@@ -210,18 +215,31 @@ impl Writes {
     }
 
     fn find_ascending(&self, row: RowKey<'_>) -> Option<&Write> {
+        let (head, rising) = self.writes.split_at(self.head as usize);
+        if let Some(write) = head.iter().find(|write| self.is_of(write, row)) {
+            return Some(write);
+        }
         let compare = |write: &Write| {
             write.tree.cmp(&row.tree).then_with(|| compare_keys(self.key(write), row.key))
         };
-        self.writes.last().filter(|last| compare(last).is_ge())?;
-        self.writes.binary_search_by(compare).ok().map(|at| &self.writes[at])
+        rising.last().filter(|last| compare(last).is_ge())?;
+        rising.binary_search_by(compare).ok().map(|at| &rising[at])
     }
 
-    fn still_ascends(&self) -> bool {
-        let recent = &self.writes[self.writes.len() - UNINDEXED_WRITES - 1..];
-        let first_time = recent.len() == self.writes.len();
-        let unchecked = if first_time { recent } else { &recent[UNINDEXED_WRITES - 1..] };
-        unchecked.is_sorted_by(|left, right| self.compare(left, right).is_lt())
+    /// Whether the invariant of `head` holds with the newest write. The first call sets `head`.
+    fn still_ascends(&mut self) -> bool {
+        let newest = self.writes.len() - 1;
+        let rises = |at: usize| self.compare(&self.writes[at - 1], &self.writes[at]).is_lt();
+        let repeats_head = |at: usize, head: usize| {
+            self.writes[..head.min(at)].iter().any(|write| write.hash == self.writes[at].hash)
+        };
+        if newest > UNINDEXED_WRITES {
+            return rises(newest) && !repeats_head(newest, self.head as usize);
+        }
+        let head = (1..=newest).rfind(|&at| !rises(at)).unwrap_or(0);
+        let ascends = head <= MAX_HEAD_WRITES && !(1..=newest).any(|at| repeats_head(at, head));
+        self.head = head as u32;
+        ascends
     }
 
     #[inline]
@@ -273,9 +291,12 @@ mod tests {
         fn row(key: &[u8; 4]) -> RowKey<'_> {
             RowKey::new(TreeId::CATALOG, key)
         }
-        for (rising, kept) in [(3, 3), (16, 16), (17, 17), (100, 100), (100, 16), (100, 40)] {
+        let sizes = [(3, 3), (16, 16), (17, 17), (100, 100), (100, 16), (100, 40)];
+        let heads: [&[u32]; 6] = [&[], &[501, 7], &[7, 7], &[4], &[60], &[500]];
+        for (head, (rising, kept)) in heads.into_iter().flat_map(|it| sizes.map(|size| (it, size))) {
             let mut writes = Writes::default();
-            let mut keys: Vec<_> = (0..rising).map(|at| u32::to_be_bytes(2 * at)).collect();
+            let numbers = head.iter().copied().chain((0..rising).map(|at| 2 * at));
+            let mut keys: Vec<_> = numbers.map(u32::to_be_bytes).collect();
             keys.iter().for_each(|key| writes.push(row(key), None, Hint::default()));
             writes.truncate(kept);
             keys.truncate(kept as usize);
