@@ -293,7 +293,8 @@ mod tests {
         }
         let sizes = [(3, 3), (16, 16), (17, 17), (100, 100), (100, 16), (100, 40)];
         let heads: [&[u32]; 6] = [&[], &[501, 7], &[7, 7], &[4], &[60], &[500]];
-        for (head, (rising, kept)) in heads.into_iter().flat_map(|it| sizes.map(|size| (it, size))) {
+        for (head, (rising, kept)) in heads.into_iter().flat_map(|it| sizes.map(|size| (it, size)))
+        {
             let mut writes = Writes::default();
             let numbers = head.iter().copied().chain((0..rising).map(|at| 2 * at));
             let mut keys: Vec<_> = numbers.map(u32::to_be_bytes).collect();

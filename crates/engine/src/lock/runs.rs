@@ -15,8 +15,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicU32, fence};
 
 use ledgerline_log::page::compare_keys;
 use parking_lot::{Mutex, RwLock};
@@ -108,6 +108,7 @@ impl Locks {
         let run = Arc::new(Run { owner: owner.id, space, start: start.clone(), keys });
         of_tree.insert(start, run.clone());
         self.runs.count(space).fetch_add(1, Release);
+        fence(SeqCst);
         Some(run)
     }
 
@@ -115,7 +116,6 @@ impl Locks {
     /// next in the run's range, or if anybody holds or wants its lock.
     #[inline]
     pub fn extend_run(&self, run: &Run, key: &[u8], hash: u64, stamp: u32) -> bool {
-        self.table.expect(hash);
         let mut keys = run.keys.lock();
         let rises = match keys.last() {
             Some(last) => compare_keys(key, last).is_gt(),
@@ -155,8 +155,8 @@ impl Locks {
     /// The grant is then undone, and the next request finds the run's owner holding the lock.
     #[inline]
     pub fn confirm_row(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
-        // A run is counted before it looks at a shard of the table, and this owner has locked that
-        // shard since. So it sees the count of any run that missed its entry.
+        // With the fence in `start_run`: either this sees a run's count, or that run sees the entry.
+        fence(SeqCst);
         self.runs.count(space).load(Acquire) == 0 || !self.yield_to_run(owner, space, key, row)
     }
 

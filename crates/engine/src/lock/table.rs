@@ -7,7 +7,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use hashbrown::HashTable;
 use parking_lot::Mutex;
@@ -120,6 +121,9 @@ struct Guarded {
     shard: Mutex<Shard>,
     /// Counts releases. Those who spin watch this, and leave the mutex to the holder.
     releases: AtomicU32,
+    /// Whether the shard has any lock. Written under the mutex, and read without it by loads, which
+    /// would otherwise take each shard's cache line from one another for every row.
+    occupied: AtomicBool,
 }
 
 pub(super) struct Table {
@@ -145,6 +149,7 @@ impl Table {
         let mut shard = self.shard(key).lock();
         let Some(lock) = shard.get(key) else {
             shard.insert(key, Lock::Sole(owner.id, bit));
+            self.guarded(key).occupied.store(true, Relaxed);
             return Outcome::Granted;
         };
         match lock {
@@ -163,6 +168,7 @@ impl Table {
             Some(lock) => _ = lock.queue().grant(owner, mode.bit(false)),
             None => shard.insert(key, Lock::Sole(owner, mode.bit(false))),
         }
+        self.guarded(key).occupied.store(true, Relaxed);
     }
 
     #[inline]
@@ -199,7 +205,7 @@ impl Table {
 
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
-        let Guarded { shard, releases } = self.guarded(key);
+        let Guarded { shard, releases, occupied } = self.guarded(key);
         let mut shard = shard.lock();
         let Some(lock) = shard.get(key) else { return };
         change(lock);
@@ -211,6 +217,7 @@ impl Table {
         };
         if unused {
             shard.remove(key);
+            occupied.store(shard.first.is_some() || !shard.others.is_empty(), Release);
         }
         releases.store(releases.load(Relaxed).wrapping_add(1), Relaxed);
         drop(shard);
@@ -225,7 +232,8 @@ impl Table {
     /// Whether anybody holds the lock or waits for it.
     #[inline]
     pub fn has_entry(&self, key: u64) -> bool {
-        self.shard(key).lock().get(key).is_some()
+        let Guarded { shard, occupied, .. } = self.guarded(key);
+        occupied.load(Acquire) && shard.lock().get(key).is_some()
     }
 
     pub fn count_waiters(&self, key: u64) -> usize {
