@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    self as value, Array, Body, Builtin, Comparison, Jsonb, Result, SqlError, Value, apply_typmod,
-    bail,
+    self as value, Array, Body, Builtin, Comparison, IntOp, Jsonb, Result, SqlError, Value,
+    apply_typmod, bail,
 };
 use smallvec::SmallVec;
 
@@ -81,11 +81,10 @@ impl Expr {
             Kind::Operand => Ok(scope.operand.clone()),
             Kind::Compare(_) => Ok(self.truth(scope)?.into()),
             Kind::Int(operation, _) => {
-                value_of!(left = args[0], scope);
-                value_of!(right = args[1], scope);
-                match (left, right) {
-                    (Value::Int(a), Value::Int(b)) => operation.apply(*a, *b).map(Value::Int),
-                    _ => Ok(Value::Null),
+                let mut failure = None;
+                match (self.arithmetic(operation, scope, &mut failure), failure) {
+                    (_, Some(error)) => Err(error),
+                    (number, None) => Ok(number.map_or(Value::Null, Value::Int)),
                 }
             }
             Kind::And | Kind::Or => {
@@ -132,6 +131,32 @@ impl Expr {
                 self.apply(std::slice::from_ref(only), scope.env)
             }
             _ => self.apply_to_args(scope),
+        }
+    }
+
+    /// Applies an integer operator. Nested ones pass their results in registers, and not
+    /// through memory as `Result<Value>`. `None` is null, unless `failure` has been set.
+    fn arithmetic(
+        &self,
+        operation: &IntOp,
+        scope: &Scope<'_>,
+        failure: &mut Option<SqlError>,
+    ) -> Option<i64> {
+        let left = self.args[0].integer(scope, failure);
+        if left.is_none() && failure.is_some() {
+            return None;
+        }
+        let right = self.args[1].integer(scope, failure);
+        operation.apply(left?, right?).map_err(|error| *failure = Some(error)).ok()
+    }
+
+    #[inline(always)]
+    fn integer(&self, scope: &Scope<'_>, failure: &mut Option<SqlError>) -> Option<i64> {
+        let number = |value: &Value| if let Value::Int(it) = value { Some(*it) } else { None };
+        match (self.leaf(scope), &self.kind) {
+            (Some(value), _) => number(value),
+            (None, Kind::Int(operation, _)) => self.arithmetic(operation, scope, failure),
+            (None, _) => number(&self.compute(scope).map_err(|error| *failure = Some(error)).ok()?),
         }
     }
 
