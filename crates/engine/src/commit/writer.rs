@@ -64,6 +64,8 @@ struct Order {
     /// In the last chunk.
     writes: usize,
     last_commit: u64,
+    /// How many of the commits so far were neither large nor tasks without writes.
+    small_commits: u64,
     weight: u64,
     catalog_version: u64,
     catalog_commit: u64,
@@ -141,6 +143,7 @@ impl Writer {
             unsettled: Arc::default(),
             writes: 0,
             last_commit: 0,
+            small_commits: 0,
             weight: 0,
             catalog_version: cut.catalog_version,
             catalog_commit: 0,
@@ -179,6 +182,11 @@ impl Writer {
 
     pub fn last_commit(&self) -> u64 {
         self.order.lock().last_commit
+    }
+
+    /// Rises for as long as clients commit who would mind waiting behind a load.
+    pub fn small_commits(&self) -> u64 {
+        self.order.lock().small_commits
     }
 
     #[inline]
@@ -264,6 +272,7 @@ impl Writer {
         }
         order.writes += writes;
         order.last_commit = number;
+        order.small_commits += u64::from(!large && writes > 0);
         let idle = std::mem::take(&mut order.idle);
         drop(order);
         if idle || fills {

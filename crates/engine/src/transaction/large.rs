@@ -1,6 +1,7 @@
 //! What a large transaction does before it is ordered, so that the applier has little left to do and
 //! the commits behind it wait only briefly.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_log::{PAGE_SIZE, PageId};
@@ -16,7 +17,10 @@ use crate::{Error, Result};
 const MAX_PINNED_LEAVES: usize = 256 << 10;
 /// Evicted leaves that a commit asks for at once.
 const COMMIT_READS: usize = 64;
+/// Steps of new pages that may be on their way to storage. Any other commit waits behind these.
 const STEPS_IN_FLIGHT: usize = 3;
+/// The same while there are no others to wait, so that storage's round trip does not bound a load.
+const STEPS_IN_FLIGHT_ALONE: usize = 16;
 /// The applier merges a commit that is below all of these in a few milliseconds, so it is not staged.
 const MIN_STAGED_ROWS: usize = 16 << 10;
 const MIN_STAGED_BYTES: usize = 2 << 20;
@@ -24,23 +28,39 @@ const MIN_STAGED_LEAVES: usize = 1024;
 /// A commit is also staged if its leaves would take this fraction of the cache.
 const STAGED_CACHE_SHARE: usize = 4;
 
-/// The commits of the last few steps of new pages, oldest first.
-#[derive(Default)]
-struct Steps([u64; STEPS_IN_FLIGHT]);
+/// Paces the steps in which one commit's new pages are logged.
+struct Steps {
+    /// The commits of the last few steps, oldest first.
+    in_flight: VecDeque<u64>,
+    /// How many are known to be durable.
+    durable: usize,
+    /// The writer's count before the first step.
+    small_commits: u64,
+}
+
+impl Steps {
+    /// How many may be in flight. That grows by one for each that became durable, as long as nobody
+    /// else has committed since the first.
+    fn window(&self, small_commits: u64) -> usize {
+        let growth = if small_commits == self.small_commits { self.durable } else { 0 };
+        (STEPS_IN_FLIGHT + growth).min(STEPS_IN_FLIGHT_ALONE)
+    }
+}
 
 impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<()> {
         let mut leaves = needed_leaves(&commit.writes);
         if let Commit { writes, large: Some(large), .. } = commit {
-            let mut steps = Steps::default();
+            let small_commits = self.writer()?.small_commits();
+            let mut steps = Steps { in_flight: VecDeque::new(), durable: 0, small_commits };
             self.build_grafts(writes, large, &mut steps).await?;
             if self.is_worth_staging(writes, large, leaves.len()) {
                 let leaves = &leaves[..leaves.len().min(MAX_STAGED_LEAVES)];
                 self.stage(writes, large, leaves, &mut steps).await?;
             }
             // The commit's batch stamps the new pages, so it must not be the one that makes them.
-            self.writer()?.progress.applied(steps.0[STEPS_IN_FLIGHT - 1]).await?;
+            self.writer()?.progress.applied(steps.in_flight.back().copied().unwrap_or(0)).await?;
             let staged = large.staged.iter().flat_map(|staged| &staged.leaves);
             let mut staged: Vec<_> = staged.map(|leaf| leaf.id).collect();
             staged.sort_unstable();
@@ -115,15 +135,19 @@ impl Transaction {
         &mut self,
         leaves: Records,
         pages: Arc<Reservation>,
-        Steps(in_flight): &mut Steps,
+        steps: &mut Steps,
     ) -> Result<()> {
         let handle = self.writer()?.clone();
         self.pause().await?;
-        handle.wait_for_durable(in_flight[0]).await?;
+        while steps.in_flight.len() >= steps.window(handle.small_commits())
+            && let Some(oldest) = steps.in_flight.pop_front()
+        {
+            handle.wait_for_durable(oldest).await?;
+            steps.durable += 1;
+        }
         handle.admit().await?;
         let task = Task::Prebuild { leaves, pages };
-        in_flight[0] = handle.writer.order_task(task, Writes::default())?;
-        in_flight.rotate_left(1);
+        steps.in_flight.push_back(handle.writer.order_task(task, Writes::default())?);
         Ok(())
     }
 
