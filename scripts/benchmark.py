@@ -367,9 +367,10 @@ def parse_arguments():
     parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
     numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
-                   storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, settle=60, port=5440)
+                   storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, loaders=1, settle=60, port=5440)
     aged = dict(riders=200_000, lookups=20_000, cache_mb=150)
-    meanings = dict(rides="past payments for each rider; ", load_cache_mb="with --rides, the caches while loading and for all cached; ",
+    meanings = dict(rides="past payments for each rider; ", loaders="connections for each of the history's four parts; ",
+                    load_cache_mb="with --rides, the caches while loading and for all cached; ",
                     settle="with --rides, the longest wait for merges after loading, in seconds; ")
     for name, default in numbers.items():
         otherwise = f", or {aged[name]} with --rides" if name in aged else ""
@@ -397,7 +398,7 @@ def load(args, target):
         return
     target.run_with(args.load_cache_mb if args.rides else args.cache_mb, cold=False)
     meter = Meter(target, target.nodes())
-    output(args.bench_binary, "bench", "--dsn", target.dsn, "--seconds", 0, *options, *["--quiet"] * (not args.rides))
+    output(args.bench_binary, "bench", "--dsn", target.dsn, "--seconds", 0, *options, *(["--loaders", args.loaders] if args.rides else ["--quiet"]))
     seconds, rows = time.time() - meter.began, args.riders * 11 // 10 + 4 * args.riders * args.rides
     line = f"load: {rows} rows in {seconds:.0f} s, {rows / seconds:.0f}/s; for each 1,000:{describe_costs(meter.stop(), rows / seconds / 1000)[1:]}"
     if args.rides:

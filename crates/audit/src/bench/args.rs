@@ -30,6 +30,9 @@ pub struct Args {
     /// multiple of 50 riders. An interrupted load resumes
     #[arg(long, value_parser = value_parser!(i64).range(2..=MAX_RIDES))]
     pub rides: Option<i64>,
+    /// Connections that load each of that history's four parts
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
+    pub loaders: u32,
     /// Give payments a random UUID under a unique index, and an index on (rider, paid_at). The
     /// ledger keeps them
     #[arg(long)]

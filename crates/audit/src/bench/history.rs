@@ -33,8 +33,14 @@ struct Step {
 }
 
 impl History {
-    /// Adds whatever is missing of the history. The accounts must be there.
-    pub(super) async fn load(self, database: &Locator, quiet: bool) -> Result<(), Error> {
+    /// Adds whatever is missing of the history. The accounts must be there. Each part is shared
+    /// among `loaders` connections, in ranges of keys.
+    pub(super) async fn load(
+        self,
+        database: &Locator,
+        loaders: usize,
+        quiet: bool,
+    ) -> Result<(), Error> {
         self.check_size(database).await?;
         let done = self.steps_done(database).await?;
         let mut parts = self.parts();
@@ -46,8 +52,8 @@ impl History {
             return Ok(());
         }
         let progress = Progress::start("rows of history", rows, quiet);
-        try_join_all(parts.iter().map(|steps| self.run_in_order(database, steps, &progress)))
-            .await?;
+        let shares = parts.iter().flat_map(|it| it.chunks(it.len().div_ceil(loaders).max(1)));
+        try_join_all(shares.map(|steps| self.run_in_order(database, steps, &progress))).await?;
         progress.finish();
         Ok(())
     }
