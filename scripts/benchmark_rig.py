@@ -35,7 +35,7 @@ class Target:
         if cache_mb != self.cache_mb:
             if self.cache_mb:
                 self.stop()
-            self.dsn, self.cache_mb = self.start(cache_mb), cache_mb
+            self.dsn, self.cache_mb = self.start_with(cache_mb), cache_mb
         if cold:
             self.evict()
             self.evicting.set()
@@ -57,21 +57,39 @@ class Target:
                 pass  # A merge has just removed it.
 
 
-class Ledgerline(Target):
-    def command(self, *words):
-        return output(self.args.binary, *words, "--dir", self.folder)
+class LocalCluster:
+    """A cluster that `ledgerline up` makes in a folder, or restarts there."""
 
-    def start(self, cache_mb):
-        args = self.args
-        shape = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes, *args.up.split()]
-        self.command("up", "--detach", "--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else shape))
+    def __init__(self, args, folder):
+        self.binary, self.folder = args.binary, folder
+        self.up = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes,
+                   "--cache-mb", args.cache_mb, *args.up.split()]
+
+    def command(self, *words):
+        return output(self.binary, *words, "--dir", self.folder)
+
+    def start(self):
+        self.command("up", "--detach", *self.up)
         return self.status()["dsn"]
 
     def stop(self):
-        subprocess.run([self.args.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
+        subprocess.run([self.binary, "down", "--dir", self.folder], stdout=subprocess.DEVNULL)
 
     def status(self):
         return json.loads(self.command("status", "--json"))
+
+
+class Ledgerline(LocalCluster, Target):
+    def __init__(self, args, folder):
+        LocalCluster.__init__(self, args, folder)
+        Target.__init__(self, args, folder)
+
+    def start_with(self, cache_mb):
+        if (self.folder / "cluster.toml").exists():
+            self.up = ["--cache-mb", cache_mb]
+        else:
+            self.up[self.up.index("--cache-mb") + 1] = cache_mb
+        return self.start()
 
     def writer(self):
         return next(node for node in self.status()["nodes"] if node["role"] == "writer")
@@ -111,7 +129,7 @@ class Ledgerline(Target):
 
 
 class Peer(Target):
-    def start(self, cache_mb):
+    def start_with(self, cache_mb):
         # Short of memory, each standby gets what one of our replicas gets.
         standby_mb = cache_mb if cache_mb < 1024 else cache_mb // 4
         sizes = dict(os.environ, CACHE_MB=str(cache_mb), STANDBY_CACHE_MB=str(standby_mb))

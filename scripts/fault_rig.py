@@ -15,7 +15,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark import Ledgerline, output
+from benchmark_rig import LocalCluster, output
 
 WARMUP = 5
 PATIENCE = 600
@@ -111,7 +111,7 @@ class Etcd:
             self.start(member)
 
 
-class Cluster(Ledgerline):
+class Cluster(LocalCluster):
     def __init__(self, args, folder, switch, etcd):
         super().__init__(args, folder)
         self.switch, self.etcd, self.started = switch, etcd, time.time()
