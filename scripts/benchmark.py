@@ -6,6 +6,7 @@ one line for each. docs/performance.md was made with this.
 
     scripts/benchmark.py --replicas 15 --seconds 600 steady
     scripts/benchmark.py --clients 2000 small-cache@4
+    scripts/benchmark.py --riders 200000 history@600 copy
     scripts/benchmark.py --peer pgbench hot-one hot-none statements one-client
 
 With --rides the ledger is aged. It is loaded with large caches, and then runs with caches of 150 MB
@@ -70,6 +71,8 @@ SCENARIOS = {
     "beside-index": None,
     "beside-report": None,
     "disk": None,
+    "history": None,
+    "copy": None,
     "against-cached": None,
     "eightfold": None,
     "misses": None,
@@ -193,6 +196,39 @@ def run_eightfold(args, target, dsn, name):
         line, rates[clients] = describe_report(report)
     each = ", ".join(f"{rate:.0f}/s with {clients}" for clients, rate in rates.items())
     return f"{line}; {rates[clients] / max(rates.values()):.0%} of the peak ({each})", rates[clients], costs
+
+
+def load_side_by_side(target, commands, rows):
+    """Runs psql with each command's options at once. The costs are for 1,000 rows."""
+    meter = Meter(target, target.nodes())
+    with ThreadPoolExecutor(len(commands)) as pool:
+        list(pool.map(lambda options: output("psql", target.dsn, "-Xq", "-v", "ON_ERROR_STOP=1", *options), commands))
+    rate = rows / (time.time() - meter.began)
+    return f"{rate:.0f} rows/s from {len(commands)} clients; costs for 1,000 rows", rate / 1000, meter.stop()
+
+
+def run_history(args, target, dsn, name):
+    """history@RIDES: history.sql itself, from four clients. It must be a new ledger's first scenario."""
+    rides = int(name.partition("@")[2] or 100)
+    size = ["-v", f"riders={args.riders}", "-v", f"rides={rides}"]
+    commands = [[*size, "-v", f"part={part}", "-f", FAREPATH / "history.sql"] for part in ("payments", "cities", "drivers", "riders")]
+    return load_side_by_side(target, commands, 4 * args.riders * rides)
+
+
+def run_copy(args, target, dsn, name):
+    """copy@N: four clients each COPY N files of a million rows, in key order, into one table."""
+    files, million = int(name.partition("@")[2] or 4), 1_000_000
+    output("psql", dsn, "-Xq", "-c", "SET client_min_messages = warning", "-c", BALLAST)
+    with tempfile.TemporaryDirectory() as folder:
+        commands = [[] for _ in range(4)]
+        for number in range(4 * files):
+            path = Path(folder, str(number))
+            path.write_text("".join(f"{id}\tballast\t{id % 1000}\n" for id in range(number * million, (number + 1) * million)))
+            commands[number // files] += ["-c", f"\\copy ballast FROM '{path}'"]
+        result = load_side_by_side(target, commands, 4 * files * million)
+    if (found := int(output("psql", dsn, "-XAtc", "SELECT count(*) FROM ballast"))) != 4 * files * million:
+        sys.exit(f"COPY left {found} rows")
+    return result
 
 
 def run_misses(args, target, dsn, name):
@@ -415,6 +451,7 @@ def run_scenario(args, target, name):
         target.run_with(args.cache_mb, args.cold)
     tools = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}
     runs = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted, "against-cached": run_against_cached,
+            "history": run_history, "copy": run_copy,
             "eightfold": run_eightfold, "misses": run_misses, "switchover": run_failover, "kill": run_failover}
     if name in tools:
         line, rate, costs = tools[name](args, target, target.dsn)
