@@ -19,7 +19,7 @@ use ledgerline_host::Host;
 pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
 use runs::Runs;
-pub(crate) use runs::{RUN_LOCK, Run};
+pub(crate) use runs::{RUN_ENTRY_BYTES, RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
 use wait::Waiting;

@@ -26,6 +26,8 @@ use crate::{Key, TreeId};
 
 /// The mode in which a run holds its keys: that of an insert.
 pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
+/// What a run keeps for each key, besides the key.
+pub(crate) const RUN_ENTRY_BYTES: usize = size_of::<Entry>();
 const TREE_SLOTS: usize = 256;
 /// Keys are kept in blocks, so that a growing run never copies them all while others wait for it.
 const KEYS_PER_BLOCK: usize = 4096;

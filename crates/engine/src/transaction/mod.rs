@@ -308,7 +308,7 @@ impl Transaction {
     /// Call before buffering a write of so many bytes, or locking a row.
     #[inline]
     fn charge_for_rows(&mut self, more_bytes: usize) -> Result<()> {
-        let locks = self.row_locks.len() * ROW_LOCK_BYTES;
+        let locks = self.row_locks.len() * ROW_LOCK_BYTES + self.run_memory();
         let departures = self.departed.len() * size_of::<Departure>();
         let bytes = self.writes.memory() + locks + departures + more_bytes;
         self.row_memory.cover(bytes.saturating_sub(UNCHARGED_BYTES)).map_err(Error::OutOfMemory)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Transaction;
 use crate::commit::RowKey;
-use crate::lock::Run;
+use crate::lock::{RUN_ENTRY_BYTES, Run};
 use crate::{Key, Result, TreeId};
 
 /// A transaction with fewer row locks than this is not watched at all.
@@ -62,6 +62,15 @@ impl Transaction {
         let is_locked = extend(&run);
         inserts.runs.push(run);
         is_locked
+    }
+
+    /// Roughly what its runs take. They have at most one key for each write, and the writes are
+    /// counted exactly, so a poor guess at the keys' length can hide no more than as much again.
+    #[inline]
+    pub(super) fn run_memory(&self) -> usize {
+        let with_runs = self.inserts.iter().filter(|inserts| !inserts.runs.is_empty());
+        let key_bytes = with_runs.map(|inserts| inserts.last_key.len()).max();
+        key_bytes.map_or(0, |bytes| self.writes.all().len() * (bytes + RUN_ENTRY_BYTES))
     }
 
     /// Releases the keys that runs took for the writes from `stamp` on.
