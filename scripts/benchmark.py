@@ -116,9 +116,11 @@ def describe_costs(costs, rate):
     if writer["misses"] >= 1:
         parts.append(f"{writer['misses'] / rate:.3f} misses each, {writer['hedges'] / writer['misses']:.0%} hedged")
     if (pages := storage["pages"]) >= 1:
-        parts.append(f"{pages:.0f} pages/s of {storage['blocks'] / pages:.1f} blocks, {machine['disk_reads'] / pages:.1f} disk reads "
+        # The disk's own count includes the reads of merges. Older builds do not count their own.
+        own = f" ({storage['page_disk_reads'] / pages:.2f} without merges)" if storage["page_disk_reads"] else ""
+        parts.append(f"{pages:.0f} pages/s of {storage['blocks'] / pages:.1f} blocks, {machine['disk_reads'] / pages:.1f} disk reads{own} "
                      f"and {storage['read'] / pages / 1024:.0f} KB; {storage['layers'] / storage['segments']:.1f} layers a segment")
-    elif machine and writer["misses"] >= 1:
+    elif "standby" in costs and writer["misses"] >= 1:
         parts.append(f"{machine['disk_reads'] / writer['misses']:.1f} disk reads a miss")
     if machine:
         parts.append(f"cores busy {machine['busy']:.0f} stolen {machine['stolen']:.1f}")

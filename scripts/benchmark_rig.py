@@ -114,6 +114,7 @@ class Ledgerline(LocalCluster, Target):
         return process_counters([node["pid"]]) + Counter(
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
+            page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
             layers=found["storage_layers"], segments=found["storage_segments"])
 
     def settle(self, limit):
@@ -158,11 +159,11 @@ class Peer(Target):
 
 
 def metrics(node):
-    """A node's metrics, each summed over its labels. One that it lacks reads as 0."""
+    """A node's metrics, each with its labels and also summed over them. One that it lacks reads as 0."""
     found = Counter()
     text = urllib.request.urlopen(node["http"] + "metrics", timeout=10).read().decode()
-    for name, value in re.findall(r"^ledgerline_(\w+)(?:\{.*\})? (\S+)", text, re.M):
-        found[name] += float(value)
+    for name, labels, value in re.findall(r"^ledgerline_(\w+)(\{.*\})? (\S+)", text, re.M):
+        found.update(dict.fromkeys([name, name + labels], float(value)))
     return found
 
 
