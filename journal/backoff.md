@@ -51,3 +51,7 @@ failed. The model leaves out etcd's three members and their hedges. The real fle
 
 **The price.** After a long outage of the store, a storage node may start up to 6 s after its return, and in a
 fleet of 1,000 a replica may wait up to 32 s before its next claim.
+
+**An ordinary failover is as quick as before.** With real processes on a busy machine (`quick` build, six storage nodes,
+40 groups, no load, five trials each), `psql` made its next commit 0.85 to 1.01 s after `kill -9` of the writer, and 1.89 to
+2.04 s after `SIGSTOP`.
