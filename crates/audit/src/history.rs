@@ -179,6 +179,10 @@ pub struct ListTransaction {
     pub level: Level,
     pub steps: Vec<Step>,
     pub outcome: Outcome,
+    /// It asked for early results, and neither its COMMIT nor its ROLLBACK was acknowledged. Unless
+    /// it committed all the same, what it read of the lists that it had locked may be lost.
+    #[serde(default)]
+    pub unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! What evaluation may know of the world outside its arguments.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use crate::datetime::TimeZone;
 use crate::holdings::Holdings;
@@ -32,6 +32,7 @@ pub struct Context {
     pub holdings: Arc<Holdings>,
     /// The state behind `random()` and `setseed()`; clones share it.
     random: Arc<AtomicU64>,
+    is_seeded: Arc<AtomicBool>,
 }
 
 impl Context {
@@ -48,11 +49,19 @@ impl Context {
             names: None,
             holdings: Arc::default(),
             random: Arc::new(AtomicU64::new(rand::random())),
+            is_seeded: Arc::default(),
         }
     }
 
     pub fn set_seed(&self, seed: u64) {
         self.random.store(seed, Ordering::Relaxed);
+        self.is_seeded.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether `random()` follows from a value that the session chose.
+    #[inline]
+    pub fn is_seeded(&self) -> bool {
+        self.is_seeded.load(Ordering::Relaxed)
     }
 
     /// Uniform in [0, 1).

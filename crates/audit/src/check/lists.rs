@@ -42,7 +42,11 @@ pub(super) fn check(transactions: &[&ListTransaction], lists: &Lists, verdict: &
         }
         // What a failed transaction read must have been committed, but need fit no serial order.
         let committed = !kept.is_empty() || matches!(outcome, Outcome::Committed);
-        for (key, seen) in reads_of_others(transaction, verdict) {
+        for Read { key, seen, is_locked } in reads_of_others(transaction, verdict) {
+            // An early result binds nobody until its transaction has committed, or its end is answered.
+            if is_locked && transaction.unconfirmed && !committed {
+                continue;
+            }
             let list = lists.get(&key).map_or(&[][..], Vec::as_slice);
             if !list.starts_with(seen) {
                 let why =
@@ -79,12 +83,17 @@ fn appends(transaction: &ListTransaction) -> impl Iterator<Item = (u64, u64)> {
     })
 }
 
-/// Each read, less the transaction's own appends, which it must end with.
-fn reads_of_others<'a>(
-    transaction: &'a ListTransaction,
-    verdict: &mut Verdict,
-) -> Vec<(u64, &'a [u64])> {
-    let (mut own, mut reads) = (HashMap::<u64, Vec<u64>>::new(), Vec::<(u64, &[u64])>::new());
+/// What a transaction saw of one list, less its own appends.
+struct Read<'a> {
+    key: u64,
+    seen: &'a [u64],
+    /// Whether it had appended to the list, and so locked it.
+    is_locked: bool,
+}
+
+/// Each read must end with the transaction's own appends.
+fn reads_of_others<'a>(transaction: &'a ListTransaction, verdict: &mut Verdict) -> Vec<Read<'a>> {
+    let (mut own, mut reads) = (HashMap::<u64, Vec<u64>>::new(), Vec::<Read<'_>>::new());
     for step in &transaction.steps {
         let (key, items) = match step {
             Step::Append { key, item } => {
@@ -93,14 +102,14 @@ fn reads_of_others<'a>(
             }
             Step::Read { key, items } => (*key, items),
         };
-        let before = reads.iter().rfind(|(other, _)| *other == key).map(|(_, seen)| *seen);
+        let before = reads.iter().rfind(|read| read.key == key).map(|read| read.seen);
         let steady = |seen: &&[u64]| match (before, transaction.level) {
             (None, _) => true,
             (Some(before), Level::ReadCommitted) => seen.starts_with(before),
             (Some(before), _) => *seen == before,
         };
         match items.strip_suffix(&own.entry(key).or_default()[..]).filter(steady) {
-            Some(seen) => reads.push((key, seen)),
+            Some(seen) => reads.push(Read { key, seen, is_locked: !own[&key].is_empty() }),
             None => {
                 let ListTransaction { call, steps, .. } = transaction;
                 verdict.report(Anomaly::UnstableRead, format_args!("{call}: {steps:?}"));

@@ -76,7 +76,13 @@ impl History {
 
     fn transact(&mut self, level: Level, steps: impl Into<Vec<Step>>, outcome: Outcome) {
         let (call, steps) = (self.call(WRITER), steps.into());
-        self.events.push(Event::Lists(ListTransaction { call, level, steps, outcome }));
+        self.events.push(Event::Lists(ListTransaction {
+            call,
+            level,
+            steps,
+            outcome,
+            unconfirmed: false,
+        }));
     }
 
     fn anomalies(mut self) -> Vec<Anomaly> {
@@ -202,6 +208,29 @@ fn a_reply_that_showed_what_was_later_lost_is_found() {
         it.transact(Level::ReadCommitted, [read(X, &[1])], Abandoned);
     });
     assert_eq!(inside_a_transaction, [ShownThenLost]);
+}
+
+#[test]
+fn an_early_result_may_be_lost_only_with_its_transaction() {
+    let early = |steps: Vec<Step>, outcome: Outcome, unconfirmed, end: Vec<u64>| {
+        after(|it| {
+            it.transact(Level::ReadCommitted, [append(X, 1)], Silence);
+            let (call, level) = (it.call(WRITER), Level::ReadCommitted);
+            it.events.push(Event::Lists(ListTransaction {
+                call,
+                level,
+                steps,
+                outcome,
+                unconfirmed,
+            }));
+            it.end.lists.insert(X, end);
+        })
+    };
+    let locked = || vec![append(X, 2), read(X, &[1, 2])];
+    assert_eq!(early(locked(), Silence, true, vec![]), []);
+    assert_eq!(early(locked(), Silence, true, vec![2]), [ShownThenLost]);
+    assert_eq!(early(locked(), Abandoned, false, vec![]), [ShownThenLost]);
+    assert_eq!(early(vec![read(X, &[1])], Silence, true, vec![]), [ShownThenLost]);
 }
 
 #[test]

@@ -17,6 +17,14 @@ const LISTS_IN_USE: u64 = 6;
 /// Lists are retired at about this length, since every read records the whole of one.
 const APPENDS_PER_LIST: u64 = 24;
 
+/// How one transaction goes about its steps.
+#[derive(Clone, Copy)]
+struct Manner {
+    level: Level,
+    only_reads: bool,
+    early_results: bool,
+}
+
 pub async fn transact(shared: Arc<Shared>, level: Level) {
     let mut links = Link::to_each_node(&shared, Duration::from_secs(3));
     while shared.rest(Pace::Busy).await {
@@ -27,29 +35,43 @@ pub async fn transact(shared: Arc<Shared>, level: Level) {
         let link = &mut links[node];
         let Some(call) = link.begin().await else { continue };
         let mut steps = Vec::new();
-        let outcome = match take_steps(&shared, link, level, only_reads, &mut steps).await {
-            Ok(()) if random_ratio(1, 20) => Outcome::Abandoned,
+        // Other servers have no such setting.
+        let early_results = shared.has_positions && !only_reads && random_ratio(1, 3);
+        let manner = Manner { level, only_reads, early_results };
+        let outcome = match take_steps(&shared, link, manner, &mut steps).await {
+            Ok(()) if random_ratio(1, if early_results { 4 } else { 20 }) => Outcome::Abandoned,
             Ok(()) => commit(link, "COMMIT").await,
             Err(failure) => failure.outcome(false),
         };
         let (call, committed) = (link.end(call), matches!(outcome, Outcome::Committed));
-        shared.tape.write(Event::Lists(ListTransaction { call, level, steps, outcome }));
         if !committed {
             link.roll_back().await;
         }
+        // A connection that is still there has had its ROLLBACK acknowledged.
+        let is_ended = committed || matches!(outcome, Outcome::Abandoned) && link.is_connected();
+        let unconfirmed = early_results && !is_ended;
+        shared.tape.write(Event::Lists(ListTransaction {
+            call,
+            level,
+            steps,
+            outcome,
+            unconfirmed,
+        }));
     }
 }
 
 async fn take_steps(
     shared: &Shared,
     link: &mut Link,
-    level: Level,
-    only_reads: bool,
+    Manner { level, only_reads, early_results }: Manner,
     steps: &mut Vec<Step>,
 ) -> Result<(), Failure> {
     let appended = &shared.appends[level as usize];
     let oldest = appended.load(Relaxed) / APPENDS_PER_LIST;
     link.ask(&format!("BEGIN ISOLATION LEVEL {}", level.sql())).await?;
+    if early_results {
+        link.ask("SET LOCAL ledgerline.early_results = on").await?;
+    }
     let mut highest_written = 0;
     for _ in 0..random_range(2..=5) {
         let key = (oldest + random_range(0..LISTS_IN_USE)) * Level::ALL.len() as u64 + level as u64;
@@ -61,7 +83,7 @@ async fn take_steps(
             appended.fetch_add(1, Relaxed);
             steps.push(Step::Append { key, item });
             let append = shared.tables.append(key, item);
-            if random_ratio(3, 4) {
+            if random_ratio(if early_results { 1 } else { 3 }, 4) {
                 link.ask(&append).await?;
                 continue;
             }

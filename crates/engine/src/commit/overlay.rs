@@ -198,9 +198,14 @@ impl Chunk {
         })
     }
 
-    /// The last commit that wrote a row with one of these hashes, or in one of these ranges. Only
-    /// for a chunk of small commits that grows no more.
-    pub fn last_write(&self, hashes: &[u64], ranges: &[(TreeId, KeyRange)]) -> Option<u64> {
+    /// The last commit that wrote a row with one of these hashes, or in one of these ranges, and
+    /// whose hash passes `counts`. Only for a chunk of small commits that grows no more.
+    pub fn last_write(
+        &self,
+        hashes: &[u64],
+        ranges: &[(TreeId, KeyRange)],
+        counts: impl Fn(u64) -> bool,
+    ) -> Option<u64> {
         let of_row = |&hash| self.chain(hash).find(|(.., write)| write.hash == hash);
         let in_range = |&index: &usize| {
             let writes = &self.commit(index).writes;
@@ -208,11 +213,12 @@ impl Chunk {
                 let holds = |(tree, range): &(_, KeyRange)| {
                     *tree == write.tree && range.contains(writes.key(write))
                 };
-                ranges.iter().any(holds)
+                ranges.iter().any(holds) && counts(write.hash)
             })
         };
         let of_ranges = if ranges.is_empty() { None } else { (0..self.len()).rfind(in_range) };
-        let last = hashes.iter().filter_map(of_row).map(|(index, ..)| index).chain(of_ranges).max();
+        let of_rows = hashes.iter().filter(|&&hash| counts(hash)).filter_map(of_row);
+        let last = of_rows.map(|(index, ..)| index).chain(of_ranges).max();
         last.map(|index| self.first + index as u64)
     }
 

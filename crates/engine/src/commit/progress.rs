@@ -23,6 +23,12 @@ pub(crate) struct Seen {
 
 impl Seen {
     #[inline]
+    pub fn add(&mut self, other: Seen) {
+        self.add_commit(other.commit);
+        self.add_lsn(other.lsn);
+    }
+
+    #[inline]
     pub fn add_commit(&mut self, commit: u64) {
         self.commit = self.commit.max(commit);
     }

@@ -52,8 +52,7 @@ impl Ticket {
     pub fn merge(&mut self, mut other: Ticket) {
         let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);
         if term(self) == term(&other) {
-            self.seen.add_commit(other.seen.commit);
-            self.seen.add_lsn(other.seen.lsn);
+            self.seen.add(other.seen);
             self.reads |= other.reads;
             self.commits |= other.commits;
             return;

@@ -38,8 +38,16 @@ impl Unsettled {
     }
 
     /// No commit in the pages that wrote one of these rows is later than both this and `durable`.
-    pub fn last_write(&self, hashes: &[u64], ranges: &[(TreeId, KeyRange)], durable: u64) -> u64 {
+    /// Only the rows whose hashes pass `counts` are considered.
+    pub fn last_write(
+        &self,
+        hashes: &[u64],
+        ranges: &[(TreeId, KeyRange)],
+        counts: impl Fn(u64) -> bool,
+        durable: u64,
+    ) -> u64 {
         let mut newest_first = self.chunks.iter().rev().take_while(|chunk| chunk.last() > durable);
-        newest_first.find_map(|chunk| chunk.last_write(hashes, ranges)).unwrap_or(0).max(self.floor)
+        let last = newest_first.find_map(|chunk| chunk.last_write(hashes, ranges, &counts));
+        last.unwrap_or(0).max(self.floor)
     }
 }

@@ -165,6 +165,7 @@ impl Cursor {
     fn lay_over(&mut self, transaction: &mut Transaction, keys: &[Key], window: &mut KeyRange) {
         let from_pages = std::mem::take(&mut self.rows);
         let mut from_pages = from_pages.iter().peekable();
+        let mut shows_own_write = false;
         for key in keys {
             let comes_first = |row: &Cell<'_>| match self.direction {
                 Direction::Forward => row.key < &key[..],
@@ -175,9 +176,10 @@ impl Cursor {
             }
             let row = RowKey::new(self.tree, key);
             let value = if let Some(write) = transaction.writes.find(row, self.snapshot.stamp) {
+                shows_own_write = true;
                 transaction.writes.row(write).value
             } else if let Some(written) = self.snapshot.overlay().find(row) {
-                transaction.seen.add_commit(written.commit);
+                transaction.depend_on_commit(row, written.commit);
                 written.value
             } else {
                 continue;
@@ -190,5 +192,8 @@ impl Cursor {
             }
         }
         from_pages.take_while(|row| window.contains(row.key)).for_each(|row| self.rows.push(row));
+        if shows_own_write {
+            transaction.depend_on_own_write();
+        }
     }
 }

@@ -1,45 +1,136 @@
-//! What a transaction's replies must wait for (R2), when it has read pages that are not durable.
+//! What a transaction's replies must wait for (R2).
 //!
-//! Waiting for the page's batch would be safe, but under load the last leaf of a table and the
+//! **Which commits a read depends on.** A row from the overlay depends on its commit. For a row from
+//! a page, waiting for the page's batch would be safe, but under load the last leaf of a table and the
 //! inner pages above it are never durable. So the rows and ranges are noted, and only if a reply is
 //! due before that batch is, they are looked for among the commits in flight. What none of those
 //! wrote, a row or a gap, is as it was at the durable point.
+//!
+//! **Which reads a reply depends on.** The transaction's end, and any error, waits for all of them.
+//! A reply with rows waits for all but the *deferred* ones:
+//!
+//! - The reads of a statement that showed nothing, and left nothing behind but buffered writes. They
+//!   count again as soon as the transaction reads any write of its own, which may be made from them.
+//! - With early results, the reads of rows that the transaction has locked for writing.
 
 use ledgerline_log::Lsn;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::TreeId;
-use crate::commit::RowKey;
+use crate::commit::{RowKey, Seen};
 use crate::tree::KeyRange;
 use crate::view::State;
+use crate::{RowLock, Ticket, TreeId};
 
 /// Beyond these, a read depends on its page's batch.
 const MAX_ROWS: usize = 16;
 const MAX_RANGES: usize = 8;
+/// With early results, a statement's rows are told apart up to this many. It waits for the rest.
+const MAX_EARLY_ROWS: usize = 256;
+/// With early results, this many of the newest row locks are looked at. Older ones' rows are waited for.
+const MAX_EARLY_LOCKS: usize = 4096;
 
-/// Reads that are not yet in [`Transaction::seen`].
+/// The reads that are not in [`Transaction::seen`].
 #[derive(Default)]
-pub(super) struct Unsure {
-    /// The newest of their pages.
+pub(super) struct Dependence {
+    /// Outlasts the transaction.
+    early_results: bool,
+    /// What a reply with rows need not wait for.
+    deferred: Seen,
+    /// What may have left a trace outside the transaction's writes, and so is never deferred.
+    kept: Seen,
+    /// The newest of the pages from which `hashes` and `ranges` were read.
     lsn: Lsn,
     /// A collision would cause a needless wait.
     hashes: SmallVec<[u64; MAX_ROWS]>,
     ranges: Vec<(TreeId, KeyRange)>,
+    /// Only with early results: the hashes of rows from the overlay, each with its commit.
+    from_overlay: Vec<(u64, u64)>,
 }
 
 impl Transaction {
+    /// Covers all that this transaction has seen so far. Errors and its end wait for this (R2).
+    #[inline]
+    pub fn ticket(&mut self) -> Ticket {
+        let mut ticket = self.ticket_for_rows();
+        ticket.seen.add(self.dependence.deferred);
+        ticket
+    }
+
+    /// Covers what the rows that are about to be sent may have been computed from.
+    #[inline]
+    pub fn ticket_for_rows(&mut self) -> Ticket {
+        self.settle_reads();
+        let mut seen = self.seen;
+        seen.add(self.dependence.kept);
+        Ticket { writer: self.writer.clone(), seen, reads: true, commits: false }
+    }
+
+    /// Spares later rows from waiting for the reads so far. The caller vouches that those have gone
+    /// nowhere but into this transaction's writes, or into replies that have taken their tickets.
+    #[inline]
+    pub fn defer_reads(&mut self) {
+        // Writes to a tree that it created may be spilled, and are then not known for its own.
+        if self.trees.is_some() {
+            return self.keep_reads();
+        }
+        self.settle_reads();
+        self.dependence.deferred.add(std::mem::take(&mut self.seen));
+    }
+
+    /// Makes all later rows wait for the reads since the last [`Transaction::defer_reads`].
+    pub fn keep_reads(&mut self) {
+        self.settle_reads();
+        self.dependence.kept.add(self.seen);
+    }
+
+    /// Call on using something that an earlier statement may have computed from its reads.
+    #[inline]
+    pub fn recall_deferred_reads(&mut self) {
+        self.seen.add(self.dependence.deferred);
+    }
+
+    /// Lets the rows that it has locked for writing be shown before they are durable. This holds for
+    /// its later reads, and after [`Transaction::restart`].
+    pub fn set_early_results(&mut self, on: bool) {
+        if on != self.dependence.early_results {
+            self.settle_reads();
+            self.dependence.early_results = on;
+        }
+    }
+
+    /// The transaction has read a write of its own, whose row it holds locked.
+    #[inline]
+    pub(super) fn depend_on_own_write(&mut self) {
+        if !self.dependence.early_results {
+            self.recall_deferred_reads();
+        }
+    }
+
+    /// The row was read from the overlay.
+    #[inline]
+    pub(super) fn depend_on_commit(&mut self, row: RowKey<'_>, commit: u64) {
+        let Dependence { early_results, from_overlay, .. } = &mut self.dependence;
+        if *early_results && !row.tree.is_built_in() && from_overlay.len() < MAX_EARLY_ROWS {
+            from_overlay.push((row.hash, commit));
+        } else {
+            self.seen.add_commit(commit);
+        }
+    }
+
     /// The row was read as of a view that this transaction has had, from pages of batch `lsn`.
     #[inline]
     pub(super) fn depend_on_row(&mut self, row: RowKey<'_>, lsn: Lsn) {
-        if self.is_unsure(row.tree, lsn, self.unsure.hashes.len() < MAX_ROWS) {
-            self.unsure.hashes.push(row.hash);
+        let most = if self.dependence.early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
+        if self.is_unsure(row.tree, lsn, self.dependence.hashes.len() < most) {
+            self.dependence.hashes.push(row.hash);
         }
     }
 
     pub(super) fn depend_on_range(&mut self, tree: TreeId, range: &KeyRange, lsn: Lsn) {
-        if self.is_unsure(tree, lsn, self.unsure.ranges.len() < MAX_RANGES) {
-            self.unsure.ranges.push((tree, range.clone()));
+        if self.is_unsure(tree, lsn, self.dependence.ranges.len() < MAX_RANGES) {
+            self.dependence.ranges.push((tree, range.clone()));
         }
     }
 
@@ -51,7 +142,7 @@ impl Transaction {
             && !tree.is_built_in()
             && self.writer.as_ref().is_some_and(|writer| lsn > writer.progress.durable_lsn());
         match unsure {
-            true => self.unsure.lsn = self.unsure.lsn.max(lsn),
+            true => self.dependence.lsn = self.dependence.lsn.max(lsn),
             false => self.seen.add_lsn(lsn),
         }
         unsure
@@ -59,23 +150,54 @@ impl Transaction {
 
     /// Brings `seen` up to date as narrowly as can be.
     #[inline]
-    pub(super) fn settle_reads(&mut self) {
-        let Unsure { lsn, hashes, ranges } = &mut self.unsure;
+    fn settle_reads(&mut self) {
+        let locked = self.rows_shown_early();
+        let Dependence { deferred, lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
+        for (hash, commit) in from_overlay.drain(..) {
+            let waiter = if locked.contains(&hash) { &mut *deferred } else { &mut self.seen };
+            waiter.add_commit(commit);
+        }
         if let (State::Writer(current), Some(own)) = (&self.view.state, &self.writer)
             && current.term == own.term
             && *lsn > own.progress.durable_lsn()
         {
-            let durable = own.progress.durable_commit();
-            self.seen.add_commit(self.view.unsettled.last_write(hashes, ranges, durable));
+            let (unsettled, durable) = (&self.view.unsettled, own.progress.durable_commit());
+            if !locked.is_empty() {
+                deferred.add_commit(unsettled.last_write(hashes, ranges, |_| true, durable));
+            }
+            let is_unlocked = |hash| !locked.contains(&hash);
+            self.seen.add_commit(unsettled.last_write(hashes, ranges, is_unlocked, durable));
             *lsn = Lsn::ZERO;
         }
         self.settle_reads_broadly();
     }
 
+    /// The hashes of the rows that it has locked for writing, if they matter to the unsettled reads.
+    #[inline]
+    fn rows_shown_early(&self) -> FxHashSet<u64> {
+        let Dependence { early_results, lsn, from_overlay, .. } = &self.dependence;
+        if !early_results || *lsn == Lsn::ZERO && from_overlay.is_empty() {
+            return FxHashSet::default();
+        }
+        let newest = self.row_locks.iter().rev().take(MAX_EARLY_LOCKS);
+        let for_writing = newest.filter(|row| row.lock >= RowLock::NoKeyUpdate);
+        for_writing.map(|row| row.key ^ self.term()).collect()
+    }
+
     #[inline]
     pub(super) fn settle_reads_broadly(&mut self) {
-        self.seen.add_lsn(std::mem::take(&mut self.unsure.lsn));
-        self.unsure.hashes.clear();
-        self.unsure.ranges.clear();
+        let Dependence { lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
+        self.seen.add_lsn(std::mem::take(lsn));
+        hashes.clear();
+        ranges.clear();
+        for (_, commit) in from_overlay.drain(..) {
+            self.seen.add_commit(commit);
+        }
+    }
+
+    /// For a new transaction, which has seen nothing.
+    pub(super) fn forget_reads(&mut self) {
+        self.settle_reads_broadly();
+        (self.seen, self.dependence.deferred, self.dependence.kept) = Default::default();
     }
 }

@@ -60,8 +60,9 @@ pub struct Transaction {
     writer: Option<Arc<Handle>>,
     /// Whether it began on that writer.
     writable: bool,
+    /// What its next reply must wait for. `dependence` has the rest of what it has read.
     seen: Seen,
-    unsure: dependence::Unsure,
+    dependence: dependence::Dependence,
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
     writes: Writes,
@@ -94,7 +95,7 @@ impl Transaction {
             writable: false,
             writer: None,
             seen: Seen::default(),
-            unsure: Default::default(),
+            dependence: Default::default(),
             fixed: None,
             writes: Writes::default(),
             departed: Vec::new(),
@@ -121,8 +122,8 @@ impl Transaction {
             self.writer = self.client.handle(&self.view);
         }
         (self.isolation, self.writable) = (isolation, self.writer.is_some());
-        self.settle_reads_broadly();
-        (self.seen, self.fixed, self.rows_since_yield) = (Seen::default(), None, 0);
+        self.forget_reads();
+        (self.fixed, self.rows_since_yield) = (None, 0);
         self.foresight = None;
     }
 
@@ -255,13 +256,6 @@ impl Transaction {
         self.client.engine().locks.unlock_names(self.client.owner(), savepoint.named_locks);
         // The buffers of its writes and row locks keep their size, and so their charge.
         self.named_lock_memory.shrink_to(savepoint.named_locks * NAMED_LOCK_BYTES);
-    }
-
-    /// Covers all that this transaction has seen so far. Rows and errors wait for it (R2).
-    #[inline]
-    pub fn ticket(&mut self) -> Ticket {
-        self.settle_reads();
-        Ticket { writer: self.writer.clone(), seen: self.seen, reads: true, commits: false }
     }
 
     /// Returns once ordered, with the locks released. An error means rolled back; its reply waits

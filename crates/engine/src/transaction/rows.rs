@@ -115,7 +115,9 @@ impl Transaction {
         let row = RowKey::new(tree, key);
         self.check_not_newer(snapshot, tree)?;
         if let Some(write) = self.writes.find(row, snapshot.stamp) {
-            return Ok(self.writes.row(write).value.map(Blob::from_slice));
+            let value = self.writes.row(write).value.map(Blob::from_slice);
+            self.depend_on_own_write();
+            return Ok(value);
         }
         if self.owns(tree) {
             self.refresh()?;
@@ -278,7 +280,7 @@ impl Transaction {
         row: RowKey<'_>,
     ) -> Result<Option<Blob>> {
         if let Some(written) = snapshot.overlay().find(row) {
-            self.seen.add_commit(written.commit);
+            self.depend_on_commit(row, written.commit);
             return Ok(written.value.map(Blob::from_slice));
         }
         let found = lookup(&snapshot.view.base, row.tree, row.key, true).await?;
@@ -289,8 +291,8 @@ impl Transaction {
     #[inline]
     fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
         match source {
-            Source::Own => {}
-            Source::Commit(commit) => self.seen.add_commit(commit),
+            Source::Own => self.depend_on_own_write(),
+            Source::Commit(commit) => self.depend_on_commit(row, commit),
             Source::Pages(lsn) => self.depend_on_row(row, lsn),
         }
     }

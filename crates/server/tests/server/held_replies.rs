@@ -14,6 +14,11 @@ struct Stalled {
 
 impl Stalled {
     async fn with_clients(count: usize) -> Stalled {
+        Stalled::after("", count).await
+    }
+
+    /// `preparation` is run while storage still works.
+    async fn after(preparation: &str, count: usize) -> Stalled {
         let node = Node::writer();
         let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
         committer
@@ -21,6 +26,7 @@ impl Stalled {
                 "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10), (2, 20)",
             )
             .await;
+        assert!(!committer.query(preparation).await.contains("ERROR"));
         for _ in 0..count {
             clients.push(node.raw().await);
         }
@@ -186,4 +192,131 @@ async fn a_shutdown_does_not_acknowledge_what_is_not_durable() {
     let told = async { (stalled.committer.replies().await, stalled.probe.replies().await) };
     let ((committer, idle), ()) = tokio::join!(told, stalled.node.server.shutdown());
     assert_eq!((&*committer, &*idle), ("FATAL 08007, closed", "FATAL 57P01, closed"));
+}
+
+/// Statements that make a cold table, before storage stops.
+const COLD: &str = "CREATE TABLE cold (id int PRIMARY KEY, n int); CREATE SEQUENCE s;
+    INSERT INTO cold VALUES (1, 1), (2, 2); INSERT INTO t VALUES (5, 50), (6, 60);
+    SELECT nextval('s');
+    CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%', NEW.n; END $$;
+    CREATE TABLE told (n int);
+    CREATE CONSTRAINT TRIGGER tell AFTER INSERT ON told INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION tell();
+    CREATE FUNCTION hear() RETURNS text LANGUAGE plpgsql AS $$
+        BEGIN SET CONSTRAINTS ALL IMMEDIATE; EXCEPTION WHEN OTHERS THEN RETURN SQLERRM; END $$;
+    CREATE FUNCTION note(n int) RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN EXECUTE 'SET my.note = ' || n; RETURN 0; END $$";
+
+#[tokio::test]
+async fn rows_do_not_wait_for_what_an_earlier_write_read_but_the_blocks_end_does() {
+    for end in ["COMMIT", "ROLLBACK"] {
+        let mut stalled = Stalled::after(COLD, 1).await;
+        let client = &mut stalled.clients[0];
+        client.query("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1").await;
+        for (statement, expected) in [
+            ("SELECT n FROM t WHERE id = 5", "T, (50), SELECT 1"),
+            ("SELECT sum(n) FROM cold", "T, (3), SELECT 1"),
+            ("UPDATE cold SET n = 7 WHERE id = 1 RETURNING n", "T, (7), UPDATE 1"),
+            ("DELETE FROM cold WHERE id = 9", "DELETE 0"),
+        ] {
+            assert_eq!(client.query(statement).await, format!("{expected}, ready T"));
+        }
+        stalled.expect_held(0, &query(end)).await;
+    }
+}
+
+#[tokio::test]
+async fn rows_wait_for_a_commit_that_reaches_them_through_an_earlier_write() {
+    let copy = "UPDATE cold SET n = (SELECT n FROM t WHERE id = 1) WHERE id = 1";
+    let cases = [
+        (copy, "SELECT n FROM cold WHERE id = 1"),
+        (copy, "SELECT sum(n) FROM cold"),
+        (copy, "UPDATE cold SET n = n + 1 WHERE id = 1 RETURNING n"),
+        (copy, "DELETE FROM cold WHERE id = 1 AND n = 10"),
+        (copy, "DO $$ BEGIN RAISE NOTICE 'after'; END $$"),
+        ("DELETE FROM cold WHERE id = (SELECT n - 10 FROM t WHERE id = 1)", "TABLE cold"),
+        (
+            "UPDATE t SET n = set_config('my.note', n::text, true)::int WHERE id = 1",
+            "SELECT current_setting('my.note')",
+        ),
+        ("UPDATE t SET n = note(n) WHERE id = 1", "SELECT current_setting('my.note')"),
+        ("UPDATE t SET n = length(setseed(n / 100.0)::text) WHERE id = 1", "SELECT random()"),
+        ("INSERT INTO told SELECT n FROM t WHERE id = 1", "SELECT hear()"),
+        ("UPDATE t SET n = nextval('s') WHERE id = 1", "SELECT currval('s')"),
+    ];
+    for (write, read) in cases {
+        let mut stalled = Stalled::after(COLD, 1).await;
+        let client = &mut stalled.clients[0];
+        assert!(client.query(&format!("BEGIN; {write}")).await.ends_with(" 1, ready T"), "{write}");
+        // Another write in between must not make the first one's reads be forgotten.
+        client.query("UPDATE t SET n = 0 WHERE id = 6").await;
+        stalled.expect_held(0, &query(read)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_write_lets_out_neither_the_rows_before_it_nor_a_setting_that_it_made() {
+    for statements in [
+        "SELECT n FROM t WHERE id = 1; UPDATE cold SET n = 0 WHERE id = 1",
+        "UPDATE t SET n = set_config('application_name', n::text, true)::int WHERE id = 1",
+    ] {
+        let mut stalled = Stalled::after(COLD, 1).await;
+        stalled.clients[0].query("BEGIN").await;
+        stalled.expect_held(0, &query(statements)).await;
+    }
+}
+
+#[tokio::test]
+async fn early_results_show_locked_rows_at_once_and_everything_else_still_waits() {
+    for later in [
+        "COMMIT",
+        "ROLLBACK",
+        "ROLLBACK TO s",
+        "SELECT 1/0",
+        "SELECT n FROM t WHERE id = 3",
+        "SELECT n FROM t WHERE id = 3 FOR SHARE",
+        "SELECT n FROM t WHERE id = 2 FOR UPDATE",
+        "SELECT sum(n) FROM t",
+        "SET ledgerline.early_results = off; SELECT n FROM t WHERE id = 1",
+    ] {
+        let mut stalled = Stalled::after(COLD, 1).await;
+        let client = &mut stalled.clients[0];
+        client.query("SET ledgerline.early_results = on; BEGIN; SAVEPOINT s").await;
+        for (statement, expected) in [
+            ("SELECT n FROM t WHERE id IN (1, 5) ORDER BY id FOR UPDATE", "(11), (50), SELECT 2"),
+            ("SELECT n FROM t WHERE id <= 1", "(11), SELECT 1"),
+            ("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n", "(12), UPDATE 1"),
+            ("SELECT n FROM t WHERE id = 1", "(12), SELECT 1"),
+        ] {
+            assert_eq!(client.query(statement).await, format!("T, {expected}, ready T"));
+        }
+        stalled.expect_held(0, &query(later)).await;
+    }
+}
+
+#[tokio::test]
+async fn early_results_do_not_apply_outside_a_block() {
+    let mut stalled = Stalled::with_clients(1).await;
+    stalled.clients[0].query("SET ledgerline.early_results = on").await;
+    let lock = run("SELECT n FROM t WHERE id = 1 FOR UPDATE");
+    stalled.expect_held(0, &[lock, message(b'H', &[])].concat()).await;
+}
+
+#[tokio::test]
+async fn a_transaction_whose_early_results_were_lost_cannot_end_well() {
+    for end in ["COMMIT", "ROLLBACK", "UPDATE t SET n = 12 WHERE id = 1; COMMIT"] {
+        let mut stalled = Stalled::with_clients(1).await;
+        let client = &mut stalled.clients[0];
+        client.query("SET ledgerline.early_results = on; BEGIN").await;
+        let shown = client.query("SELECT n FROM t WHERE id = 1 FOR UPDATE").await;
+        assert_eq!(shown, "T, (11), SELECT 1, ready T");
+
+        let successor = stalled.node.replica();
+        stalled.node.volume.promote(&successor.engine);
+        stalled.node.volume.set_stalled(false);
+        assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
+        assert_eq!(client.query(end).await, "FATAL 40001, closed", "{end}");
+        let kept = successor.raw().await.query("SELECT n FROM t WHERE id = 1").await;
+        assert_eq!(kept, "T, (10), SELECT 1, ready I");
+    }
 }

@@ -108,6 +108,8 @@ impl Lists {
         }
 
         let (mut transaction, mut onto) = (session.begin(), BTreeMap::new());
+        let early_results = session.rng.chance(0.2);
+        transaction.set_early_results(early_results);
         let tree = open_tree(&mut transaction, NAME).await?;
         for list in lists {
             let savepoint = session.rng.chance(0.1).then(|| transaction.savepoint());
@@ -116,6 +118,11 @@ impl Lists {
             match savepoint {
                 Some(savepoint) => transaction.rollback_to(savepoint),
                 None => drop(onto.insert(list, head)),
+            }
+            // The statement was answered with a bare tag.
+            transaction.defer_reads();
+            if session.rng.chance(0.2) {
+                self.show_one(session, &mut transaction, tree, &onto, early_results).await?;
             }
             session.dawdle().await;
         }
@@ -140,6 +147,47 @@ impl Lists {
             }
         }
         verdict.into_result()
+    }
+
+    /// Shows where one list ends, in the middle of a transaction that has appended `onto` some.
+    async fn show_one(
+        &self,
+        session: &mut Session,
+        transaction: &mut Transaction,
+        tree: TreeId,
+        onto: &BTreeMap<usize, Head>,
+        early_results: bool,
+    ) -> Result<()> {
+        let (list, snapshot) = (session.rng.below(self.lists), transaction.statement()?);
+        let found = transaction.get(&snapshot, tree, &[HEAD, list as u8]).await?;
+        transaction.ticket_for_rows().wait().await?;
+        let revealed = match onto.get(&list) {
+            // Only the transaction's end will vouch for this one.
+            Some(_) if early_results => return Ok(()),
+            Some(&before) => before,
+            None => found.as_deref().map(Head::decode).unwrap_or_default(),
+        };
+        self.record.lock().reveal(session.now(), list, revealed);
+        session.world.events.count("checked: rows in an open transaction");
+        Ok(())
+    }
+
+    /// Is shown a locked list early, and commits without a write. That vouches for what was shown.
+    async fn lock_and_look(&self, session: &mut Session) -> Result<()> {
+        let (mut transaction, list) = (session.begin(), session.rng.below(self.lists));
+        transaction.set_early_results(true);
+        let (tree, key) = (open_tree(&mut transaction, NAME).await?, [HEAD, list as u8]);
+        let found = transaction.lock_row(tree, &key, RowLock::Update, Wait::Block).await?;
+        transaction.ticket_for_rows().wait().await?;
+        if transaction.has_writes() {
+            // It has had to make the tree, which is the business of an append.
+            return Ok(());
+        }
+        transaction.commit().await?.wait().await?;
+        let head = found.as_deref().map(Head::decode).unwrap_or_default();
+        self.record.lock().reveal(session.now(), list, head);
+        session.world.events.count("checked: early results");
+        Ok(())
     }
 
     async fn look(&self, session: &mut Session, everything: bool) -> Result<()> {
@@ -307,6 +355,9 @@ impl Record {
 
 impl Workload for Lists {
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>> {
+        if session.rng.chance(0.1) {
+            return Box::pin(self.lock_and_look(session));
+        }
         Box::pin(self.append(session))
     }
 

@@ -155,7 +155,7 @@ impl Run<'_> {
             Kind::System(function) if function.strict && args.iter().any(Value::is_null) => {
                 Ok(Value::Null)
             }
-            Kind::System(function) => (function.body)(self.cx, &args).await,
+            Kind::System(function) => function.call(self.cx, &args).await,
             Kind::Subplan(subplan) => Box::pin(self.eval_subplan(subplan, &args)).await,
             _ => return expr.apply(&args, &self.cx.env),
         };

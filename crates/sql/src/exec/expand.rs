@@ -127,7 +127,7 @@ async fn start(
             _ => unreachable!("it returns a set"),
         },
         Kind::System(function) if !(function.strict && has_null) => {
-            let array = (function.body)(run.cx, &args).await?;
+            let array = function.call(run.cx, &args).await?;
             Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
         }
         Kind::Routine(function) => {

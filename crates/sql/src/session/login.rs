@@ -28,7 +28,7 @@ impl Session {
             block: Block::None,
             savepoints: Vec::new(),
             statements_run: 0,
-            reveals: false,
+            reveals: super::Reveals::Nothing,
             revealed_catalog: 0,
             text: None,
             is_active: false,

@@ -3,6 +3,7 @@
 //! crates/server/README.md argues that it keeps rule R2.
 
 mod backend;
+mod clearance;
 mod cursor;
 mod functions;
 mod generations;
@@ -29,6 +30,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use backend::{Backend, Interrupt, Node};
+use clearance::Reveals;
 pub(crate) use functions::functions;
 use ledgerline_value::{SqlError, datetime, state as code};
 pub use notice::{Notice, Severity};
@@ -55,9 +57,9 @@ pub struct Session {
     savepoints: Vec<transaction::NamedSavepoint>,
     /// In this transaction.
     statements_run: u64,
-    /// Whether a reply since the last clearance tells the client something that the open
-    /// transaction has read, and so must wait for it to be durable (R2).
-    reveals: bool,
+    /// What the replies since the last clearance tell the client of the open transaction's reads,
+    /// which must be durable before they leave (R2).
+    reveals: Reveals,
     /// The catalog that earlier clearances cover.
     revealed_catalog: u64,
     /// The statement at hand, which errors' positions point into.
@@ -120,30 +122,13 @@ impl Session {
         SqlError::new(state, format!("terminating connection due to {which} timeout"))
     }
 
-    /// What the replies written since the last call depend on.
-    #[inline]
-    pub fn take_clearance(&mut self) -> Clearance {
-        let mut clearance = std::mem::take(&mut self.cx.session.owed);
-        if std::mem::take(&mut self.reveals) && self.cx.session.in_transaction {
-            clearance.ticket.merge(self.cx.txn.ticket());
-        }
-        self.cx.session.backend.committing.store(false, Relaxed);
-        clearance
-    }
-
-    /// A reply that says no more than that a statement compiled still shows the catalog.
-    fn note_catalog_revealed(&mut self) {
-        let generation = self.cx.catalog.generation();
-        self.reveals |= std::mem::replace(&mut self.revealed_catalog, generation) != generation;
-    }
-
     #[inline]
     pub fn send_notices(&mut self, out: &mut impl Output) {
         let state = &mut self.cx.session;
         if !state.notices.is_empty() {
             std::mem::take(&mut state.notices).iter().for_each(|notice| out.notice(notice));
             state.notice_memory.shrink_to(0);
-            (state.notice_bytes, self.reveals) = (0, true);
+            (state.notice_bytes, self.reveals) = (0, Reveals::Anything);
         }
     }
 
@@ -194,7 +179,7 @@ impl Session {
             && self.cx.is_standby();
         let is_fatal = demoted || backend.is_terminated();
 
-        self.reveals = true;
+        self.reveal(Reveals::Anything);
         self.cx.exec.pinned = None;
         self.undo_innermost();
         match self.block {
@@ -235,9 +220,13 @@ impl Session {
 
     /// Call before each ReadyForQuery. `report` is given the settings that the client must be told.
     #[inline]
-    pub fn become_idle(&mut self, report: impl FnMut(&str, &str)) {
+    pub fn become_idle(&mut self, mut report: impl FnMut(&str, &str)) {
         self.is_active = false;
-        self.reported.update(&self.cx, report);
+        self.reported.update(&self.cx, |name, value| {
+            // A write may have made the setting from a row, by `set_config`.
+            self.reveals = self.reveals.max(Reveals::Rows);
+            report(name, value);
+        });
         let mut activity = self.cx.session.backend.activity.lock();
         activity.state = match self.block {
             Block::None => "idle",

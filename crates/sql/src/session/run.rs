@@ -9,7 +9,7 @@ use pg_query::protobuf::{DiscardMode, ExecuteStmt, PrepareStmt};
 
 use super::portal::{Portal, Progress};
 use super::statement::{Kind, inner};
-use super::{Formats, Output, Session, Statement, Stream, Tag};
+use super::{Formats, Output, Reveals, Session, Statement, Stream, Tag};
 use crate::{Command, Context, ResultColumn, Rows, Scalar, ddl, resolve_type, routine};
 
 impl Session {
@@ -23,6 +23,7 @@ impl Session {
     ) -> Result<Tag> {
         if portal.progress == Progress::Ready {
             self.statements_run += 1;
+            self.cx.session.had_side_effects = false;
             portal.progress = Progress::Done;
             let statement = portal.statement.as_ref().expect("an open portal has a statement");
             match (&statement.kind, statement.node.as_deref()) {
@@ -40,7 +41,7 @@ impl Session {
                     if let Some(tag) =
                         Box::pin(self.start_other(portal, max_rows, describes, out)).await?
                     {
-                        self.reveals = true;
+                        self.reveal(Reveals::Anything);
                         return Ok(tag);
                     }
                 }
@@ -54,12 +55,14 @@ impl Session {
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
             let (command, count) =
                 (portal.stream.command().unwrap_or(Command::Select), portal.stream.count());
-            // R2's one exception. The tag says that rows were changed, which binds nobody until
-            // the transaction's end is acknowledged, and that reply waits for all that it saw.
-            self.reveals |= count == 0;
+            match count {
+                0 => self.reveal(Reveals::Rows),
+                _ => self.note_bare_tag(),
+            }
             return Ok(Tag::of(command, count));
         };
-        self.reveals = true;
+        let is_planned = portal.stream.plan().is_some();
+        self.reveal(if is_planned { Reveals::Rows } else { Reveals::Anything });
         if describes {
             out.describe(columns, &portal.formats);
         }
@@ -92,9 +95,10 @@ impl Session {
 
     /// Lets rows go in the middle of a statement, and waits if the client is not taking them.
     pub(crate) async fn release(&mut self, out: &mut impl Output) -> Result<()> {
-        self.reveals = true;
+        let reveals = if self.reveals == Reveals::Rows { Reveals::Rows } else { Reveals::Anything };
+        self.reveal(reveals);
         let clearance = self.take_clearance();
-        self.reveals = true;
+        self.reveal(reveals);
         self.cx.session.backend.interruptible(out.release(clearance)).await??;
         self.cx.breathe().await
     }
@@ -314,6 +318,7 @@ pub(crate) fn run_utility<'a>(
     may_commit: bool,
 ) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
+        cx.note_side_effect();
         match node {
             NodeEnum::VariableSetStmt(set) => return cx.set(set).await.map(Tag::Plain),
             NodeEnum::TransactionStmt(_) => bail!(

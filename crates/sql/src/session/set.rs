@@ -234,6 +234,7 @@ impl Context {
         self.env.time_zone = session.settings.time_zone.clone();
         self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
+        self.txn.set_early_results(session.settings.is_on("ledgerline.early_results"));
         let application = session.settings.get("application_name").unwrap_or_default();
         application.clone_into(&mut session.backend.activity.lock().application);
         self.resolve_path();

@@ -46,6 +46,8 @@ pub struct State {
     pub(crate) has_savepoint: bool,
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
+    /// Whether the client's present statement may have changed more than rows, locks and sequences.
+    pub(super) had_side_effects: bool,
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
@@ -71,6 +73,13 @@ impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
         Scope { catalog: self.catalog.plan_generation(&self.path), naming: self.session.naming }
+    }
+
+    /// Call before doing what may store a value in the session, or use one that a write left outside
+    /// the tables, such as a sequence's current value or a deferred trigger's row (R2).
+    pub(crate) fn note_side_effect(&mut self) {
+        self.session.had_side_effects = true;
+        self.txn.recall_deferred_reads();
     }
 
     /// Call when `path` or the time zone has changed.
@@ -99,6 +108,7 @@ impl State {
             has_queried: false,
             has_savepoint: false,
             owed: Clearance::default(),
+            had_side_effects: false,
             applied_settings: 0,
             naming: 0,
             prepared: FxHashMap::default(),

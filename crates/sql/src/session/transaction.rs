@@ -8,7 +8,7 @@ use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::settings::{Mark, Modes};
-use super::{Session, Severity, Tag};
+use super::{Reveals, Session, Severity, Tag};
 use crate::catalog::Catalog;
 use crate::table::DeferredMark;
 use crate::{Context, EngineResult, ddl};
@@ -229,7 +229,7 @@ impl Session {
                 self.savepoints.truncate(depth + 1);
                 self.undo_innermost();
                 self.set_block(Block::Open);
-                self.reveals = true;
+                self.reveal(Reveals::Anything);
                 Ok(Tag::Plain("ROLLBACK"))
             }
             _ => Err(SqlError::unsupported("two-phase commit")),

@@ -22,7 +22,9 @@ pub struct Function {
     /// A set's columns, where it names them; else empty.
     pub columns: Arc<[Field]>,
     /// Gives a set as an array of its items.
-    pub body: Body,
+    pub(super) body: Body,
+    /// True of every volatile function but `nextval`, whose trace only volatile functions can read.
+    pub(super) has_side_effects: bool,
 }
 
 impl Function {
@@ -34,7 +36,29 @@ impl Function {
         body: Body,
     ) -> Self {
         let columns = Arc::new([]);
-        Function { name, signature, strict: true, volatility, returns_set: false, columns, body }
+        let has_side_effects = volatility == Volatility::Volatile && name != "nextval";
+        Function {
+            name,
+            signature,
+            strict: true,
+            volatility,
+            returns_set: false,
+            columns,
+            body,
+            has_side_effects,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn call<'a>(
+        &self,
+        cx: &'a mut Context,
+        args: &'a [Value],
+    ) -> BoxFuture<'a, Result<Value>> {
+        if self.has_side_effects {
+            cx.note_side_effect();
+        }
+        (self.body)(cx, args)
     }
 
     pub(crate) fn taking_nulls(self) -> Self {

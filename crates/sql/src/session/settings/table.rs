@@ -95,6 +95,7 @@ definitions! {
     "lc_monetary" = "C": Only(&["posix", "c.utf-8"]),
     "lc_numeric" = "C": Only(&["posix", "c.utf-8"]),
     "lc_time" = "C": Only(&["posix", "c.utf-8"]),
+    "ledgerline.early_results" = "off": Bool,
     "ledgerline.epoch" = "": Fixed,
     "ledgerline.lsn" = "0/0": Fixed,
     "ledgerline.min_lsn" = "0/0": Text,

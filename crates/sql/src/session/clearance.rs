@@ -1,0 +1,61 @@
+//! Deciding what the replies that have been written down must wait for (R2).
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Block, Clearance, Session};
+
+/// How much some replies tell the client of what the open transaction has read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reveals {
+    Nothing,
+    /// A query's or a write's rows, or that there were none. The engine knows what those rest on.
+    Rows,
+    /// Anything else, such as an error, a notice or a setting, may come from any earlier read.
+    Anything,
+}
+
+impl Session {
+    /// What the replies written since the last call depend on.
+    #[inline]
+    pub fn take_clearance(&mut self) -> Clearance {
+        let mut clearance = std::mem::take(&mut self.cx.session.owed);
+        match std::mem::replace(&mut self.reveals, Reveals::Nothing) {
+            _ if !self.cx.session.in_transaction => {}
+            Reveals::Nothing => {}
+            Reveals::Rows if self.block == Block::Open => {
+                clearance.ticket.merge(self.cx.txn.ticket_for_rows());
+            }
+            Reveals::Rows | Reveals::Anything => clearance.ticket.merge(self.cx.txn.ticket()),
+        }
+        self.cx.session.backend.committing.store(false, Relaxed);
+        clearance
+    }
+
+    #[inline]
+    pub(super) fn reveal(&mut self, what: Reveals) {
+        self.reveals = self.reveals.max(what);
+    }
+
+    /// A reply that says no more than that a statement compiled still shows the catalog.
+    pub(super) fn note_catalog_revealed(&mut self) {
+        let generation = self.cx.catalog.generation();
+        if std::mem::replace(&mut self.revealed_catalog, generation) != generation {
+            self.reveal(Reveals::Anything);
+        }
+    }
+
+    /// For a write that changed rows and returns none. Its tag binds nobody until the transaction's
+    /// end is acknowledged, so it waits for nothing, which is R2's exception. Nor need later rows
+    /// wait for what it read, if that went nowhere but into its writes.
+    #[inline]
+    pub(super) fn note_bare_tag(&mut self) {
+        if self.block != Block::Open {
+            return;
+        }
+        // A reply that has not taken its ticket yet needs the reads so far.
+        let is_contained = self.reveals == Reveals::Nothing
+            && !self.cx.session.had_side_effects
+            && !self.cx.env.is_seeded();
+        if is_contained { self.cx.txn.defer_reads() } else { self.cx.txn.keep_reads() }
+    }
+}
