@@ -89,8 +89,8 @@ impl Catalog {
     /// Whether the columns of any of these tables have changed since the transaction's snapshot.
     #[inline]
     pub(crate) fn has_outdated_columns(&self, tables: &[Oid]) -> bool {
-        let Some(newest) = self.superseded_by() else { return false };
-        let mut in_snapshot = tables.iter().filter_map(|&oid| self.relation(oid));
+        let Some(Sources { newest, .. }) = &self.sources else { return false };
+        let mut in_snapshot = tables.iter().filter_map(|&oid| self.unchanged().relation(oid));
         in_snapshot
             .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
     }
