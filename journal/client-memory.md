@@ -18,7 +18,7 @@ and values had a bound each for the process, and buffered writes had one only fo
 3. *Explicit charges on one budget,* each given back when it is dropped.
 
 **Choice: 3.** Its weakness is that a new kind of growth is uncounted until someone charges it, and that the sizes
-are estimates. The catalog, unsent replies, and a statement while it is compiled are not charged yet.
+are estimates. The catalog and a statement while it is compiled are not charged yet.
 
 The first megabyte of an account is free, so that whoever fills the budget cannot make a payment fail. Operators
 that can spill use only half of the budget, or a few sorts would starve the transactions, which cannot.

@@ -33,5 +33,10 @@ That still reads the whole tree, but needs no log of changes that could disagree
 - Refusing superusers the temporary functions of other sessions, so that their plans need not watch those, also refused
   stored SQL, which is bound as a superuser.
 
+**Measured** with a `quick` build on a busy 32-core machine, one run each. With 3,000 relations, the first point read
+after DDL took 1.5 to 1.9 ms. 200 sessions that each made a temporary function and table in every transaction
+committed 3,570 a second, against 860 before the maps were persistent. Beside them, 20,000 payments a second had a p99
+of 21 ms; alone, in two runs, 15 and 82 ms. So the machine's noise hid any effect.
+
 **Not done.** Temporary objects are still rows of the shared catalog, and their commits still take turns at its
 header. DDL on a permanent object still makes every session plan again.

@@ -114,6 +114,8 @@ impl Output for Nobody {
     fn complete(&mut self, _: &Tag) {}
     fn notice(&mut self, _: &Notice) {}
     fn start_copy(&mut self, _: bool, _: bool, _: usize) {}
-    fn copy_out(&mut self, _: &[u8]) {}
+    fn copy_out(&mut self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
     fn end_copy_out(&mut self) {}
 }

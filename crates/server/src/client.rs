@@ -1,11 +1,12 @@
 //! The client, as the requests of its connection see it: messages from it, and replies for it.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use ledgerline_memory::Charge;
+use ledgerline_memory::{Account, Charge};
 use ledgerline_sql::ResultColumn;
 use ledgerline_sql::session::{Clearance, Formats, Notice, Output, Tag};
 use ledgerline_value::{self as value, Result, Value, error, state};
@@ -33,6 +34,9 @@ pub struct Client<'a> {
     pub backlog: Backlog<'a>,
     /// Written, and not yet in the outbox.
     pub replies: Replies,
+    /// For the largest piece of a result since the client last fell silent. The outbox holds no
+    /// more than one, for as long as the client does not read it.
+    output_memory: Charge,
     pub statement_timeout: Option<Duration>,
     /// Since the task last had to wait for the client.
     pub requests_this_turn: u32,
@@ -44,14 +48,15 @@ impl<'a> Client<'a> {
     pub fn new(
         socket: &'a Mutex<Socket>,
         input: BytesMut,
-        input_memory: Charge,
+        account: &Arc<Account>,
         replies: Replies,
         backlog: Backlog<'a>,
     ) -> Self {
         Self {
             socket,
             input,
-            input_memory,
+            input_memory: account.charge(),
+            output_memory: account.charge(),
             read_size: SMALLEST_READ,
             has_grown: false,
             backlog,
@@ -98,6 +103,7 @@ impl<'a> Client<'a> {
     fn fall_silent(&mut self) {
         self.backlog.emptied();
         self.requests_this_turn = 0;
+        self.output_memory.shrink_to(0);
         if self.has_grown && self.input.is_empty() {
             self.input = BytesMut::new();
             self.input_memory.shrink_to(0);
@@ -130,6 +136,17 @@ impl<'a> Client<'a> {
         !socket.wants_room
     }
 
+    /// If there is no memory for the replies, takes back what was written from `start` on.
+    #[inline]
+    fn charge_for_replies(&mut self, start: usize) -> Result<()> {
+        let beyond_a_piece = self.replies.0.len().saturating_sub(2 * PIECE_BYTES);
+        self.output_memory.cover(beyond_a_piece).map_err(|exhausted| {
+            self.replies.0.truncate(start);
+            self.replies.0.shrink_to_fit();
+            exhausted.into()
+        })
+    }
+
     pub fn awaits_reply(&self) -> bool {
         !self.socket.lock().outbox.is_empty()
     }
@@ -148,7 +165,9 @@ impl Output for Client<'_> {
         formats: &Formats,
         row: &[Value],
     ) -> Result<()> {
-        self.replies.row(env, columns, formats, row)
+        let before = self.replies.0.len();
+        self.replies.row(env, columns, formats, row)?;
+        self.charge_for_replies(before)
     }
 
     fn complete(&mut self, tag: &Tag) {
@@ -174,8 +193,10 @@ impl Output for Client<'_> {
         self.replies.start_copy(from_client, binary, columns);
     }
 
-    fn copy_out(&mut self, data: &[u8]) {
+    fn copy_out(&mut self, data: &[u8]) -> Result<()> {
+        let before = self.replies.0.len();
         self.replies.message(b'd', |body| body.extend_from_slice(data));
+        self.charge_for_replies(before)
     }
 
     fn end_copy_out(&mut self) {

@@ -77,7 +77,7 @@ async fn converse(
         let client = Client::new(
             &socket,
             visitor.input,
-            backend.client.account().charge(),
+            backend.client.account(),
             visitor.replies,
             shared.pressure.backlog(),
         );

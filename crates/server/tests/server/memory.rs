@@ -33,6 +33,7 @@ async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
         "% ".repeat(100),
         ", v".repeat(100)
     );
+    let wide_row = format!("SELECT v{} FROM repeat('x', 1000000) v", ", v".repeat(100));
     let hoarders = [
         "SELECT count(set_config('my.v' || i, repeat('x', 1000000), true) = '') FROM generate_series(1, 100) i",
         "SELECT count(pg_advisory_lock(i)) FROM generate_series(1, 1000000) i",
@@ -42,6 +43,8 @@ async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
         "SELECT cardinality(array_agg(i)) FROM generate_series(1, 5000000) i",
         "SELECT length(repeat('x', 100000000) || random())",
         "SELECT sink(100)",
+        &wide_row,
+        &format!("COPY ({wide_row}) TO STDOUT"),
         &raise,
     ];
     for text in hoarders {

@@ -123,11 +123,11 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
         line = [BINARY_SIGNATURE, &[0; 8]].concat();
     } else if encoder.options.header != Header::None {
         encoder.header(columns, &mut line);
-        out.copy_out(&std::mem::take(&mut line));
+        out.copy_out(&std::mem::take(&mut line))?;
     }
     while stream.advance(&mut session.cx, usize::MAX).await? {
         encoder.row(&session.cx.env, columns, stream.current().1.unwrap_or_default(), &mut line)?;
-        out.copy_out(&line);
+        out.copy_out(&line)?;
         line.clear();
         count += 1;
         if out.is_full() {
@@ -135,7 +135,7 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
         }
     }
     if is_binary {
-        out.copy_out(&[&line[..], &(-1i16).to_be_bytes()].concat());
+        out.copy_out(&[&line[..], &(-1i16).to_be_bytes()].concat())?;
     }
     out.end_copy_out();
     Ok(count)

@@ -29,7 +29,7 @@ pub trait Output: Send {
     fn release(&mut self, clearance: Clearance) -> impl Future<Output = Result<()>> + Send;
 
     fn start_copy(&mut self, from_client: bool, binary: bool, columns: usize);
-    fn copy_out(&mut self, data: &[u8]);
+    fn copy_out(&mut self, data: &[u8]) -> Result<()>;
     fn end_copy_out(&mut self);
     /// Appends the client's next piece of data; false once it has sent all.
     fn copy_in(&mut self, data: &mut Vec<u8>) -> impl Future<Output = Result<bool>> + Send;
