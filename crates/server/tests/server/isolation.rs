@@ -9,7 +9,7 @@ use crate::raw::{Raw, query};
 /// Each computes for far longer than a test waits, and never yields.
 const COMPUTING: [&str; 7] = [
     "SELECT regexp_replace(repeat('a', 10000000), 'a.*b|a', 'x', 'g')",
-    "SELECT repeat('a', 10000000) LIKE '%' || repeat('a', 100000) || 'b'",
+    "SELECT count(repeat('a', 1000000 + i) LIKE '%' || repeat('a', 500) || 'b') FROM generate_series(1, 4000) i",
     "SELECT count(md5(repeat(i::text, 20000000))) FROM generate_series(1, 4000) i",
     "SELECT count((repeat('7', 60000) || i)::numeric * repeat('3', 60000)::numeric) FROM generate_series(1, 4000) i",
     "SELECT count(('[' || repeat('1,', 5000000) || i || ']')::jsonb) FROM generate_series(1, 4000) i",

@@ -11,7 +11,8 @@ use crate::value::check_size;
 use crate::{Result, Value, bail, error};
 
 /// A match may take as many steps as the product of the two lengths.
-const LIKE_STEPS_PER_CHECKPOINT: u64 = 4096;
+const MAX_LIKE_STEPS: usize = 4 * crate::MAX_VALUE_BYTES;
+const LIKE_STEPS_PER_CHECKPOINT: usize = 4096;
 
 pub(super) fn register(r: &mut Registry) {
     for ty in ["text", "name", "bpchar"] {
@@ -66,9 +67,7 @@ pub(super) fn register(r: &mut Registry) {
 fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
     let (mut text, mut pattern) = (args.str(0)?.chars(), args.str(1)?.chars());
     let mut retry = None;
-    let mut steps = 0;
-    loop {
-        steps += 1;
+    for steps in 1..=MAX_LIKE_STEPS {
         if steps % LIKE_STEPS_PER_CHECKPOINT == 0 {
             checkpoint();
         }
@@ -100,6 +99,7 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
             (text, pattern) = (from.clone(), after_percent.clone());
         }
     }
+    bail!(PROGRAM_LIMIT_EXCEEDED, "this LIKE pattern takes too long to match")
 }
 
 fn escape_char(text: &str) -> Result<Option<char>> {
