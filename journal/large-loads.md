@@ -17,3 +17,8 @@ the rest of the load spills into those.
 **Choice: 3.** It reuses the rewrite of `ALTER TABLE`, and loads that are small or shared behave as before. The
 first 256 MB are written twice. A large `INSERT` or `UPDATE`, or a load into a table with triggers or foreign keys,
 is still bounded at 1 GB.
+
+**Measured** with a `quick` build and a cache of 256 MB. A plain `pg_restore` of 1.3 million rows of 1 KB took 21 s with
+`client_memory_mb = 1024`, where the switch comes at 64 MB, and the writer's memory peaked at 1.3 GB. At the default, a
+`COPY` of 11 million short rows peaked at 3.2 GB, which is several times what it was charged. The likely cause is that
+each spill during the rewrite copies the old buffer, and the allocator keeps what it has had.
