@@ -7,6 +7,7 @@ mod client;
 mod commit;
 mod engine;
 mod error;
+mod escrow;
 mod lock;
 mod roles;
 #[cfg(feature = "testing")]
@@ -19,8 +20,9 @@ pub use client::Client;
 pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
+pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, RowLock, Wait};
-pub use transaction::{Counter, Cursor, Followed, Isolation, Savepoint, Transaction};
+pub use transaction::{Counter, Cursor, Followed, Increments, Isolation, Savepoint, Transaction};
 pub use tree::{
     BadPage, Direction, FirstColumn, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId,
     TreeSize,

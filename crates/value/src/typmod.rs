@@ -117,6 +117,11 @@ fn fit(value: Value, ty: &Type, typmod: i32, explicit: bool) -> Result<Value> {
     })
 }
 
+/// What a `numeric`'s type modifier declares, if it has one.
+pub fn numeric_precision_and_scale(typmod: i32) -> Option<(i32, i32)> {
+    (typmod >= HEADER).then(|| precision_and_scale(typmod))
+}
+
 fn fit_numeric(number: &Numeric, typmod: i32) -> Result<Numeric> {
     let (precision, scale) = precision_and_scale(typmod);
     let rounded = number.round(scale)?;

@@ -17,6 +17,7 @@ use super::progress::Progress;
 use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
+use crate::escrow::Escrow;
 use crate::transaction::Sequences;
 use crate::tree::{Extent, Records, Reservation, Watch};
 use crate::view::{State, View, Views};
@@ -45,6 +46,7 @@ pub(crate) struct Writer {
     pub progress: Progress,
     pub sequences: Sequences,
     pub departures: Box<super::Departures>,
+    pub escrow: Escrow,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -156,6 +158,7 @@ impl Writer {
             term,
             epoch: first.epoch(),
             departures: Box::new(super::Departures::new()),
+            escrow: Escrow::new(),
             host: host.clone(),
             log: log.clone(),
             progress: Progress::new(cut.base.lsn()),

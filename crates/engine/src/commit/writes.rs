@@ -96,6 +96,12 @@ impl Writes {
         self.next_stamp
     }
 
+    /// A stamp for a change that is kept elsewhere.
+    pub fn take_stamp(&mut self) -> u32 {
+        self.next_stamp += 1;
+        self.next_stamp - 1
+    }
+
     #[inline]
     pub fn row(&self, write: &Write) -> Row<'_> {
         let (key, rest) = self.bytes[write.offset as usize..].split_at(write.key_bytes as usize);

@@ -16,6 +16,8 @@ pub enum LockMode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RowLock {
     KeyShare,
+    /// Shuts out whoever needs the row's exact value, and not other increments.
+    Increment,
     Share,
     NoKeyUpdate,
     Update,
@@ -86,11 +88,18 @@ impl LockMode {
 }
 
 impl RowLock {
+    /// Whether a holder of this lock has no need of `other`.
+    #[inline]
+    pub(crate) fn covers(self, other: RowLock) -> bool {
+        self >= other && (self, other) != (Self::Share, Self::Increment)
+    }
+
     /// The table mode with the same conflicts.
     #[inline]
     pub(super) fn mode(self) -> LockMode {
         match self {
             Self::KeyShare => LockMode::AccessShare,
+            Self::Increment => LockMode::RowExclusive,
             Self::Share => LockMode::Share,
             Self::NoKeyUpdate => LockMode::Exclusive,
             Self::Update => LockMode::AccessExclusive,

@@ -291,9 +291,7 @@ impl Queue {
     ) -> Outcome {
         let mode = request.mode;
         let place = if queued { self.place(owner.id) } else { None };
-        // A holder does not queue behind those who may be waiting for it.
-        let holds = self.holders.iter().any(|&(holder, _)| holder == owner.id);
-        let passes = holds || stance == Stance::Jump;
+        let passes = self.passes_as_holder(owner.id, mode) || stance == Stance::Jump;
         let ahead = if passes { 0 } else { place.unwrap_or(self.waiters.len()) };
         let outcome = if self.waiters_in_the_way(mode, ahead).next().is_some() {
             Outcome::Behind
@@ -307,8 +305,13 @@ impl Queue {
             return self.grant(owner.id, mode.bit(request.session));
         };
         if stance != Stance::Leave {
-            let insists =
-                stance != Stance::Queue && (stance != Stance::InsistIfFirst || ahead == 0);
+            // Behind increments a waiter is never woken in vain, so it would never come to insist.
+            let insists = stance != Stance::Queue
+                && (stance != Stance::InsistIfFirst || ahead == 0)
+                || self
+                    .holders
+                    .iter()
+                    .any(|(_, held)| held & LockMode::RowExclusive.bit(false) != 0);
             let waiter = Waiter { owner: owner.clone(), mode, insists, woken: false };
             if let Some(place) = place {
                 if self.waiters[place].woken {
@@ -320,6 +323,16 @@ impl Queue {
             self.insisting += usize::from(insists);
         }
         outcome
+    }
+
+    /// A holder does not queue behind those who may be waiting for it. For an increment they must
+    /// really be, or a stream of transactions that each check a foreign key first would starve them.
+    fn passes_as_holder(&self, owner: u32, mode: LockMode) -> bool {
+        let Some(&(_, held)) = self.holders.iter().find(|(holder, _)| *holder == owner) else {
+            return false;
+        };
+        mode != LockMode::RowExclusive
+            || self.waiters.iter().any(|it| it.owner.id != owner && it.mode.conflicts_with(held))
     }
 
     fn grant(&mut self, owner: u32, bit: Modes) -> Outcome {
@@ -335,11 +348,13 @@ impl Queue {
     /// The waiters that could have the lock now, and have not been told. Those that were told
     /// earlier are passed over: their threads may be busy for longer than a thousand holders take.
     fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
-        let (mut woken, mut claimed) = (SmallVec::new(), 0);
+        let (mut woken, mut claimed, mut wanted) = (SmallVec::new(), 0, 0);
         let (mut rivals, mut awake) = (1 + usize::from(self.streak >= LUCKY_STREAK), 0);
         for place in 0..self.waiters.len() {
             let Waiter { owner, mode, .. } = &self.waiters[place];
-            let blocked = mode.conflicts_with(claimed)
+            let yields_to = if *mode == LockMode::RowExclusive { wanted } else { claimed };
+            wanted |= mode.bit(false);
+            let blocked = mode.conflicts_with(yields_to)
                 || self.holders_in_the_way(owner.id, *mode).next().is_some();
             let waiter = &mut self.waiters[place];
             let is_news = !blocked && !std::mem::replace(&mut waiter.woken, true);
@@ -373,8 +388,11 @@ impl Queue {
     }
 
     fn waiters_in_the_way(&self, mode: LockMode, ahead: usize) -> impl Iterator<Item = u32> {
-        let insisting = self.waiters.iter().take(ahead).filter(|waiter| waiter.insists);
+        // Increments overtake nobody. Their holders overlap, so the row would never come free.
+        let yields = mode == LockMode::RowExclusive;
+        let count = if yields { ahead } else { self.insisting };
+        let unpassable = self.waiters.iter().take(ahead).filter(move |it| it.insists || yields);
         let in_the_way = move |waiter: &&Waiter| mode.conflicts_with(waiter.mode.bit(false));
-        insisting.take(self.insisting).filter(in_the_way).map(|waiter| waiter.owner.id)
+        unpassable.take(count).filter(in_the_way).map(|waiter| waiter.owner.id)
     }
 }

@@ -97,7 +97,10 @@ impl Cursor {
             if let Some(row) = self.rows.get(self.position) {
                 if row.external {
                     let base = &self.snapshot.view.base;
-                    self.external = Box::pin(External::decode(row.value)?.read(base)).await?;
+                    let value = Box::pin(External::decode(row.value)?.read(base)).await?;
+                    let (row, stamp) = (RowKey::new(self.tree, row.key), self.snapshot.stamp);
+                    let value = transaction.with_own_increments(row, Some(value), stamp)?;
+                    self.external = value.expect("an increment deletes nothing");
                 }
                 return Ok(true);
             }
@@ -126,12 +129,28 @@ impl Cursor {
         if !written.is_empty() {
             self.lay_over(transaction, &written, &mut window);
         }
+        if transaction.increments.has_any_in(self.tree) {
+            self.add_own_increments(transaction)?;
+        }
         self.rest = rest.after(&window, self.direction);
         self.limit = (self.limit * 4).min(MAX_WINDOW_ROWS);
         if self.snapshot.fixed {
             let mut read = self.whole.clone();
             *read.far_end(self.direction) = window.far_end(self.direction).clone();
             transaction.note_range(self.tree, read, &mut self.noted);
+        }
+        Ok(())
+    }
+
+    /// An external value gets them when it is read.
+    fn add_own_increments(&mut self, transaction: &Transaction) -> Result<()> {
+        for row in std::mem::take(&mut self.rows).iter() {
+            let value = (!row.external).then(|| Blob::from_slice(row.value));
+            let key = RowKey::new(self.tree, row.key);
+            match transaction.with_own_increments(key, value, self.snapshot.stamp)? {
+                Some(value) => self.rows.push(Cell::new(row.key, &value)),
+                None => self.rows.push(row),
+            }
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ mod counters;
 mod cursor;
 mod dependence;
 mod follow;
+mod increments;
 mod large;
 mod rows;
 mod runs;
@@ -17,7 +18,9 @@ pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
 pub use follow::Followed;
+pub use increments::Increments;
 use ledgerline_memory::Charge;
+pub(crate) use rows::Source;
 use smallvec::SmallVec;
 use trees::Trees;
 
@@ -66,6 +69,8 @@ pub struct Transaction {
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
     writes: Writes,
+    /// Each of their rows is locked, by a lock that was taken no later than its first increment.
+    increments: increments::Pending,
     /// The rows that it has deleted or moved, in order, each with its write's stamp.
     departed: Vec<(u32, Departure)>,
     row_locks: SmallVec<[HeldRow; 8]>,
@@ -98,6 +103,7 @@ impl Transaction {
             dependence: Default::default(),
             fixed: None,
             writes: Writes::default(),
+            increments: Default::default(),
             departed: Vec::new(),
             row_locks: SmallVec::new(),
             inserts: Vec::new(),
@@ -114,7 +120,7 @@ impl Transaction {
     /// Begins anew, after `commit_in_place` or `rollback_in_place`. Cheaper than [`Client::begin`].
     pub fn restart(&mut self, isolation: Isolation) {
         let has_locks = !self.row_locks.is_empty() || !self.inserts.is_empty();
-        if !self.writes.is_empty() || has_locks || self.trees.is_some() {
+        if self.has_writes() || has_locks || self.trees.is_some() {
             self.end();
         }
         self.view = self.client.view();
@@ -163,7 +169,7 @@ impl Transaction {
     }
 
     pub fn has_writes(&self) -> bool {
-        !self.writes.is_empty()
+        !self.writes.is_empty() || !self.increments.is_empty()
     }
 
     /// The snapshot for a new statement, nested or not. It sees this transaction's writes so far,
@@ -250,6 +256,7 @@ impl Transaction {
     /// Undoes later writes and frees later locks. May be repeated.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.writes.truncate(savepoint.stamp);
+        self.undo_increments(savepoint.stamp);
         self.departed.truncate(self.departed.partition_point(|row| row.0 < savepoint.stamp));
         self.unlock_rows(savepoint.row_locks);
         self.truncate_runs(savepoint.stamp);
@@ -284,6 +291,7 @@ impl Transaction {
 
     fn end(&mut self) {
         self.settle_reads_broadly();
+        self.end_increments(None);
         self.unlock_rows(0);
         self.end_runs();
         if self.row_locks.spilled() {
@@ -304,12 +312,15 @@ impl Transaction {
     fn charge_for_rows(&mut self, more_bytes: usize) -> Result<()> {
         let locks = self.row_locks.len() * ROW_LOCK_BYTES + self.run_memory();
         let departures = self.departed.len() * size_of::<Departure>();
-        let bytes = self.writes.memory() + locks + departures + more_bytes;
+        let bytes = self.writes.memory() + self.increments.bytes + locks + departures + more_bytes;
         self.row_memory.cover(bytes.saturating_sub(UNCHARGED_BYTES)).map_err(Error::OutOfMemory)
     }
 
     #[inline]
     async fn order(&mut self) -> Result<Ticket> {
+        if !self.increments.is_empty() {
+            Box::pin(self.settle_increments()).await?;
+        }
         if self.writes.is_empty() {
             return Ok(self.ticket());
         }
@@ -332,6 +343,7 @@ impl Transaction {
         if !departures.is_empty() {
             handle.writer.departures.note(number, departures);
         }
+        self.end_increments(Some(number));
 
         while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
             self.unlock_rows(keep);

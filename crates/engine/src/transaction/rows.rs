@@ -5,6 +5,7 @@ use ledgerline_log::page::Cell;
 
 use super::{Isolation, Transaction};
 use crate::commit::{Departure, RowKey};
+use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
 use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked};
 use crate::{
@@ -80,7 +81,7 @@ pub(super) struct Newest {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Own,
     Commit(u64),
     Pages(ledgerline_log::Lsn),
@@ -127,7 +128,8 @@ impl Transaction {
             Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
             self.note_read(row);
         }
-        self.read_committed(snapshot, row).await
+        let committed = self.read_committed(snapshot, row).await?;
+        self.with_own_increments(row, committed, snapshot.stamp)
     }
 
     /// Locks a row and returns its newest value, own writes included; `None`, and no lock, if there
@@ -179,15 +181,16 @@ impl Transaction {
         if value.is_none() {
             self.unlock_rows(held);
         }
-        Ok(value)
+        self.with_own_increments(row, value, u32::MAX)
     }
 
     /// Whether this transaction wrote the key after `snapshot` was taken.
     #[inline]
     pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> bool {
         self.writes.stamp() > snapshot.stamp && {
-            let newest = self.writes.find(RowKey::new(tree, key), u32::MAX);
-            newest.is_some_and(|write| write.stamp >= snapshot.stamp)
+            let row = RowKey::new(tree, key);
+            self.writes.find(row, u32::MAX).is_some_and(|write| write.stamp >= snapshot.stamp)
+                || self.increments.has_since(row, snapshot.stamp)
         }
     }
 
@@ -208,7 +211,7 @@ impl Transaction {
                 self.truncate_runs(self.writes.stamp());
             }
             self.note_duplicate(row, newest.source)?;
-            return Ok(newest.value);
+            return self.with_own_increments(row, newest.value, u32::MAX);
         }
         if self.fixed.is_some() {
             Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
@@ -289,7 +292,7 @@ impl Transaction {
     }
 
     #[inline]
-    fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
+    pub(super) fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
         match source {
             Source::Own => self.depend_on_own_write(),
             Source::Commit(commit) => self.depend_on_commit(row, commit),
@@ -299,7 +302,7 @@ impl Transaction {
 
     /// False, with no lock, if it would have to wait for a row that is not in `snapshot`.
     #[inline]
-    async fn take_lock(
+    pub(super) async fn take_lock(
         &mut self,
         row: RowKey<'_>,
         lock: RowLock,
@@ -308,7 +311,11 @@ impl Transaction {
     ) -> Result<bool> {
         // Locks belong to one term, so that a deposed writer's idle transactions block nobody.
         let wanted = HeldRow { key: row.hash ^ self.writer()?.term, lock };
-        if self.row_locks.last().is_some_and(|last| last.key == wanted.key && last.lock >= lock) {
+        if self
+            .row_locks
+            .last()
+            .is_some_and(|last| last.key == wanted.key && last.lock.covers(lock))
+        {
             return Ok(true);
         }
         if self.has_run_long(1) {
@@ -395,6 +402,12 @@ impl Transaction {
         Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
     }
 
+    /// The newest version of a row that is locked for increments, and that has no buffered write.
+    pub(super) async fn read_to_settle(&mut self, row: RowKey<'_>) -> Result<Option<Committed>> {
+        let Newest { value, source } = self.read_newest(row, Need::Value).await?;
+        Ok(value.map(|value| Committed { value, source, hint: self.last_read.hint }))
+    }
+
     #[inline]
     async fn write(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<()> {
         let hint = self.hint_for(row, value).await?;
@@ -431,7 +444,7 @@ impl Transaction {
             return Err(Error::TooLarge { what, limit });
         }
         self.charge_for_rows(row.key.len() + value_bytes)?;
-        if self.writes.is_empty() {
+        if !self.has_writes() {
             self.turnover = self.view.base.cache.turnover();
         }
         let holds = self.turnover > 0 && self.writes.all().len() < MAX_HELD_LEAVES;

@@ -141,6 +141,19 @@ impl Pair {
 }
 
 #[tokio::test]
+async fn a_dump_keeps_a_column_commutative() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let create = "CREATE TABLE t (n int); ALTER TABLE t ALTER n SET (commutative = true)";
+    succeed(cluster.psql().args(["-c", create])).await;
+    let (path, first) = (cluster.site.path("dump.sql"), dump(&cluster.dsn, &[]).await);
+    assert!(first.contains("ALTER COLUMN n SET (commutative=true)"), "{first}");
+    std::fs::write(&path, &first).unwrap();
+    succeed(cluster.psql().args(["-c", "DROP TABLE t"])).await;
+    succeed(&mut strict_psql(&cluster.dsn, &path)).await;
+    assert_same(&first, &dump(&cluster.dsn, &[]).await);
+}
+
+#[tokio::test]
 async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
     let pair = Pair::start().await;
     let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);

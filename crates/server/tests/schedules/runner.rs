@@ -46,10 +46,11 @@ enum Answer {
 }
 
 /// Every schedule, or those that the variable `SCHEDULE` selects.
-pub fn schedules() -> Vec<Schedule> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../server/tests/schedules");
+pub fn schedules(on_ledgerline: bool) -> Vec<Schedule> {
+    let common = Path::new(env!("CARGO_MANIFEST_DIR")).join("../server/tests/schedules");
+    let own = on_ledgerline.then(|| common.join("ledgerline_only"));
     let mut all = Vec::new();
-    for entry in std::fs::read_dir(folder).unwrap() {
+    for entry in own.iter().chain([&common]).flat_map(|folder| std::fs::read_dir(folder).unwrap()) {
         let path = entry.unwrap().path();
         if path.extension().is_some_and(|extension| extension == "txt") {
             let file = path.file_stem().unwrap().to_string_lossy();

@@ -106,6 +106,31 @@ async fn a_write_in_a_block_is_answered_at_once_and_the_blocks_end_waits() {
 }
 
 #[tokio::test]
+async fn whatever_rests_on_an_increment_that_is_not_durable_waits_for_it() {
+    let node = Node::writer();
+    let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
+    for _ in 0..5 {
+        clients.push(node.raw().await);
+    }
+    let set_up = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0));
+        INSERT INTO t VALUES (1, 0); ALTER TABLE t ALTER n SET (commutative = true)";
+    committer.query(set_up).await;
+    // This keeps the row's account open, so the others learn of the credit from there.
+    clients[4].query("BEGIN; UPDATE t SET n = n + 0 WHERE id = 1").await;
+    node.volume.set_stalled(true);
+    committer.send(&query("UPDATE t SET n = n + 10 WHERE id = 1")).await;
+    until(async || node.engine.stats().commits_in_flight == 1).await;
+
+    let mut stalled = Stalled { node, committer, probe, clients };
+    let ends = ["ROLLBACK", "SELECT n FROM t", "UPDATE t SET n = n - 99 WHERE id = 1", "COMMIT"];
+    for (client, end) in ends.into_iter().enumerate() {
+        let debit = "BEGIN; UPDATE t SET n = n - 1 WHERE id = 1";
+        assert_eq!(stalled.clients[client].query(debit).await, "BEGIN, UPDATE 1, ready T");
+        stalled.expect_held(client, &query(end)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_table_that_is_not_yet_durable_cannot_be_described() {
     let mut stalled = Stalled::with_clients(2).await;
     stalled.expect_held(0, &query("CREATE TABLE u (x int)")).await;

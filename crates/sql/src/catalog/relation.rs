@@ -75,6 +75,10 @@ pub struct Column {
     pub generated: bool,
     /// `SET STATISTICS`, or -1.
     pub statistics: i32,
+    /// `SET (commutative = …)`: whether increments of it may run side by side. Only a column of an
+    /// integer type or `numeric` has `Some(true)`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub commutative: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub dropped: bool,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -216,6 +220,7 @@ impl Column {
             identity: None,
             generated: false,
             statistics: -1,
+            commutative: None,
             dropped: false,
             comment: None,
         }

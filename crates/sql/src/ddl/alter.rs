@@ -123,6 +123,7 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
         AtColumnDefault => column::set_default(cx, &mut table, name, command.def.as_deref())?,
         AtSetNotNull => column::set_not_null(cx, &mut table, name).await?,
         AtSetStatistics => column::set_statistics(&mut table, command)?,
+        AtSetOptions | AtResetOptions => column::set_options(&mut table, command)?,
         AtDropNotNull => column::drop_not_null(&mut table, name)?,
         AtAlterColumnType => column::set_type(cx, &mut table, command).await?,
         AtAddIdentity => {

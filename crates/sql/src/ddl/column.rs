@@ -10,12 +10,12 @@ use super::access::{column_of, table_mut, table_of};
 use super::constraint::{self, Contents};
 use super::dependency::{Item, dependents};
 use super::rewrite::{self, Rule};
-use super::syntax::{integer_option, options, refuse, required};
+use super::syntax::{integer_option, options, refuse, required, text_option};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
 use crate::bind::{bind_default, spell};
 use crate::catalog::{
-    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql,
+    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql, View,
 };
 use crate::parse::{Mode, parse_expression};
 use crate::{Context, Scalar, validate_foreign_key};
@@ -121,6 +121,42 @@ pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> R
     Ok(())
 }
 
+/// `SET (commutative = …)` and `RESET (commutative)`.
+pub(super) fn set_options(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
+    let id = column_of(table, &command.name)?;
+    for option in options(super::alter::list_of(command))? {
+        let name = option.defname.as_str();
+        if command.subtype() == AlterTableType::AtResetOptions {
+            if option.arg.is_some() {
+                bail!(SYNTAX_ERROR, "RESET must not include values for parameters");
+            }
+            table.columns[id].commutative.take_if(|_| name == "commutative");
+            continue;
+        }
+        refuse(matches!(name, "n_distinct" | "n_distinct_inherited"), "setting n_distinct")?;
+        if name != "commutative" || !option.defnamespace.is_empty() {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        }
+        let text = text_option(option).unwrap_or("true".into());
+        let Some(is_on) = View::parse_flag(&text) else {
+            bail!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {text}");
+        };
+        table.columns[id].commutative = Some(is_on);
+    }
+    confirm_may_commute(table, id)
+}
+
+/// Sums of floating-point numbers depend on their order, so only exact numbers may be commutative.
+fn confirm_may_commute(table: &Relation, id: ColumnId) -> Result<()> {
+    let Column { name, ty, commutative, .. } = &table.columns[id];
+    if *commutative != Some(true) || ty.is_integer() || *ty == Type::Numeric {
+        return Ok(());
+    }
+    let column = described(table, name);
+    Err(error!(DATATYPE_MISMATCH, "{column} cannot be both commutative and of type {ty}")
+        .with_hint("A commutative column must be smallint, integer, bigint or numeric."))
+}
+
 pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
     let id = column_of(table, name)?;
     if table.columns[id].identity.is_some() {
@@ -197,6 +233,7 @@ pub(super) async fn set_type(
     let old = table.clone();
     let collation = collation_of(definition, &ty)?;
     table.columns[id] = Column { ty: ty.clone(), typmod, collation, ..old.columns[id].clone() };
+    confirm_may_commute(table, id)?;
     rebind_expressions(cx, table, id)?;
     if table.columns[id].identity.is_some() {
         let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;

@@ -336,6 +336,7 @@ fn copy_columns(
             generated,
             missing: None,
             statistics: -1,
+            commutative: None,
             identity: None,
             default: column.default.clone().filter(|_| keeps_default),
             comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),

@@ -20,6 +20,7 @@ mod aggregate;
 mod cte;
 mod evaluate;
 mod expand;
+mod increment;
 mod join;
 mod key_table;
 mod lock;

@@ -302,6 +302,12 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         old.resize_with(layout.width, Value::default);
+        if let Some(increments) = &change.increments
+            && Box::pin(self.increment(run, change, increments)).await?
+        {
+            return Ok(());
+        }
+        let Scratch { writing, old, .. } = self.scratch;
         let mut seen = None;
         if let Some(condition) = &change.recheck {
             seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
@@ -345,6 +351,14 @@ impl<'a> Writer<'a> {
             let is_first = self.plan.calls_out && found.insert(key.clone());
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
+            if let Some(increments) = &change.increments {
+                old.resize(layout.width, Value::Null);
+                old.extend_from_slice(others);
+                if Box::pin(self.increment(run, change, increments)).await? {
+                    continue;
+                }
+            }
+            let Scratch { writing, old, .. } = self.scratch;
             let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
             let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
             let value = match newest.await.sql()? {

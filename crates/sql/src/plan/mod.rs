@@ -14,6 +14,7 @@ mod effects;
 mod explain;
 mod group;
 mod implication;
+mod increments;
 mod join;
 mod lower;
 mod node;
@@ -24,6 +25,7 @@ use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Step, Subject};
 pub use implication::implies;
+pub use increments::{Bound, Increments, Sum};
 use ledgerline_value::{Result, Value, bail};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;

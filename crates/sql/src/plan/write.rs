@@ -3,7 +3,7 @@
 use ledgerline_engine::TreeId;
 use ledgerline_value::Result;
 
-use super::{KeyRange, KeyTerm, Need, Node, Planner, passed_on};
+use super::{Increments, KeyRange, KeyTerm, Need, Node, Planner, passed_on};
 use crate::catalog::ColumnId;
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
@@ -76,6 +76,8 @@ pub struct Change {
     pub recheck: Option<Expr>,
     /// `None` deletes.
     pub assignments: Option<Assignments>,
+    /// The same assignments, if they only add to commutative columns.
+    pub increments: Option<Increments>,
 }
 
 pub enum Victims {
@@ -155,7 +157,11 @@ impl Planner<'_> {
                     self.lower_assignments(assignments, &layout)?;
                 }
                 let recheck = self.lower_condition(&recheck, &layout)?;
-                WriteAction::Change(Box::new(Change { victims, recheck, assignments }))
+                let mut change = Change { victims, recheck, assignments, increments: None };
+                if returning.is_none() {
+                    change.increments = Increments::of(&target, &change);
+                }
+                WriteAction::Change(Box::new(change))
             }
             Action::Merge(merge) => {
                 meets_own_writes |= merge.targets.iter().any(|it| !it.before_row.is_empty());

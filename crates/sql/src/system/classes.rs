@@ -42,7 +42,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
              atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
              attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=null, \
-             attoptions _text=null, attfdwoptions _text=null, attmissingval _text=null",
+             attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
             attributes,
         ),
         SystemRelation::new(
@@ -192,6 +192,8 @@ fn attributes(cx: &Context) -> Vec<Row> {
 
 fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
+    let option =
+        column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
     row![
         relation,
         &*column.name,
@@ -214,6 +216,7 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
         if column.generated { "s" } else { "" },
         column.dropped,
         column.collation.map_or(collation, Collation::oid),
+        list(option.as_deref()),
     ]
 }
 

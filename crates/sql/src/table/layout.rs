@@ -56,6 +56,11 @@ impl Layout {
         })
     }
 
+    /// The columns that a value holds, in order, dropped ones included.
+    pub fn stored_columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.from_value.iter().map(|(id, _)| *id)
+    }
+
     #[inline]
     pub fn encode_key(&self, row: &[Value], out: &mut Vec<u8>) {
         out.clear();

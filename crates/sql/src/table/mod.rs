@@ -4,6 +4,7 @@
 mod after;
 mod backfill;
 mod bulk;
+mod commutative;
 mod deferred;
 mod foreign_key;
 mod in_use;
@@ -17,6 +18,7 @@ mod write;
 pub use after::AfterQueue;
 pub use backfill::backfill_index;
 pub use bulk::{TableReader, TableWriter, build_index, validate_foreign_key};
+pub use commutative::{CommutativeColumn, CommutativeFormat, integer_range};
 pub use deferred::{Deferred, DeferredMark};
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};

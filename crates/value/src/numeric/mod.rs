@@ -117,6 +117,21 @@ impl Numeric {
         if let Repr::Small { units, scale } = self.0 { Some((units, scale)) } else { None }
     }
 
+    /// How many whole units of 10^-`scale` it has, rounded down, and whether that is exact. `None`
+    /// if it is not finite, or they are too many.
+    pub fn floor_in_units(&self, scale: u8) -> Option<(i128, bool)> {
+        let (units, own_scale) = match &self.0 {
+            Repr::Small { units, scale } => (i128::from(*units), i32::from(*scale)),
+            Repr::Large(number) => (i128::try_from(&number.units).ok()?, number.scale),
+            _ => return None,
+        };
+        let factor = 10i128.checked_pow(own_scale.abs_diff(scale.into()))?;
+        if own_scale <= scale.into() {
+            return Some((units.checked_mul(factor)?, true));
+        }
+        Some((units.div_euclid(factor), units.rem_euclid(factor) == 0))
+    }
+
     /// Two small numbers at the larger of their scales.
     fn aligned(&self, other: &Numeric) -> Option<(i128, i128, u8)> {
         let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);

@@ -15,7 +15,7 @@ async fn the_recorded_answers_are_those_of_postgresql() {
     let admin = runner::connect(&config).await;
     config.dbname("schedule");
     let mut failures = Vec::new();
-    for schedule in runner::schedules() {
+    for schedule in runner::schedules(false) {
         admin.batch_execute("CREATE DATABASE schedule").await.unwrap();
         failures.extend(schedule.play(&config, false).await.err());
         admin.batch_execute("DROP DATABASE schedule WITH (FORCE)").await.unwrap();

@@ -1,0 +1,402 @@
+//! A transaction's increments, which leave their rows open to other transactions' increments.
+//!
+//! An increment is not a buffered write, since the value that it will be added to is not known yet.
+//! It is a reservation in the row's account (`escrow.rs`), which the transaction's own reads add to
+//! whatever committed version they find. The commit *settles* it: under a short lock on the row, it
+//! adds the amount to the newest value and makes an ordinary write of the sum. So the overlay, the
+//! log and the replicas know nothing of increments.
+
+use std::sync::Arc;
+
+use ledgerline_log::Malformed;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::rows::{Newest, Source};
+use super::{Isolation, Transaction};
+use crate::commit::{Handle, RowKey};
+use crate::escrow::{self, Committed, Reservation, Reservations};
+use crate::lock::HeldRow;
+use crate::tree::Hint;
+use crate::{
+    Blob, Error, Increment, Incremented, Key, Result, RowFormat, RowLock, Snapshot, TreeId, Wait,
+};
+
+/// Bounds the memory of one transaction's increments. Beyond it, they lock their rows.
+const MAX_BYTES: usize = 64 << 20;
+/// What a row costs here and in its account, beyond its value, roughly.
+const ROW_OVERHEAD: usize = 768;
+/// The buffers are kept for the next transaction, unless they have grown beyond this many steps.
+const MAX_IDLE_STEPS: usize = 32;
+
+/// A request to increment one row.
+pub struct Increments<'a> {
+    pub tree: TreeId,
+    pub key: &'a [u8],
+    pub format: &'a Arc<dyn RowFormat>,
+    /// At most one for each column.
+    pub columns: &'a [Increment],
+    /// What [`Transaction::read_to_increment`] gave, if the caller's decision or amounts rest on the
+    /// row's other columns.
+    pub basis: Option<&'a [u8]>,
+}
+
+/// The increments that a transaction has made and not undone.
+#[derive(Default)]
+pub(super) struct Pending {
+    /// In the order of their first steps. The transaction is a member of each one's account.
+    rows: Vec<Row>,
+    /// Positions in `rows`.
+    by_hash: FxHashMap<u64, usize>,
+    /// At least the trees of `rows`.
+    trees: FxHashSet<TreeId>,
+    /// In the order of their stamps.
+    steps: Vec<Step>,
+    /// Their memory. A rollback to a savepoint lowers it only if it undoes them all.
+    pub bytes: usize,
+}
+
+struct Row {
+    tree: TreeId,
+    key: Key,
+    hash: u64,
+    format: Arc<dyn RowFormat>,
+    /// A position in [`Pending::steps`].
+    last_step: usize,
+    /// The value that the commit writes, once it has been settled.
+    settled: Option<Blob>,
+}
+
+/// One statement's increments of one row.
+struct Step {
+    /// From the same series as the stamps of buffered writes.
+    stamp: u32,
+    row: usize,
+    /// The row's step before this one.
+    previous: Option<usize>,
+    /// With those of the earlier steps.
+    reservations: Reservations,
+}
+
+/// A new membership of an account, which ends unless it comes to hold a reservation.
+struct Joined {
+    writer: Arc<Handle>,
+    hash: Option<u64>,
+}
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        if let Some(hash) = self.hash {
+            self.writer.escrow.leave(hash, &[], None);
+        }
+    }
+}
+
+impl Row {
+    fn add(&self, mut value: Blob, reservations: &[Reservation]) -> Result<Blob> {
+        for reservation in reservations {
+            let sum = self.format.add(&value, reservation.total);
+            value = sum.ok_or(Error::Corrupt(Malformed("row under an increment")))?;
+        }
+        Ok(value)
+    }
+}
+
+impl Pending {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn has_any_in(&self, tree: TreeId) -> bool {
+        self.trees.contains(&tree)
+    }
+
+    /// Whether the row has an increment with this stamp or a later one.
+    #[inline]
+    pub fn has_since(&self, row: RowKey<'_>, stamp: u32) -> bool {
+        !self.is_empty() && self.find(row).is_some_and(|it| self.steps[it.last_step].stamp >= stamp)
+    }
+
+    fn find(&self, row: RowKey<'_>) -> Option<&Row> {
+        let found = &self.rows[*self.by_hash.get(&row.hash)?];
+        (found.tree == row.tree && found.key[..] == *row.key).then_some(found)
+    }
+
+    fn reservations(&self, step: Option<usize>) -> &[Reservation] {
+        step.map_or(&[], |step| &self.steps[step].reservations)
+    }
+
+    fn push(&mut self, request: &Increments<'_>, hash: u64, stamp: u32, totals: Reservations) {
+        let last_step = self.steps.len();
+        let row = *self.by_hash.entry(hash).or_insert(self.rows.len());
+        let previous =
+            self.rows.get_mut(row).map(|it| std::mem::replace(&mut it.last_step, last_step));
+        if previous.is_none() {
+            let (tree, key, format) = (request.tree, request.key.into(), request.format.clone());
+            self.trees.insert(tree);
+            self.rows.push(Row { tree, key, hash, format, last_step, settled: None });
+        }
+        self.steps.push(Step { stamp, row, previous, reservations: totals });
+        self.bytes += size_of::<Step>();
+    }
+}
+
+impl Transaction {
+    /// Like [`Transaction::get`], for the basis of an increment. SERIALIZABLE does not count it as a
+    /// read, so the caller must use none of the row's numbers, and must `get` the row before it acts
+    /// on anything but [`Incremented::Reserved`].
+    pub async fn read_to_increment(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<Option<Blob>> {
+        let row = RowKey::new(tree, key);
+        if self.owns(tree) || self.writes.find(row, u32::MAX).is_some() {
+            return Ok(None);
+        }
+        if snapshot.fixed {
+            Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
+        }
+        self.read_committed(snapshot, row).await
+    }
+
+    /// Adds to some of a row's numbers, without shutting other increments out, if that is within
+    /// their bounds whatever those do. Waits only for holders and seekers of stronger locks.
+    pub async fn increment(
+        &mut self,
+        snapshot: &Snapshot,
+        mut request: Increments<'_>,
+    ) -> Result<Incremented> {
+        let row = RowKey::new(request.tree, request.key);
+        if !self.may_increment(snapshot, row, &**request.format) {
+            return Ok(Incremented::NeedsLock);
+        }
+        let known = self.increments.find(row).map(|row| row.last_step);
+        let Some(wanted) = escrow::extended(self.increments.reservations(known), request.columns)
+        else {
+            return Ok(Incremented::NeedsLock);
+        };
+
+        // Above READ COMMITTED, later reads show the snapshot's version with the increments. So that
+        // must be within bounds too, and the rest of the row must not have changed since.
+        let in_snapshot;
+        if self.isolation != Isolation::ReadCommitted {
+            if request.basis.is_none() {
+                in_snapshot = self.read_to_increment(snapshot, row.tree, row.key).await?;
+                request.basis = in_snapshot.as_deref();
+            }
+            let outcome = try_on_basis(&request, &wanted);
+            if outcome != Incremented::Reserved {
+                return Ok(outcome);
+            }
+        }
+
+        self.charge_for_rows(ROW_OVERHEAD)?;
+        let held = self.row_locks.len();
+        if !self.take_lock(row, RowLock::Increment, Wait::Block, Some(snapshot)).await? {
+            return Ok(Incremented::NeedsLock);
+        }
+        let outcome = self.reserve(snapshot, row, &request, (known, wanted)).await?;
+        // Two that kept this lock while they waited for a stronger one would be in deadlock.
+        if outcome != Incremented::Reserved {
+            self.unlock_rows(held);
+        }
+        Ok(outcome)
+    }
+
+    fn may_increment(&self, snapshot: &Snapshot, row: RowKey<'_>, format: &dyn RowFormat) -> bool {
+        let fits_earlier_ones = match self.increments.find(row) {
+            Some(known) => known.format.fingerprint() == format.fingerprint(),
+            None => !self.increments.by_hash.contains_key(&row.hash),
+        };
+        fits_earlier_ones
+            && self.increments.bytes < MAX_BYTES
+            && !self.increments.has_since(row, snapshot.stamp)
+            && !self.owns(row.tree)
+            && self.writes.find(row, u32::MAX).is_none()
+    }
+
+    /// With the row locked for increments. `known` is the transaction's last step on the row.
+    async fn reserve(
+        &mut self,
+        snapshot: &Snapshot,
+        row: RowKey<'_>,
+        request: &Increments<'_>,
+        (known, wanted): (Option<usize>, Reservations),
+    ) -> Result<Incremented> {
+        let (writer, format) = (self.writer()?.clone(), &**request.format);
+        if known.is_none() && !writer.escrow.join(row) {
+            return Ok(Incremented::NeedsLock);
+        }
+        let mut joined = Joined { writer, hash: known.is_none().then_some(row.hash) };
+        let escrow = &joined.writer.escrow;
+
+        let Committed { value, source, .. } = match escrow.committed(row.hash) {
+            Some(committed) => committed,
+            None => match self.read_to_settle(row).await? {
+                Some(read) => escrow.offer(row.hash, read),
+                None => return Ok(Incremented::NeedsLock),
+            },
+        };
+        // Another member may have read the row in a view that is newer than this transaction's.
+        self.refresh()?;
+        let (value_bytes, is_as_expected) = (
+            value.len(),
+            request.basis.is_none_or(|basis| format.differ_only_in_numbers(basis, &value)),
+        );
+        let newest = Newest { value: Some(value), source };
+        if !is_as_expected || self.was_replaced(Some(snapshot), row, &newest)? {
+            return Ok(Incremented::NeedsLock);
+        }
+
+        let attempt = |own: &Pending| {
+            escrow.reserve(row.hash, format, request.columns, (own.reservations(known), &wanted))
+        };
+        let (mut outcome, mut source) = attempt(&self.increments);
+        // A commit is visible a moment before the account has it. Waiting for that one commit is far
+        // cheaper than locking the row, which waits for every open increment.
+        if outcome == Incremented::NeedsLock {
+            let held = self.row_locks.len();
+            Box::pin(self.lock_to_settle(row.hash)).await?;
+            (outcome, source) = attempt(&self.increments);
+            self.unlock_rows(held);
+        }
+        self.depend_on(row, source);
+        if outcome == Incremented::Reserved {
+            if !self.has_writes() {
+                self.turnover = self.view.base.cache.turnover();
+            }
+            if joined.hash.take().is_some() {
+                self.increments.bytes += ROW_OVERHEAD + value_bytes;
+            }
+            self.increments.push(request, row.hash, self.writes.take_stamp(), wanted);
+        }
+        Ok(outcome)
+    }
+
+    /// Adds to a committed version of a row the transaction's increments with stamps below `before`.
+    /// A buffered write of the row needs none, since it was made from a value that had them.
+    #[inline]
+    pub(super) fn with_own_increments(
+        &self,
+        row: RowKey<'_>,
+        value: Option<Blob>,
+        before: u32,
+    ) -> Result<Option<Blob>> {
+        if self.increments.is_empty() {
+            return Ok(value);
+        }
+        let Some(own) = self.increments.find(row) else { return Ok(value) };
+        if self.writes.find(row, before).is_some() {
+            return Ok(value);
+        }
+        let steps = &self.increments.steps;
+        let mut newest_first = std::iter::successors(Some(own.last_step), |&at| steps[at].previous);
+        let visible =
+            self.increments.reservations(newest_first.find(|&at| steps[at].stamp < before));
+        value.map(|value| own.add(value, visible)).transpose()
+    }
+
+    /// Turns the increments into buffered writes. Until the commit is ordered, it keeps other
+    /// commits from settling the same rows, so each sum is made from the value that precedes it in
+    /// the order.
+    pub(super) async fn settle_increments(&mut self) -> Result<()> {
+        let writer = self.writer()?.clone();
+        // A holder of these locks waits only for others of them, so taking them in one order rules
+        // deadlock out.
+        let mut order: smallvec::SmallVec<[usize; 8]> = (0..self.increments.rows.len()).collect();
+        order.sort_unstable_by_key(|&at| self.increments.rows[at].hash);
+        for at in order {
+            let Row { tree, ref key, hash, last_step, .. } = self.increments.rows[at];
+            let key = key.clone();
+            let row = RowKey { tree, key: &key, hash };
+            if self.writes.find(row, u32::MAX).is_some() {
+                continue;
+            }
+            self.lock_to_settle(hash).await?;
+            let newest = writer.escrow.committed(hash).expect("a reservation was made in it");
+            let reservations = self.increments.reservations(Some(last_step));
+            let sum = self.increments.rows[at].add(newest.value, reservations)?;
+            self.buffer(row, Some(&sum), newest.hint)?;
+            self.increments.rows[at].settled = Some(sum);
+        }
+        Ok(())
+    }
+
+    /// Takes the lock under which a row's increments are settled. It is not the row's own, so no run
+    /// of keys can stand for it.
+    async fn lock_to_settle(&mut self, hash: u64) -> Result<()> {
+        let lock = HeldRow { key: !hash ^ self.term(), lock: RowLock::Update };
+        if self.has_run_long(1) {
+            self.pause().await?;
+        }
+        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let is_new = match locks.try_lock_row(owner, lock, Wait::Block) {
+            Some(is_new) => is_new,
+            None => Box::pin(locks.wait_for_row(owner, lock, Wait::Block)).await?,
+        };
+        if is_new {
+            self.row_locks.push(lock);
+        }
+        Ok(())
+    }
+
+    /// Leaves every account, before the locks go. `commit` is the transaction's number, if it has one.
+    pub(super) fn end_increments(&mut self, commit: Option<u64>) {
+        let Some(writer) = self.writer.as_ref().filter(|_| !self.increments.is_empty()) else {
+            return;
+        };
+        let Pending { rows, by_hash, trees, steps, bytes } = &mut self.increments;
+        for row in rows.drain(..).rev() {
+            let settled = row.settled.zip(commit).map(|(value, commit)| Committed {
+                value,
+                source: Source::Commit(commit),
+                hint: Hint::default(),
+            });
+            writer.escrow.leave(row.hash, &steps[row.last_step].reservations, settled);
+        }
+        by_hash.clear();
+        trees.clear();
+        steps.clear();
+        *bytes = 0;
+        if steps.capacity() > MAX_IDLE_STEPS {
+            self.increments = Pending::default();
+        }
+    }
+
+    /// Undoes the increments from `stamp` on, before their locks go.
+    pub(super) fn undo_increments(&mut self, stamp: u32) {
+        while let Some(step) = self.increments.steps.pop_if(|step| step.stamp >= stamp) {
+            let escrow = &self.writer.as_ref().expect("it has made an increment").escrow;
+            let row = &self.increments.rows[step.row];
+            let (tree, key, hash) = (row.tree, row.key.clone(), row.hash);
+            if let Some(previous) = step.previous {
+                let kept = self.increments.reservations(step.previous);
+                escrow.release(hash, &step.reservations, kept);
+                self.increments.rows[step.row].last_step = previous;
+            } else {
+                escrow.leave(hash, &step.reservations, None);
+                self.increments.rows.pop();
+                self.increments.by_hash.remove(&hash);
+            }
+            // The client has learnt that the increment was possible, and nothing keeps that true now.
+            self.note_read(RowKey { tree, key: &key, hash });
+        }
+        if self.increments.is_empty() && self.increments.bytes > 0 {
+            self.increments = Pending::default();
+        }
+    }
+}
+
+/// What the request would come to if its basis were the newest version, and nobody else incremented it.
+fn try_on_basis(request: &Increments<'_>, wanted: &[Reservation]) -> Incremented {
+    for Increment { amount, bounds } in request.columns {
+        let number = |basis| escrow::number_in(&**request.format, basis, amount.column);
+        let Some(number) = request.basis.and_then(number) else { return Incremented::NeedsLock };
+        if !bounds.contains(&(number + escrow::reservation_in(wanted, amount.column).total.units)) {
+            return Incremented::OutOfBounds;
+        }
+    }
+    Incremented::Reserved
+}
