@@ -61,6 +61,13 @@ SCENARIOS = {
     "statements": "--statements",
     "statements-hot-one": "--statements --hot one",
     "statements-hot-none": "--statements --hot none",
+    "distant": "--statements --delay-us 1000",
+    "distant-commutative": "--statements --delay-us 1000 --commutative --rate {rate} --clients 1500",
+    "distant-commutative-flat": "--statements --delay-us 1000 --commutative --clients 1500",
+    "distant-commutative-hot-one": "--statements --delay-us 1000 --commutative --clients 1500 --hot one",
+    "distant-hot-none": "--statements --delay-us 1000 --clients 1500 --hot none",
+    "statements-commutative": "--statements --commutative",
+    "flat-commutative": "--commutative",
     "one-client": "--clients 1",
     "pgbench": None,
     "tpcb": None,
@@ -162,6 +169,8 @@ def run_bench(args, target, dsn, name):
     scenario, _, rate = name.partition("@")
     options = SCENARIOS[scenario].format(rate=rate or args.rate, lookups=args.lookups).split()
     report, costs = drive(args, target, name, options)
+    if "--commutative" in options:
+        output("psql", dsn, "-Xqc", "ALTER TABLE accounts ALTER balance RESET (commutative)")
     return *describe_report(report), costs
 
 
@@ -419,7 +428,7 @@ def parse_arguments():
     for scenario in (name.partition("@")[0] for name in args.scenarios):
         if scenario not in SCENARIOS:
             parser.error(f"there is no scenario {scenario}")
-        if args.peer and scenario in ("switchover", "kill", "small-cache", "disk"):
+        if args.peer and scenario in ("switchover", "kill", "small-cache", "disk") or args.peer and "commutative" in scenario:
             parser.error(f"{scenario} is not for the peer")
     args.bench_binary = args.bench_binary or args.binary
     args.cold = args.rides > 0 and not args.warm_storage

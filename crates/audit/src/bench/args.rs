@@ -59,6 +59,13 @@ pub struct Args {
     /// Send each payment as separate statements in BEGIN … COMMIT, rather than call pay_ride
     #[arg(long, conflicts_with = "pipeline")]
     pub statements: bool,
+    /// Add this many microseconds to each round trip of a payment, as a network would
+    #[arg(long, conflicts_with = "pipeline", value_parser = value_parser!(u64).range(1..=1_000_000))]
+    pub delay_us: Option<u64>,
+    /// Make the balances commutative, so that their increments do not queue. The ledger keeps that.
+    /// Only for Ledgerline
+    #[arg(long)]
+    pub commutative: bool,
     /// Drop a payment that is refused for overload, rather than send it again
     #[arg(long)]
     pub give_up: bool,

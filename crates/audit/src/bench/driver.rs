@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 use tokio::time::{sleep, timeout};
 
+use super::delay::DelayLine;
 use super::schedule::Schedule;
 use super::tally::Meter;
 use super::workload::{Verdict, Workload};
@@ -41,6 +42,8 @@ pub(super) struct Crowd {
     pub pipeline: usize,
     /// Calls a second; `None` is flat out.
     pub rate: Option<f64>,
+    /// Added to each round trip. Only without pipelining.
+    pub delay: Option<Duration>,
     pub meter: Arc<Meter>,
     pub span: Span,
     /// Each thread says here when its clients have connected, or why they could not.
@@ -55,8 +58,11 @@ impl Crowd {
         workload: impl Fn(usize) -> W,
     ) -> Result<(), Error> {
         let numbers = (thread..self.clients).step_by(self.threads);
+        let delay = self.delay.map(DelayLine::new).transpose()?.map(Rc::new);
         let mut clients: Vec<_> = numbers
-            .map(|number| Client::new(self.clone(), thread, number, workload(number)))
+            .map(|number| {
+                Client::new(self.clone(), thread, number, workload(number), delay.clone())
+            })
             .collect();
         let mut connections = Vec::new();
         for client in &mut clients {
@@ -113,15 +119,22 @@ struct Client<W: Workload> {
     /// Counts up from the client's number, to pick a replica.
     attempt: usize,
     workload: W,
+    delay: Option<Rc<DelayLine>>,
     in_flight: VecDeque<Pending<W::Request>>,
     /// To be sent again, before anything new.
     retries: VecDeque<Pending<W::Request>>,
 }
 
 impl<W: Workload> Client<W> {
-    fn new(crowd: Arc<Crowd>, thread: usize, number: usize, workload: W) -> Self {
+    fn new(
+        crowd: Arc<Crowd>,
+        thread: usize,
+        number: usize,
+        workload: W,
+        delay: Option<Rc<DelayLine>>,
+    ) -> Self {
         let (in_flight, retries, route) = (VecDeque::new(), VecDeque::new(), crowd.route.clone());
-        Self { crowd, thread, route, attempt: number, workload, in_flight, retries }
+        Self { crowd, thread, route, attempt: number, workload, delay, in_flight, retries }
     }
 
     async fn connect(&mut self) -> Result<Connection, Error> {
@@ -200,6 +213,9 @@ impl<W: Workload> Client<W> {
                 let request = self.workload.next();
                 self.workload.send(&request, &mut connection);
                 self.in_flight.push_back(Pending { due, request });
+            }
+            if let Some(delay) = self.delay.as_ref().filter(|_| connection.has_output()) {
+                delay.pass().await;
             }
             connection.flush().await?;
             let over = schedule.is_over(now);

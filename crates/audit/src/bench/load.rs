@@ -47,6 +47,9 @@ pub(super) async fn prepare(database: &Locator, args: &Args) -> Result<i64, Erro
             database.query(create).await?;
         }
     }
+    if args.commutative {
+        database.query("ALTER TABLE accounts ALTER balance SET (commutative = true)").await?;
+    }
     Ok(riders)
 }
 

@@ -2,6 +2,7 @@
 //! it, and then checks the ledger against what was acknowledged.
 
 mod args;
+mod delay;
 mod driver;
 mod history;
 mod lag;
@@ -39,6 +40,8 @@ const WINDOW_SECONDS: u64 = 10;
 /// A second. That keeps a thread about half busy; more threads would wake for fewer calls each, and
 /// take a quarter more of a machine that they may share with the database.
 const CALLS_PER_THREAD: f64 = 22_000.0;
+/// With `--statements`, from `BEGIN` to `COMMIT`.
+const STATEMENTS_PER_PAYMENT: f64 = 7.0;
 /// Lets every thread hear of the start before it comes.
 const START_DELAY: Duration = Duration::from_millis(20);
 
@@ -120,7 +123,10 @@ impl Drivers {
         let most_threads = args.threads.map_or(cores.div_ceil(4), |threads| threads as usize);
         let (span, (ready, mut readiness)) = (watch::Sender::new(None), mpsc::unbounded_channel());
         let crowd = |route, clients: u32, pipeline: u32, rate: Option<f64>| {
-            let needed = rate.filter(|_| args.threads.is_none()).map(|it| it / CALLS_PER_THREAD);
+            let pays = matches!(route, Route::Writer(_));
+            let calls = if pays && args.statements { STATEMENTS_PER_PAYMENT } else { 1.0 };
+            let needed =
+                rate.filter(|_| args.threads.is_none()).map(|it| it * calls / CALLS_PER_THREAD);
             let needed = needed.map_or(most_threads, |threads| (threads.ceil() as usize).max(1));
             let threads = most_threads.min(needed).min(clients as usize);
             Arc::new(Crowd {
@@ -130,6 +136,7 @@ impl Drivers {
                 threads,
                 pipeline: pipeline as usize,
                 rate,
+                delay: args.delay_us.filter(|_| pays).map(Duration::from_micros),
                 meter: Arc::new(Meter::new(threads)),
                 span: span.subscribe(),
                 ready: ready.clone(),

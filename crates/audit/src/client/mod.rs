@@ -121,6 +121,11 @@ impl Connection {
         output.put_slice(b"\0\0E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04");
     }
 
+    /// Whether anything is queued and not yet sent.
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty()
+    }
+
     pub async fn flush(&mut self) -> Result<(), Error> {
         if !self.output.is_empty() {
             self.stream.write_all_buf(&mut self.output).await?;
