@@ -36,6 +36,10 @@ pub enum Check {
     Monotonic,
     /// Each isolation level keeps out the anomalies that it should.
     Isolation,
+    /// R15: increments keep a number within its bounds, in whatever order they commit.
+    BoundsHold,
+    /// R15: a number is the sum of just those increments that a snapshot has.
+    IncrementsAddUp,
     /// R13: no node reports lost commits or old metadata unless a script has brought that about.
     NoFalseAlarm,
     /// Once enough is healed, commits and reads go on.

@@ -8,6 +8,7 @@ mod entries;
 mod lists;
 mod loads;
 mod pages;
+mod purses;
 mod rota;
 mod runs;
 mod session;
@@ -60,6 +61,7 @@ impl Workloads {
             (0.2, Box::new(loads::Loads::draw(rng))),
             (0.3, Box::new(entries::Entries::draw(rng))),
             (0.15, Box::new(runs::Runs::default())),
+            (0.3, Box::new(purses::Purses::draw(rng))),
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
