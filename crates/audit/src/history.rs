@@ -15,6 +15,10 @@ use crate::client::ServerError;
 
 /// Few, so that transfers queue for the same rows.
 pub const ACCOUNTS: usize = 12;
+pub const PURSES: usize = 4;
+/// What each purse starts with. A check keeps it between none and [`MOST_COINS`].
+pub const OPENING_COINS: i64 = 20;
+pub const MOST_COINS: i64 = 2 * OPENING_COINS;
 pub const SECOND: Micros = 1_000_000;
 
 /// Time since the record began, on the one clock of the recording machine.
@@ -34,6 +38,16 @@ pub enum Event {
     Snapshot(Snapshot),
     Glance(Glance),
     Lists(ListTransaction),
+    /// One try at moving coins between two purses. One that a check refused was abandoned.
+    Spending {
+        call: Call,
+        outcome: Outcome,
+    },
+    /// All the purses, in one snapshot.
+    Purses {
+        call: Call,
+        purses: Vec<Purse>,
+    },
     /// A read that got an error in place of rows.
     Refusal {
         call: Call,
@@ -91,6 +105,13 @@ pub enum Outcome {
     Silence,
     /// The server said that the transfer had been made before.
     Duplicate,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Purse {
+    pub coins: i64,
+    /// What the spenders' own rows say that they have put in, less what they have taken out.
+    pub shares: i64,
 }
 
 /// A payer makes its transfers one after another, numbered from 1, and tries each until it is

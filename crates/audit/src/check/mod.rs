@@ -4,6 +4,7 @@
 mod cycles;
 mod lists;
 mod progress;
+mod purses;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -57,10 +58,15 @@ pub fn check(events: &[Event]) -> Verdict {
                 verdict
                     .report(Anomaly::TooLittleProgress, format_args!("{} s: {why}", seconds(*at)));
             }
-            Event::Refusal { .. } | Event::Fault { .. } => {}
+            Event::Purses { call, purses } => purses::check(*call, purses, &mut verdict),
+            Event::Spending { outcome: Outcome::Committed, .. } => {
+                *verdict.counts.entry("spendings committed".into()).or_default() += 1;
+            }
+            Event::Refusal { .. } | Event::Fault { .. } | Event::Spending { .. } => {}
         }
         if let Event::Refusal { call, error }
         | Event::Attempt(Attempt { call, outcome: Outcome::Error(error), .. })
+        | Event::Spending { call, outcome: Outcome::Error(error) }
         | Event::Lists(ListTransaction { call, outcome: Outcome::Error(error), .. }) = event
         {
             *verdict.counts.entry(format!("errors {}", error.code)).or_default() += 1;

@@ -393,3 +393,19 @@ fn a_run_with_too_little_progress_fails() {
     assert!(!check(&History::healthy().events).passed(), "it has no final state");
     assert!(!check(&[]).passed());
 }
+
+#[test]
+fn purses_must_keep_their_bounds_and_agree_with_their_shares() {
+    let after_reading = |first_two: [(i64, i64); 2]| {
+        after(|history| {
+            let all = first_two.into_iter().chain([(OPENING_COINS, 0); PURSES - 2]);
+            let purses = all.map(|(coins, shares)| Purse { coins, shares }).collect();
+            let call = history.call(REPLICA);
+            history.events.push(Event::Purses { call, purses });
+        })
+    };
+    assert_eq!(after_reading([(0, -20), (40, 20)]), []);
+    assert_eq!(after_reading([(-1, -21), (41, 21)]), [BoundBroken]);
+    assert_eq!(after_reading([(15, -6), (25, 6)]), [IncrementsDisagree]);
+    assert_eq!(after_reading([(15, -5), (20, 0)]), [PartialTransaction]);
+}

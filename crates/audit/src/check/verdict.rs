@@ -42,6 +42,10 @@ pub enum Anomaly {
     UnstableRead,
     /// Transactions depend on each other in a circle that their isolation level forbids.
     IsolationCycle,
+    /// R15: increments that ran side by side took a number beyond its check.
+    BoundBroken,
+    /// R15: a number lacks a committed increment, or has one that was undone or lost.
+    IncrementsDisagree,
     /// P6: a fault may cost time, so only errors that say "retry" are allowed.
     UnexpectedError,
     /// P6: a node ended by itself, as it does on a broken invariant.

@@ -4,6 +4,7 @@
 mod link;
 mod lists;
 mod payers;
+mod purses;
 mod readers;
 mod tables;
 
@@ -25,6 +26,7 @@ const PAYERS: usize = 25;
 /// The payer that tries only nodes that are not the writer.
 const SCOUT: usize = PAYERS - 1;
 const RIVALS: usize = 2;
+const SPENDERS: usize = 6;
 const LIST_CLIENTS_PER_LEVEL: usize = 4;
 const STRAGGLERS_PER_NODE: usize = 8;
 /// Longer than a pause, so that a client is there to hear what a node says when it wakes.
@@ -98,6 +100,10 @@ impl Recorder {
             outcome => drop(outcome?),
         }
         let has_positions = database.query("SHOW ledgerline.lsn").await.is_ok();
+        // PostgreSQL has no such option, and its increments queue.
+        if has_positions {
+            database.query(&tables.make_coins_commutative()).await?;
+        }
         // Until then a replica may rightly not know the tables.
         sleep(Duration::from_micros(crate::check::STALENESS_LIMIT)).await;
 
@@ -122,6 +128,9 @@ impl Recorder {
         clients.spawn(payers::scout(shared.clone(), SCOUT));
         for _ in 0..RIVALS {
             clients.spawn(payers::rival(shared.clone()));
+        }
+        for spender in 0..SPENDERS {
+            clients.spawn(purses::spend(shared.clone(), spender));
         }
         for level in Level::ALL.repeat(LIST_CLIENTS_PER_LEVEL) {
             clients.spawn(lists::transact(shared.clone(), level));

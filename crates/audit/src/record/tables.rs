@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::history::{ACCOUNTS, CallId, Snapshot, Transfer};
+use super::SPENDERS;
+use crate::history::{
+    ACCOUNTS, CallId, MOST_COINS, OPENING_COINS, PURSES, Purse, Snapshot, Transfer,
+};
 
 /// Rows that matter lie this far apart, with filler between, so that one transfer touches several
 /// pages and so several groups.
@@ -38,6 +41,13 @@ impl Tables {
              CREATE TABLE {schema}.lists (id bigint PRIMARY KEY, items text, filler text);
              CREATE TABLE {schema}.transfers (payer bigint, number bigint, attempt bigint,
                  filler text DEFAULT {FILLER}, PRIMARY KEY (payer, number));
+             CREATE TABLE {schema}.purses (id bigint PRIMARY KEY,
+                 coins bigint CHECK (coins BETWEEN 0 AND {MOST_COINS}));
+             INSERT INTO {schema}.purses SELECT g, {OPENING_COINS} FROM generate_series(0, {PURSES} - 1) g;
+             CREATE TABLE {schema}.shares (purse bigint, spender bigint, coins bigint,
+                 PRIMARY KEY (purse, spender));
+             INSERT INTO {schema}.shares
+             SELECT id, g, 0 FROM {schema}.purses, generate_series(0, {SPENDERS} - 1) g;
              CREATE FUNCTION {schema}.transfer(who bigint, nth bigint, try bigint,
                  one bigint, other bigint, amount bigint)
              RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
@@ -56,7 +66,26 @@ impl Tables {
     /// Every transaction that writes, Farepath's too, starts with one of these.
     pub fn lock_out_writes(&self) -> String {
         let schema = &self.schema;
-        format!("BEGIN; LOCK TABLE payments, {schema}.transfers, {schema}.lists IN EXCLUSIVE MODE")
+        let tables = format!("payments, {schema}.transfers, {schema}.lists, {schema}.purses");
+        format!("BEGIN; LOCK TABLE {tables} IN EXCLUSIVE MODE")
+    }
+
+    pub fn make_coins_commutative(&self) -> String {
+        format!("ALTER TABLE {}.purses ALTER coins SET (commutative = true)", self.schema)
+    }
+
+    pub fn add_coins(&self, spender: usize, purse: usize, coins: i64) -> String {
+        let (schema, add) = (&self.schema, format!("SET coins = coins + {coins}"));
+        format!(
+            "UPDATE {schema}.purses {add} WHERE id = {purse}; \
+             UPDATE {schema}.shares {add} WHERE purse = {purse} AND spender = {spender}"
+        )
+    }
+
+    pub fn all_purses(&self) -> String {
+        let schema = &self.schema;
+        let shares = format!("SELECT sum(coins) FROM {schema}.shares WHERE purse = id");
+        format!("SELECT coins, ({shares}) FROM {schema}.purses ORDER BY id")
     }
 
     pub fn call_transfer(&self, transfer: Transfer, attempt: CallId) -> String {
@@ -140,6 +169,14 @@ pub fn parse_snapshot(rows: &Rows) -> Option<Snapshot> {
         }
     }
     Some(Snapshot { writer: writable == 2, ..snapshot })
+}
+
+pub fn parse_purses(rows: &Rows) -> Option<Vec<Purse>> {
+    let purse = |row: &Vec<String>| {
+        let [coins, shares] = &row[..] else { return None };
+        Some(Purse { coins: coins.parse().ok()?, shares: shares.parse().ok()? })
+    };
+    rows.iter().map(purse).collect()
 }
 
 pub fn parse_list(rows: &Rows) -> Option<Vec<u64>> {
