@@ -7,6 +7,9 @@ use anyhow::{Context, Result, bail};
 /// The columns of both tables, in the order in which every checked statement returns them.
 pub const COLUMNS: &str = "tag, id, k, u, ref, history";
 pub const DEFINITION: &str = "(id int primary key, tag int, k int, u int, ref int, history text)";
+/// The table `b` has two balances, which start at the first of these and may not pass the second.
+pub const OPENING_BALANCE: i32 = 10;
+pub const MOST_BALANCE: i32 = 20;
 /// Everything in this schema is dropped before each schedule.
 pub const SCHEMA: &str = "schedules";
 /// Has no rights but those that a schedule grants it.
@@ -159,6 +162,14 @@ pub enum Effect {
     /// Adds a foreign key that changes or deletes children, which no statement then returns.
     Cascades,
 
+    /// Adds to one balance, or to all.
+    Adds {
+        id: Option<i32>,
+        amount: i32,
+    },
+    /// Returns some balances, each after its id.
+    ShowsBalances,
+
     /// Changes a column in a way for which PostgreSQL copies the table.
     Rewrites,
     Grants(Right),
@@ -188,11 +199,19 @@ pub struct Action {
 impl Action {
     pub fn returns_rows(&self) -> bool {
         use Effect::*;
-        matches!(self.effect, Reads(..) | Fetches(_) | Writes(..) | Deletes(..) | Shows)
+        matches!(
+            self.effect,
+            Reads(..) | Fetches(_) | Writes(..) | Deletes(..) | Shows | ShowsBalances
+        )
     }
 
     pub fn is_ddl(&self) -> bool {
-        !self.returns_rows() && !matches!(self.effect, Effect::Nothing | Effect::OpensCursor)
+        use Effect::*;
+        !self.returns_rows() && !matches!(self.effect, Nothing | OpensCursor | Adds { .. })
+    }
+
+    pub fn uses_balances(&self) -> bool {
+        matches!(self.effect, Effect::Adds { .. } | Effect::ShowsBalances)
     }
 
     /// The table whose rows the action asks for.

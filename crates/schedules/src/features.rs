@@ -48,6 +48,7 @@ pub const FEATURES: &[Feature] = &[
     feature(delete, 0.55, 4, Place::Anywhere),
     feature(write_with_join, 0.12, 4, Place::Anywhere),
     feature(routine, 0.1, 6, Place::Anywhere),
+    feature(balance, 0.2, 30, Place::Anywhere),
     feature(prepared_query, 0.1, 6, Place::TopLevel),
     feature(cursor, 0.2, 8, Place::InTransaction),
     feature(lock_table, 0.08, 2, Place::InTransaction),
@@ -228,6 +229,27 @@ fn routine(draw: &mut Draw) -> Action {
     let result = "table (o1 int, o2 int, o3 int, o4 int, o5 int, o6 text)";
     let sql = format!("create function {name}(int, int, text) returns {result} language {body}");
     draw.action(sql, Effect::Defines)
+}
+
+/// Increments of a commutative column, and what needs its exact value.
+fn balance(draw: &mut Draw) -> Action {
+    let (id, amount) = (draw.one_of(&[1, 1, 1, 2]), draw.one_of(&[-8, -5, -3, -1, 1, 3, 5, 8]));
+    let (add, adds) =
+        (format!("update b set n = n + {amount}"), Effect::Adds { id: Some(id), amount });
+    let (sql, effect) = match draw.below(16) {
+        0 => (add, Effect::Adds { id: None, amount }),
+        1 => (format!("{add} where id = {id} and note >= 0"), adds),
+        2 => (format!("{add} from (values ({id}), ({id})) as v (i) where id = i"), adds),
+        3 => (format!("{add}, note = note + 1 where id = {id}"), adds),
+        4 => {
+            let mode = draw.one_of(&["update", "share", "key share"]);
+            (format!("select id, n from b where id = {id} for {mode}"), Effect::ShowsBalances)
+        }
+        5 | 6 => (format!("select id, n from b where id = {id}"), Effect::ShowsBalances),
+        7 => ("select id, n from b where id > 0".to_owned(), Effect::ShowsBalances),
+        _ => (format!("{add} where id = {id}"), adds),
+    };
+    draw.action(sql, effect)
 }
 
 /// A rollback does not undo `PREPARE`, so a replay without the undone work could not follow it.

@@ -127,7 +127,9 @@ impl<'a> History<'a> {
         ran: Rounds,
     ) -> Result<()> {
         for (action, result) in results_by_action(&request.step.command, &request.answer) {
-            let rows = if action.returns_rows() && action.effect != Effect::Shows {
+            let rows = if action.returns_rows()
+                && !matches!(action.effect, Effect::Shows | Effect::ShowsBalances)
+            {
                 result.iter().map(|row| Row::parse(row)).collect::<Result<_>>()?
             } else {
                 Vec::new()

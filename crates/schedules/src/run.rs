@@ -11,7 +11,7 @@ use futures::future::select_all;
 use ledgerline_audit::client::{Connection, ServerError, Target, text_row};
 
 use crate::action::{SCHEMA, STAFF, USER};
-use crate::schedule::{CAUGHT, Command, MAX_SESSIONS, Step, session_name, setup};
+use crate::schedule::{CAUGHT, Command, MAKE_COMMUTATIVE, MAX_SESSIONS, Step, session_name, setup};
 
 /// How long to listen for an answer before asking the server who waits. It only saves questions.
 const LISTEN: Duration = Duration::from_millis(1);
@@ -147,8 +147,8 @@ pub struct Runner {
     sessions: Vec<Session>,
     /// Sets up, watches and inspects, and takes no part in a schedule.
     observer: Session,
-    /// Whether the server has `ledgerline_verify`.
-    pub can_verify: bool,
+    /// Whether the server has `ledgerline_verify` and commutative columns.
+    pub is_ledgerline: bool,
 }
 
 impl Runner {
@@ -168,7 +168,7 @@ impl Runner {
         for _ in 0..MAX_SESSIONS {
             sessions.push(Session::open(&target).await?);
         }
-        Ok(Runner { target, sessions, observer, can_verify: !found.results[0].is_empty() })
+        Ok(Runner { target, sessions, observer, is_ledgerline: !found.results[0].is_empty() })
     }
 
     pub async fn reconnect(&mut self) -> Result<()> {
@@ -191,9 +191,10 @@ impl Runner {
                 session.must(forget).await?;
             }
         }
+        let option = if self.is_ledgerline { MAKE_COMMUTATIVE } else { "" };
         let sql = format!(
             "rollback; {forget}; drop schema if exists {SCHEMA} cascade; create schema {SCHEMA}; \
-             grant usage on schema {SCHEMA} to public; revoke {STAFF} from {USER}; {}",
+             grant usage on schema {SCHEMA} to public; revoke {STAFF} from {USER}; {}; {option}",
             setup()
         );
         self.observer.must(&sql).await.map(drop)
@@ -329,5 +330,6 @@ pub fn transcript(requests: &[Request]) -> String {
         }
     }
     lines.sort();
-    format!("a: {}\n", setup()) + &lines.into_iter().map(|(.., line)| line).collect::<String>()
+    format!("a: {}; {MAKE_COMMUTATIVE}\n", setup())
+        + &lines.into_iter().map(|(.., line)| line).collect::<String>()
 }

@@ -1,6 +1,6 @@
 //! A schedule's steps, and the SQL that they send.
 
-use crate::action::{Action, DEFINITION, STAFF, USER};
+use crate::action::{Action, DEFINITION, MOST_BALANCE, OPENING_BALANCE, STAFF, USER};
 
 pub const MAX_SESSIONS: usize = 4;
 /// An exception handler raises a notice of this word, its block's position and the SQLSTATE.
@@ -9,9 +9,15 @@ pub const CAUGHT: &str = "caught";
 /// What exists before the first step.
 pub fn setup() -> String {
     format!(
-        "create table p {DEFINITION}; create table c {DEFINITION}; grant all on p, c to {STAFF}"
+        "create table p {DEFINITION}; create table c {DEFINITION}; grant all on p, c to {STAFF}; \
+         create table b (id int primary key, note int default 0, \
+         n int default {OPENING_BALANCE} check (n between 0 and {MOST_BALANCE})); \
+         insert into b values (1), (2); grant all on b to public"
     )
 }
+
+/// What follows that on Ledgerline. PostgreSQL has no such option.
+pub const MAKE_COMMUTATIVE: &str = "alter table b alter n set (commutative = true)";
 
 pub fn session_name(session: usize) -> char {
     char::from(b'a' + session as u8)

@@ -1,5 +1,6 @@
 //! What must hold after every schedule.
 
+mod balances;
 mod postgres;
 mod rights;
 mod rows;
@@ -59,7 +60,8 @@ pub async fn judge(
         Ok(history) => 'checks: {
             let found = internal_error(&requests)
                 .or_else(|| rights::check(&history))
-                .or_else(|| rows::check(&history));
+                .or_else(|| rows::check(&history))
+                .or_else(|| balances::check(&history));
             if found.is_some() {
                 break 'checks found;
             }

@@ -120,11 +120,16 @@ fn allowance(
         history.operations.iter().any(|it| it.action.effect == Effect::ReplacesFunction);
     let key_locked = never_waits && sql.contains(" key share") && has_trigger;
 
+    // Above READ COMMITTED, PostgreSQL refuses to add to a balance that has changed since the snapshot.
+    let increments =
+        request.step.command.actions().iter().any(|it| matches!(it.effect, Effect::Adds { .. }));
+
     let allowances = [
         ("deadlock", we_say("40P01") || they_say("40P01")),
         ("not supported", we_say("0A000")),
         ("our serialization failure", we_say("40001") && level != Level::ReadCommitted),
         ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
+        ("increments that commute", they_say("40001") && increments),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
         ("rights checked when preparing", we_say("42501") && sql.starts_with("prepare ")),
         ("an index that is not built", we_say("23505") && build_unfinished),

@@ -75,6 +75,7 @@ fn units<'a>(history: &'a History) -> Vec<Unit<'a>> {
         let Some(first) = operations.first() else { continue };
         let writes = operations.iter().any(|it| match it.action.effect {
             Effect::Writes(..) | Effect::Deletes(..) => !it.rows.is_empty(),
+            Effect::Adds { .. } => true,
             _ => it.action.is_ddl(),
         });
         // Whoever waited for a commit is answered in the same round, and comes after it.

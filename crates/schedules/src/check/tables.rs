@@ -35,6 +35,9 @@ pub async fn inspect(runner: &mut Runner, requests: &mut Vec<Request>) -> Result
         let sql = "create table if not exists log (old text, new text); table log";
         actions.push(read(sql.into(), Effect::Shows));
     }
+    if mentions(" b ") {
+        actions.push(read("select id, n from b".into(), Effect::ShowsBalances));
+    }
     let step = Step { session: 0, command: Command::Statements(actions) };
     let answer = runner.ask(&step.command.sql()).await?;
     let round = requests.iter().map(|request| request.answered + 1).max().unwrap_or(0);
@@ -68,7 +71,7 @@ async fn check_indexes(
             let matching = rows.filter(|(_, row)| probe.matches(row));
             expected.push(matching.map(|(text, _)| text.clone()).collect::<Vec<_>>());
         }
-        if runner.can_verify {
+        if runner.is_ledgerline {
             queries.push(format!("select * from ledgerline_verify('{table}'::regclass)"));
             expected.push(Vec::new());
         }
