@@ -152,7 +152,8 @@ impl Scrubber {
         let rate = needed.max(limits.least_scrub_bytes_per_second.max(1) as f64);
         let now = host.now();
         self.due = self.due + Duration::from_secs_f64(bytes as f64 / rate);
-        if now.since(self.saved) >= limits.scrub_period / SAVES_PER_PERIOD {
+        // Before the rest, since that is where a restart will most likely come.
+        if self.due.max(now).since(self.saved) >= limits.scrub_period / SAVES_PER_PERIOD {
             self.save().await;
         }
         if now.since(self.journal_checked) >= limits.scrub_pause {
