@@ -26,8 +26,8 @@ ROW_BYTES = 896
 ROWS_PER_INSERT = 50_000
 LOADERS = 4
 RANDOM_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(ROW_BYTES // 64))
-# Longer than the wait for a flush, so that all the log is in layers and their merges are over.
-QUIET_SECONDS = 8
+# Merges count as over once no node has written a layer for this long.
+QUIET_SECONDS = 3
 
 
 class Cluster:
@@ -55,15 +55,15 @@ class Cluster:
 
     def wait_until_quiet(self):
         written = None
-        while written != (written := total(self.storage("ab"), "storage_written_bytes_total")):
+        while written != (written := total(self.storage("ab"), 'storage_written_bytes_total{by="(?:flush|merge|copy)"}')):
             time.sleep(QUIET_SECONDS)
 
 
-def total(nodes, name):
-    """Summed over the nodes, and over any labels."""
+def total(nodes, pattern):
+    """Summed over the nodes, and over the series that the pattern matches."""
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     pages = [direct.open(node["http"] + "metrics").read().decode() for node in nodes]
-    return sum(float(value) for page in pages for value in re.findall(rf"^ledgerline_{name}(?:{{.*}})? (\S+)", page, re.M))
+    return sum(float(value) for page in pages for value in re.findall(rf"^ledgerline_{pattern} (\S+)", page, re.M))
 
 
 def fill(cluster, megabytes):
@@ -130,6 +130,7 @@ def main():
     parser.add_argument("--runs", type=int, default=4)
     parser.add_argument("--port", type=int, default=5440)
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder:
         cluster = Cluster(args, folder)
         try:

@@ -14,6 +14,7 @@ mod file;
 mod index;
 mod output;
 mod parity;
+mod write_behind;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};

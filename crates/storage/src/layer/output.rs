@@ -9,6 +9,7 @@ use ledgerline_host::{Counter, File, Instant};
 
 use super::LayerFile;
 use super::parity::{Encoder, Stripe};
+use super::write_behind::WriteBehind;
 use crate::Limits;
 use crate::files::synced;
 use crate::store::Store;
@@ -40,6 +41,8 @@ pub struct Output<'s> {
     number: u64,
     /// Made by the first write.
     files: Option<Files>,
+    /// If set, it makes all writes to the layer file.
+    behind: Option<WriteBehind>,
     encoder: Encoder,
     buffer: Vec<u8>,
     written: u64,
@@ -68,6 +71,7 @@ impl<'s> Output<'s> {
             allowance: None,
             number,
             files: None,
+            behind: None,
             encoder: Encoder::new(store.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
@@ -83,6 +87,11 @@ impl<'s> Output<'s> {
             allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
             ..self
         }
+    }
+
+    /// For a large file that is wanted soon: has another thread do the writing.
+    pub fn write_behind(&mut self) {
+        self.behind = Some(WriteBehind::start(&self.store.host));
     }
 
     fn is_ahead(&self) -> bool {
@@ -178,7 +187,7 @@ impl<'s> Output<'s> {
         // Whole steps only, so that no block of the disk is written twice.
         let files = self.write(self.buffer.len() / step * step).await?;
         let hurried = (self.hurried)();
-        if hurried {
+        if hurried && self.behind.is_none() {
             files.layers.write_back(start..self.written);
         }
         let steps = if hurried { STEPS_PER_HURRIED_SYNC } else { STEPS_PER_SYNC };
@@ -199,13 +208,27 @@ impl<'s> Output<'s> {
             None => self.create().await?,
         };
         let started = self.store.host.now();
-        files.layers.write_at(self.written, &self.buffer[..length]).await?;
-        self.encoder.add(&self.buffer[..length]);
-        self.store.layer_writes.add(length as u64, self.store.host.now().since(started));
+        if let Some(behind) = &self.behind {
+            self.encoder.add(&self.buffer[..length]);
+            let rest = self.buffer.split_off(length);
+            let bytes = std::mem::replace(&mut self.buffer, rest);
+            behind.write(files.layers.clone(), self.written, bytes).await;
+        } else {
+            files.layers.write_at(self.written, &self.buffer[..length]).await?;
+            self.encoder.add(&self.buffer[..length]);
+            self.buffer.drain(..length);
+        }
+        self.time_disk(length, started);
         self.written += length as u64;
         self.written_metric.inc_by(length as u64);
-        self.buffer.drain(..length);
         Ok(files)
+    }
+
+    /// Writes that another thread makes take no time here, so they say nothing of the disk.
+    fn time_disk(&self, bytes: usize, started: Instant) {
+        if self.behind.is_none() {
+            self.store.layer_writes.add(bytes as u64, self.store.host.now().since(started));
+        }
     }
 
     async fn create(&mut self) -> io::Result<Files> {
@@ -223,8 +246,11 @@ impl<'s> Output<'s> {
     /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
         let started = self.store.host.now();
+        if let Some(behind) = &self.behind {
+            behind.drain().await?;
+        }
         synced(&self.store.host, files.layers.sync().await).await;
-        self.store.layer_writes.add(0, self.store.host.now().since(started));
+        self.time_disk(0, started);
         self.synced = self.written;
         let records = self.encoder.take_records();
         if !records.is_empty() {

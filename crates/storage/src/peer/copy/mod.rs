@@ -18,6 +18,7 @@ use std::time::Duration;
 use budget::Budget;
 use ledgerline_host::Priority;
 use ledgerline_log::Lsn;
+use ledgerline_protocol::NodeId;
 pub use plan::{CopyPlan, Interrupted, find_interrupted};
 use plan::{bytes_of, covered_from};
 use sources::{Drawing, Load, Offer};
@@ -48,6 +49,16 @@ pub struct CopyJob {
     pub others: Vec<Peer>,
     /// The range to replace, if this is a repair.
     pub damaged: Option<(Lsn, Lsn)>,
+}
+
+impl CopyJob {
+    /// Makes this peer the source. False if it is not one of the group's.
+    fn turn_to(&mut self, peer: NodeId) -> bool {
+        if let Some(other) = self.others.iter_mut().find(|other| other.id == peer) {
+            std::mem::swap(other, &mut self.source);
+        }
+        self.source.id == peer
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +138,7 @@ impl Copier {
         let chosen = self.choose_offer(job, pin).await;
         let (Offer { source, layers, .. }, _drawing) =
             chosen.inspect_err(|_| sources::release(store, &job.source, pin))?;
-        job.source = source;
+        job.turn_to(source.id);
         let job = &*job;
         let output = self.output(job);
         let plan = CopyPlan { segment: job.segment.id, source: job.source.id, pin, layers };
@@ -146,9 +157,7 @@ impl Copier {
         saved: &mut Option<u64>,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
         *saved = Some(number);
-        let source =
-            job.others.iter().chain([&job.source]).find(|it| it.id == plan.source).cloned();
-        job.source = source.clone().unwrap_or(job.source.clone());
+        let source = job.turn_to(plan.source).then(|| job.source.clone());
         let (job, _drawing) = (&*job, self.load.draw_on(plan.source));
         let mut output = self.output(job);
         if output.take_over(number).await.is_err() {
@@ -170,6 +179,9 @@ impl Copier {
         source: Option<&Peer>,
         pinned: bool,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
+        if self.is_large(&transfer.plan.layers) {
+            transfer.output.write_behind();
+        }
         let layers = transfer.run(source, pinned).await;
         if let Some(source) = source {
             sources::release(&self.store, source, transfer.plan.pin);

@@ -24,6 +24,10 @@ const PATIENCE: [Duration; 4] = [
     Duration::from_millis(600),
     Duration::from_millis(1500),
 ];
+/// As long in all, for large chunks. A whole window of them is asked for again at once, so a source
+/// that pauses for a moment should not be taken to have lost them.
+const BULK_PATIENCE: [Duration; 2] = [Duration::from_millis(750), Duration::from_millis(1800)];
+const BULK_BYTES: u32 = 128 << 10;
 /// While a source is answering other steps, a late one is more likely queued than lost, and asking
 /// again would only lengthen the queue. So each wait may be repeated this many times.
 const WAITS_WHILE_HEARD: u32 = 8;
@@ -40,7 +44,11 @@ pub struct Offer {
 pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAnswer, CopyError> {
     let call = store.host.random();
     let (_open, mut answer) = store.calls.open(call);
-    for patience in PATIENCE {
+    let waits: &[Duration] = match step {
+        CopyStep::Read { length: BULK_BYTES.., .. } => &BULK_PATIENCE,
+        _ => &PATIENCE,
+    };
+    for &patience in waits {
         if store.is_stopped() || source.link.is_broken() {
             break;
         }

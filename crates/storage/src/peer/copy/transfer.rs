@@ -85,12 +85,16 @@ impl Transfer<'_> {
     }
 
     fn patience(&self) -> Duration {
+        let at_stake = self.plan.locate(self.output.position()).map_or(0, |(_, fetched)| fetched);
+        if at_stake > 0 && self.job.others.iter().all(|peer| peer.link.is_broken()) {
+            // Giving up would gain nothing.
+            return LONGEST_WAIT;
+        }
         let patience = self.invested.min(LONGEST_WAIT);
         if !self.job.segment.urgent.load(Relaxed) {
             return patience;
         }
         // The time invested may have been spent under the budget.
-        let at_stake = self.plan.locate(self.output.position()).map_or(0, |(_, fetched)| fetched);
         patience.min(Duration::from_secs_f64(at_stake as f64 / URGENT_BYTES_PER_SECOND))
     }
 
