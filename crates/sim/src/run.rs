@@ -29,6 +29,7 @@ const COUNTED_METRICS: &[&str] = &[
     "storage_bad_layers",
     "storage_condemned",
     "storage_copies",
+    "storage_copies_resumed",
     "storage_dropped",
     "storage_pages_folded",
     "storage_pulled_slices",

@@ -9,6 +9,9 @@ use super::harm::Loss;
 use super::{LONGEST_BURST, Strike};
 use crate::cluster::{Kind, Node};
 
+/// Several rows of a stripe, at the size that simulated nodes use.
+const WIDE_DAMAGE_BYTES: u64 = 1024;
+
 pub async fn slow(mut strike: Strike<'_>) {
     let longest = Duration::from_millis(*strike.rng.pick(&[20, 200, 3000]));
     strike
@@ -37,7 +40,16 @@ pub async fn flip_bits(mut strike: Strike<'_>) {
         let eligible = |name: &str| loss == Loss::Stealthy || !name.contains("journal");
         let flips =
             (0..1 << strike.rng.below(4)).filter_map(|_| node.drive().flip_some_bit(eligible));
-        strike.announce((&node, flips.collect::<Vec<_>>()));
+        let flips: Vec<_> = flips.collect();
+        // Parity mends a single bit, so only wider damage makes a node ask its peers.
+        for (name, offset) in flips.iter().filter(|(name, _)| name.contains("layers")) {
+            if strike.rng.chance(0.5) {
+                let size = node.drive().files().into_iter().find(|it| it.0 == *name).map(|it| it.1);
+                let run = offset + 1..size.unwrap_or(0).min(offset + WIDE_DAMAGE_BYTES);
+                run.step_by(61).for_each(|offset| node.drive().flip_bit(name, offset, 0));
+            }
+        }
+        strike.announce((&node, flips));
         if strike.rng.chance(0.3) {
             strike.take_down(&[node], |node| node.power_off()).await;
         }
