@@ -143,7 +143,7 @@ impl Cursor {
     }
 
     /// An external value gets them when it is read.
-    fn add_own_increments(&mut self, transaction: &Transaction) -> Result<()> {
+    fn add_own_increments(&mut self, transaction: &mut Transaction) -> Result<()> {
         for row in std::mem::take(&mut self.rows).iter() {
             let value = (!row.external).then(|| Blob::from_slice(row.value));
             let key = RowKey::new(self.tree, row.key);

@@ -279,7 +279,7 @@ impl Transaction {
     /// A buffered write of the row needs none, since it was made from a value that had them.
     #[inline]
     pub(super) fn with_own_increments(
-        &self,
+        &mut self,
         row: RowKey<'_>,
         value: Option<Blob>,
         before: u32,
@@ -295,7 +295,10 @@ impl Transaction {
         let mut newest_first = std::iter::successors(Some(own.last_step), |&at| steps[at].previous);
         let visible =
             self.increments.reservations(newest_first.find(|&at| steps[at].stamp < before));
-        value.map(|value| own.add(value, visible)).transpose()
+        let sum = value.map(|value| own.add(value, visible)).transpose();
+        // An amount may have been computed from any earlier read (R2).
+        self.recall_deferred_reads();
+        sum
     }
 
     /// Turns the increments into buffered writes. Until the commit is ordered, it keeps other

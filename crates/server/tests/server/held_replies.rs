@@ -109,11 +109,11 @@ async fn a_write_in_a_block_is_answered_at_once_and_the_blocks_end_waits() {
 async fn whatever_rests_on_an_increment_that_is_not_durable_waits_for_it() {
     let node = Node::writer();
     let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
-    for _ in 0..5 {
+    for _ in 0..7 {
         clients.push(node.raw().await);
     }
     let set_up = "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0));
-        INSERT INTO t VALUES (1, 0); ALTER TABLE t ALTER n SET (commutative = true)";
+        INSERT INTO t VALUES (1, 0), (2, 0); ALTER TABLE t ALTER n SET (commutative = true)";
     committer.query(set_up).await;
     // This keeps the row's account open, so the others learn of the credit from there.
     clients[4].query("BEGIN; UPDATE t SET n = n + 0 WHERE id = 1").await;
@@ -127,6 +127,12 @@ async fn whatever_rests_on_an_increment_that_is_not_durable_waits_for_it() {
         let debit = "BEGIN; UPDATE t SET n = n - 1 WHERE id = 1";
         assert_eq!(stalled.clients[client].query(debit).await, "BEGIN, UPDATE 1, ready T");
         stalled.expect_held(client, &query(end)).await;
+    }
+    // Row 2 is durable, but the amount that is added to it is not.
+    for (client, condition) in [(5, "id = 2"), (6, "id > 1")] {
+        let copy = "BEGIN; UPDATE t SET n = n + (SELECT n FROM t WHERE id = 1) WHERE id = 2";
+        assert_eq!(stalled.clients[client].query(copy).await, "BEGIN, UPDATE 1, ready T");
+        stalled.expect_held(client, &query(&format!("SELECT n FROM t WHERE {condition}"))).await;
     }
 }
 
