@@ -26,4 +26,6 @@ would take to fetch that much again, and at most 30 s. So it never loses much mo
 
 **What went wrong.** The first test of resuming found a large copy that had fetched nothing while three small ones
 finished: copies polled the budget, and one could lose every time. They now queue for it.
-
+A copy that resumed after a loss of power trusted a parity record whose checksums had reached the disk, though its
+XOR had not. It now checks the one against the other. Another found nothing to resume, since neither its files'
+names nor its records were synced before the end. For a large copy both now are.

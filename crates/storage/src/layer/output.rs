@@ -43,6 +43,7 @@ pub struct Output<'s> {
     files: Option<Files>,
     /// If set, it makes all writes to the layer file.
     behind: Option<WriteBehind>,
+    resumable: bool,
     encoder: Encoder,
     buffer: Vec<u8>,
     written: u64,
@@ -72,6 +73,7 @@ impl<'s> Output<'s> {
             number,
             files: None,
             behind: None,
+            resumable: false,
             encoder: Encoder::new(store.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
@@ -89,8 +91,10 @@ impl<'s> Output<'s> {
         }
     }
 
-    /// For a large file that is wanted soon: has another thread do the writing.
-    pub fn write_behind(&mut self) {
+    /// For a large copy: has another thread do the writing, and keeps what is synced in a state
+    /// that [`Self::take_over`] will find after a loss of power.
+    pub fn make_resumable(&mut self) {
+        self.resumable = true;
         self.behind = Some(WriteBehind::start(&self.store.host));
     }
 
@@ -114,10 +118,10 @@ impl<'s> Output<'s> {
         let parity = disk.open(&identity.parity_file(number)).await?;
         let whole_stripes = layers.size().await? / identity.stripe.stripe_bytes();
         let (mut next, mut record) = (Stripe::whole(identity.stripe, number, 0), Vec::new());
-        record.resize(next.checksums_bytes(), 0);
+        record.resize(next.record_bytes(), 0);
         while next.number < whole_stripes
             && parity.read_at(next.record_offset(), &mut record).await.is_ok()
-            && next.checksums(&record).is_some()
+            && next.is_intact(&record)
         {
             next.number += 1;
         }
@@ -235,7 +239,12 @@ impl<'s> Output<'s> {
         let Store { disk, identity, .. } = self.store;
         let layers = disk.create(&identity.layer_file(self.number)).await?;
         match disk.create(&identity.parity_file(self.number)).await {
-            Ok(parity) => Ok(self.files.insert(Files { layers, parity }).clone()),
+            Ok(parity) => {
+                if self.resumable {
+                    synced(&self.store.host, disk.sync_names().await).await;
+                }
+                Ok(self.files.insert(Files { layers, parity }).clone())
+            }
             Err(error) => {
                 self.store.remove_layer_file(self.number).await;
                 Err(error)
@@ -257,7 +266,11 @@ impl<'s> Output<'s> {
             files.parity.write_at(self.parity_written, &records).await?;
             let start = self.parity_written;
             self.parity_written += records.len() as u64;
-            files.parity.write_back(start..self.parity_written);
+            if self.resumable {
+                synced(&self.store.host, files.parity.sync().await).await;
+            } else {
+                files.parity.write_back(start..self.parity_written);
+            }
             self.written_metric.inc_by(records.len() as u64);
         }
         Ok(())

@@ -113,6 +113,21 @@ impl Stripe {
             .then_some(Checksums { extent_bytes, checksums: checksums.as_chunks().0 })
     }
 
+    /// Whether all of a whole stripe's record is as it was written, judged without the stripe.
+    ///
+    /// A CRC is linear but for a constant, which is the CRC of zeros. So the checksum of a column's
+    /// parity follows from those of its extents.
+    pub fn is_intact(&self, record: &[u8]) -> bool {
+        let Some(Checksums { checksums, .. }) = self.checksums(record) else { return false };
+        let zeros = crc32c::crc32c(&vec![0; self.extent_bytes()]);
+        let parities = record[self.checksums_bytes()..].chunks(self.extent_bytes());
+        parities.enumerate().all(|(column, parity)| {
+            let extents = checksums.iter().skip(column).step_by(self.shape.columns as usize);
+            let expected = extents.fold(zeros, |sum, it| sum ^ u32::from_le_bytes(*it) ^ zeros);
+            crc32c::crc32c(parity) == expected
+        })
+    }
+
     /// The record for a stripe that holds `data`.
     pub fn encode(&self, data: &[u8]) -> Vec<u8> {
         let mut encoder = Encoder::new(self.shape, self.file, self.number);
@@ -248,6 +263,18 @@ mod tests {
                 stripe.rebuild(index, &mut damaged, &record);
             }
             prop_assert_eq!(damaged, data);
+        }
+
+        #[test]
+        fn damage_anywhere_in_a_record_shows_without_its_stripe(
+            data in prop::collection::vec(any::<u8>(), 96),
+            place in any::<prop::sample::Index>(),
+        ) {
+            let stripe = Stripe::whole(SHAPE, 7, 2);
+            let mut record = stripe.encode(&data);
+            prop_assert!(stripe.is_intact(&record));
+            *place.get_mut(&mut record) ^= 4;
+            prop_assert!(!stripe.is_intact(&record));
         }
 
         #[test]

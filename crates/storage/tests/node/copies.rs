@@ -89,7 +89,7 @@ fn a_copy_goes_on_after_its_pin_has_expired() {
 
 #[test]
 fn a_copy_goes_on_after_its_own_node_has_restarted() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         simulate(seed, 2, async |fleet| {
             let bytes = fill(fleet, &[1]).await;
             let before = copy_half(fleet, bytes).await;

@@ -180,7 +180,7 @@ impl Copier {
         pinned: bool,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
         if self.is_large(&transfer.plan.layers) {
-            transfer.output.write_behind();
+            transfer.output.make_resumable();
         }
         let layers = transfer.run(source, pinned).await;
         if let Some(source) = source {
