@@ -136,7 +136,6 @@ impl Transfer<'_> {
                 && let Some((layer, fetched)) = self.plan.locate(requested)
             {
                 let length = (layer.info.bytes - fetched).min(step_bytes as u64) as u32;
-                copier.budget.spend(store, segment, length as usize).await;
                 let (pin, offset) = (self.plan.pin, layer.offset.saturating_add(fetched));
                 let read = CopyStep::Read { pin, file: layer.file, offset, length };
                 let ends_layer = fetched + u64::from(length) == layer.info.bytes;
@@ -145,10 +144,13 @@ impl Transfer<'_> {
                 requested += u64::from(length);
             }
             let Some((answer, length, ends_layer)) = asked.next().await else { return Ok(()) };
+            let answer = answer.map_err(Stop::Source)?;
+            // Each chunk is paid for as it arrives, so none waits for the budget of later ones.
+            copier.budget.spend(store, segment, length as usize).await;
             if !copier.is_ours(segment) {
                 return Err(Stop::Needless);
             }
-            match answer.map_err(Stop::Source)? {
+            match answer {
                 PeerAnswer::Chunk { bytes, .. } if bytes.len() == length as usize => {
                     self.output.buffer().extend_from_slice(&bytes);
                 }
