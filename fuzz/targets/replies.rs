@@ -82,7 +82,7 @@ impl Writer {
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();
         let (layout, mut history) =
             (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         let (now, holder, marks) = Default::default();
         let state = VolumeState { epoch: EPOCH, holder, history, layout, marks };
         let policy = RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() };
@@ -147,7 +147,7 @@ impl Writer {
                     feed.push(self.now, batch.whole());
                 }
                 (Action::Confirmed { round, .. }, Some((feed, ..))) => {
-                    feed.handle_confirmed(round, Duration::ZERO);
+                    feed.handle_confirmed(round, Duration::ZERO, Lsn::ZERO);
                 }
                 _ => {}
             }
