@@ -91,6 +91,7 @@ CREATE TABLE legs (
 );
 CREATE INDEX ON legs (book, voucher);
 CREATE TABLE totals (book bigint, day date, total bigint, PRIMARY KEY (book, day));
+CREATE TABLE refunds (book bigint, request bigint, amount bigint, PRIMARY KEY (book, request));
 INSERT INTO books SELECT i, 1000000000 FROM generate_series(1, 1000000) i;
 
 CREATE PROCEDURE post(p_request bigint, p_books bigint[], p_amounts bigint[]) LANGUAGE plpgsql AS $$

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::commit::{Handle, Seen};
 use crate::lock::{NAMED_LOCK_BYTES, Owner};
+use crate::transaction::Seniority;
 use crate::view::{Local, STRIPES, State, View};
 use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
 
@@ -24,6 +25,8 @@ struct Connection {
     session_lock_memory: Mutex<Charge>,
     /// For the last term that this client met.
     handle: Mutex<Option<Arc<Handle>>>,
+    /// Left by a transaction that failed over a conflict, for the next.
+    seniority: Mutex<Option<Seniority>>,
 }
 
 impl Client {
@@ -31,7 +34,14 @@ impl Client {
         let owner = engine.locks.add_owner(label);
         let account = engine.memory().open_account();
         let (session_lock_memory, handle) = (Mutex::new(account.charge()), Mutex::default());
-        Self(Arc::new(Connection { engine, owner, account, session_lock_memory, handle }))
+        Self(Arc::new(Connection {
+            seniority: Mutex::default(),
+            engine,
+            owner,
+            account,
+            session_lock_memory,
+            handle,
+        }))
     }
 
     #[inline]
@@ -123,6 +133,14 @@ impl Client {
     #[inline]
     pub(crate) fn view(&self) -> Arc<Local> {
         self.engine().views.local(self.stripe())
+    }
+
+    pub(crate) fn take_seniority(&self) -> Option<Seniority> {
+        self.0.seniority.lock().take()
+    }
+
+    pub(crate) fn leave_seniority(&self, seniority: Seniority) {
+        *self.0.seniority.lock() = Some(seniority);
     }
 
     /// The view's writer, if it has one.

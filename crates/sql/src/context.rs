@@ -101,7 +101,9 @@ impl Context {
     /// The same, and gives a statement's snapshot for which that catalog is right.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();
-        self.session.has_queried = true;
+        if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
+            self.txn.use_seniority().await.sql()?;
+        }
         let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();

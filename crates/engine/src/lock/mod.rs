@@ -5,6 +5,7 @@
 //! moves everyone's notes for that name into the table. PostgreSQL does the same.
 
 mod mode;
+mod reservation;
 mod runs;
 mod table;
 mod wait;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use ledgerline_host::Host;
 pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
+use reservation::ReservedRanges;
 use runs::Runs;
 pub(crate) use runs::{RUN_ENTRY_BYTES, RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
@@ -38,6 +40,7 @@ pub(crate) struct Locks {
     host: Host,
     counters: Arc<Counters>,
     table: Table,
+    pub reserved_ranges: ReservedRanges,
     runs: Box<Runs>,
     /// By the hash of a name: the strong locks on objects that are held or wanted.
     strong: Box<[AtomicU32]>,
@@ -60,6 +63,8 @@ pub(crate) struct Owner {
     pub revoked: AtomicBool,
     /// Of late.
     spins_in_vain: AtomicU8,
+    /// When its reservations lapse, by the host's clock.
+    lease_end: AtomicU64,
     state: Mutex<OwnerState>,
 }
 
@@ -69,6 +74,8 @@ struct OwnerState {
     named: Vec<Named>,
     /// With the number of times each was taken.
     session: BTreeMap<(LockName, LockMode), (Named, usize)>,
+    /// Some may have been revoked.
+    reservations: Vec<Request>,
     /// Taken away, to make the owner give up, by whoever finds it on a cycle.
     waiting: Option<Waiting>,
     waits: u64,
@@ -115,6 +122,7 @@ impl Locks {
             host,
             counters,
             table: Table::new(),
+            reserved_ranges: ReservedRanges::default(),
             runs: Box::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
             owners: Mutex::default(),
@@ -127,7 +135,7 @@ impl Locks {
         let mut owners = self.owners.lock();
         let mut ids = std::iter::repeat_with(|| self.next_owner.fetch_add(1, Relaxed));
         let id = ids.find(|id| !owners.contains_key(id)).expect("the iterator is endless");
-        let (wake, cancelled, revoked, spins_in_vain, state) = Default::default();
+        let (wake, cancelled, revoked, spins_in_vain, lease_end, state) = Default::default();
         owners
             .entry(id)
             .or_insert(Arc::new(Owner {
@@ -137,6 +145,7 @@ impl Locks {
                 cancelled,
                 revoked,
                 spins_in_vain,
+                lease_end,
                 state,
             }))
             .clone()
@@ -161,6 +170,12 @@ impl Locks {
 
     /// After `try_lock_row` has failed.
     pub async fn wait_for_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
+        if wait == Wait::No
+            && self.revoke_all(owner, row.request())
+            && let Some(is_new) = self.try_lock_row(owner, row, wait)
+        {
+            return Ok(is_new);
+        }
         self.queue(owner, row.request(), None, wait).await
     }
 
@@ -280,7 +295,13 @@ impl Locks {
             };
             let held = state.named.iter().chain(state.session.values().map(|(named, _)| named));
             locks.extend(held.map(|named| info(Some(named.name), named.request, true)));
-            locks.extend(state.waiting.map(|waiting| info(waiting.name, waiting.request, false)));
+            // A wait for a reservation, or behind one, ends by itself and concerns no client.
+            let waiting = state.waiting.filter(|waiting| {
+                waiting.name.is_some()
+                    || !waiting.is_for_reservation()
+                        && !self.table.is_only_reserved(owner.id, waiting.request)
+            });
+            locks.extend(waiting.map(|waiting| info(waiting.name, waiting.request, false)));
         }
         locks
     }

@@ -49,8 +49,10 @@ pub struct LockInfo {
     pub granted: bool,
 }
 
-/// A set of modes: the low byte for the transaction, the high byte for the session.
+/// A set of modes: the low byte for the transaction, the high byte for the session. On a row,
+/// the high byte is for reservations.
 pub(super) type Modes = u16;
+pub(super) const TRANSACTION_MODES: Modes = 0x00ff;
 
 impl LockMode {
     #[inline]

@@ -14,7 +14,7 @@ use hashbrown::HashTable;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::mode::Modes;
+use super::mode::{Modes, TRANSACTION_MODES};
 use super::{LockMode, Owner};
 use crate::Padded;
 
@@ -173,12 +173,46 @@ impl Table {
 
     #[inline]
     pub fn release(&self, owner: u32, request: Request) {
-        let bit = request.mode.bit(request.session);
-        self.change(request.key, |lock| match lock {
-            Lock::Sole(_, modes) => *modes &= !bit,
+        self.remove_modes(owner, request.key, request.mode.bit(request.session));
+    }
+
+    /// Takes the owner's reservations off a row.
+    pub fn revoke(&self, owner: u32, key: u64) {
+        self.remove_modes(owner, key, !TRANSACTION_MODES);
+    }
+
+    /// The other owners whose reservations conflict with a request for a row.
+    pub fn reservers(&self, owner: u32, request: Request) -> SmallVec<[u32; 2]> {
+        self.rivals(owner, request, !TRANSACTION_MODES)
+    }
+
+    /// Whether reservations are in the way of a request for a row, and no lock is.
+    pub fn is_only_reserved(&self, owner: u32, request: Request) -> bool {
+        self.rivals(owner, request, TRANSACTION_MODES).is_empty()
+            && !self.reservers(owner, request).is_empty()
+    }
+
+    /// The other holders that have one of `among` in a mode that conflicts with the request.
+    fn rivals(&self, owner: u32, request: Request, among: Modes) -> SmallVec<[u32; 2]> {
+        let rival = |&(holder, modes): &(u32, Modes)| {
+            (holder != owner && request.mode.conflicts_with(modes & among)).then_some(holder)
+        };
+        match self.shard(request.key).lock().get(request.key) {
+            None => SmallVec::new(),
+            Some(Lock::Sole(holder, modes)) => rival(&(*holder, *modes)).into_iter().collect(),
+            Some(Lock::Shared(queue)) => queue.holders.iter().filter_map(rival).collect(),
+        }
+    }
+
+    #[inline]
+    fn remove_modes(&self, owner: u32, key: u64, bits: Modes) {
+        self.change(key, |lock| match lock {
+            Lock::Sole(holder, modes) if *holder == owner => *modes &= !bits,
+            // The owner had a reservation, which was revoked.
+            Lock::Sole(..) => {}
             Lock::Shared(queue) => queue.holders.retain(|(holder, modes)| {
                 if *holder == owner {
-                    *modes &= !bit;
+                    *modes &= !bits;
                 }
                 *modes != 0
             }),

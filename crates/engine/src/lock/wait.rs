@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use ledgerline_host::Instant;
+
 use super::table::{Outcome, Request, Stance};
 use super::{LockName, Locks, Owner};
 use crate::{Error, Result};
@@ -25,6 +27,9 @@ const DEADLOCK_CHECKS: [Duration; 2] = [Duration::from_millis(50), Duration::fro
 /// For this long after a deadlock, every wait begins with a check. Behind one cycle on a busy row,
 /// everyone queues with a lock in hand, and so makes the next.
 const WARY_FOR: Duration = Duration::from_secs(5);
+/// The wait for a reservation is given up once the same holders have been in its way for this long.
+/// It outlasts a lease, so that one idle retry does not cost all the others their seniority.
+const RESERVER_PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
 pub(super) struct Waiting {
@@ -32,6 +37,12 @@ pub(super) struct Waiting {
     pub name: Option<LockName>,
     /// Tells this wait from the owner's others.
     serial: u64,
+}
+
+impl Waiting {
+    pub fn is_for_reservation(&self) -> bool {
+        self.name.is_none() && self.request.session
+    }
 }
 
 /// Leaves the queue when a wait ends without the lock, however it ends.
@@ -94,12 +105,17 @@ impl Locks {
     ) -> Result<Outcome> {
         self.counters.lock_waits.inc();
         let started = self.host.now();
+        let waiting = Waiting { request, name, serial: 0 };
+        if !waiting.is_for_reservation() {
+            self.drop_reservations(owner);
+        }
         let deadline = {
             let mut state = owner.state.lock();
             state.waits += 1;
-            state.waiting = Some(Waiting { request, name, serial: state.waits });
+            state.waiting = Some(Waiting { serial: state.waits, ..waiting });
             state.timeout.map(|timeout| started + timeout)
         };
+        let mut last_holders = (Vec::new(), started);
         let mut queued = Queued { locks: self, owner, key: Some(request.key) };
         let mut stance = if name.is_some() { Stance::Insist } else { Stance::Queue };
         let (mut interval, mut next_check) = (DEADLOCK_CHECKS[0], started + DEADLOCK_CHECKS[0]);
@@ -111,11 +127,11 @@ impl Locks {
         }
         while matches!(outcome, Outcome::Busy | Outcome::Behind) {
             owner.check_cancelled()?;
-            self.check_not_victim(owner)?;
+            self.check_not_victim(owner, waiting)?;
             let alarm = deadline.map_or(next_check, |deadline| deadline.min(next_check));
             let nap = alarm.since(self.host.now());
             if self.host.timeout(nap, owner.wake.notified()).await.is_some() {
-                self.check_not_victim(owner)?;
+                self.check_not_victim(owner, waiting)?;
                 outcome = self.spin(owner, request, true);
                 if matches!(outcome, Outcome::Granted | Outcome::AlreadyHeld) {
                     break;
@@ -127,9 +143,20 @@ impl Locks {
             }
             let now = self.host.now();
             if deadline.is_some_and(|deadline| now >= deadline) {
-                return Err(Error::LockTimeout);
+                let was_reserved = name.is_none()
+                    && !waiting.is_for_reservation()
+                    && self.revoke_all(owner, request);
+                if !was_reserved {
+                    return Err(Error::LockTimeout);
+                }
             }
             if now >= next_check {
+                if name.is_none() {
+                    self.revoke_lapsed(owner, request);
+                }
+                if waiting.is_for_reservation() {
+                    self.check_worth_reserving(owner, request, &mut last_holders)?;
+                }
                 if self.check_for_deadlock(owner) {
                     stance = Stance::Jump;
                 }
@@ -142,11 +169,32 @@ impl Locks {
         Ok(outcome)
     }
 
-    fn check_not_victim(&self, owner: &Owner) -> Result<()> {
+    /// Fails if a wait for a reservation should be given up. `last_holders` are those that were in
+    /// its way at the last check, and since when.
+    fn check_worth_reserving(
+        &self,
+        owner: &Owner,
+        request: Request,
+        last_holders: &mut (Vec<u32>, Instant),
+    ) -> Result<()> {
+        let (holders, now) = (self.table.blockers(owner.id, request, false), self.host.now());
+        if holders != last_holders.0 || holders.is_empty() {
+            *last_holders = (holders, now);
+        }
+        let is_stuck = now.since(last_holders.1) >= RESERVER_PATIENCE;
+        if is_stuck || now.as_nanos() >= owner.lease_end.load(Relaxed) {
+            return Err(Error::LockTimeout);
+        }
+        Ok(())
+    }
+
+    fn check_not_victim(&self, owner: &Owner, waiting: Waiting) -> Result<()> {
         if owner.state.lock().waiting.is_some() {
             return Ok(());
         }
-        self.counters.deadlocks.inc();
+        if !waiting.is_for_reservation() {
+            self.counters.deadlocks.inc();
+        }
         Err(Error::Deadlock)
     }
 
@@ -165,11 +213,13 @@ impl Locks {
         if let Some(members) = &cycle
             && cycle == self.find_cycle(owners, owner.id, false)
         {
-            // Whoever is in the longest queue gives up, so that the holder of a busy row gets on.
+            // One that waits for a reservation gives up, as that fails no statement. Otherwise it is
+            // whoever is in the longest queue, so that the holder of a busy row gets on.
             // The last member, which is this owner, loses a tie.
             let queue = |member: &&Arc<Owner>| {
                 let waiting = member.state.lock().waiting;
-                waiting.map(|waiting| self.table.count_waiters(waiting.request.key))
+                waiting
+                    .map(|it| (it.is_for_reservation(), self.table.count_waiters(it.request.key)))
             };
             let (victim, serial) = (members.iter().map(|(id, serial)| (&owners[id], *serial)))
                 .max_by_key(|(member, _)| queue(member))

@@ -6,9 +6,11 @@
 
 use std::sync::{Arc, Weak};
 
+use ledgerline_host::Instant;
 use rustc_hash::FxHashSet;
 
 use super::rows::{Newest, Source};
+use super::seniority::{Claim, MAX_CLAIMS};
 use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, RowKey};
 use crate::tree::KeyRange;
@@ -20,6 +22,9 @@ const MAX_READ_RANGES: usize = 128;
 
 pub(super) struct Fixed {
     pub snapshot: Snapshot,
+    /// When the snapshot was taken, and when the commit began to wait for others, if it has.
+    began: Instant,
+    finished: Option<Instant>,
     /// Only for SERIALIZABLE.
     reads: Option<Reads>,
     /// Trees that are known to be whole in the snapshot.
@@ -42,16 +47,34 @@ struct Reads {
 }
 
 impl Fixed {
-    pub fn new(snapshot: Snapshot, isolation: Isolation) -> Box<Self> {
+    pub fn new(snapshot: Snapshot, isolation: Isolation, began: Instant) -> Box<Self> {
         let reads = (isolation == Isolation::Serializable).then(|| Reads::since(&snapshot));
         let snapshot = Snapshot { fixed: true, ..snapshot };
         let (sound_trees, newer_trees) = Default::default();
-        Box::new(Self { snapshot, reads, sound_trees, newer_trees })
+        Box::new(Self { snapshot, began, finished: None, reads, sound_trees, newer_trees })
     }
 
     /// Fails if a commit since the snapshot has written what was read.
     pub fn validate(&mut self) -> Result<()> {
         self.reads.as_mut().filter(|reads| !reads.is_empty()).map_or(Ok(()), Reads::validate)
+    }
+
+    /// The rows and ranges that were read, and that commits since the snapshot have written.
+    fn lost_reads(&self, with_ranges: bool) -> Vec<Claim> {
+        let (Some(reads), mut claims) = (&self.reads, Vec::new()) else { return Vec::new() };
+        let mut unread = Reads::since(&self.snapshot).unchecked;
+        while let Some((chunk, first)) = unread.filter(|_| claims.len() < MAX_CLAIMS) {
+            for Commit { writes, .. } in (first..chunk.len()).map(|index| chunk.commit(index)) {
+                for write in writes.all() {
+                    let row = RowKey { tree: write.tree, key: writes.key(write), hash: write.hash };
+                    if let Some(claim) = reads.claim_against(row, with_ranges) {
+                        claim.add_to(&mut claims);
+                    }
+                }
+            }
+            unread = chunk.next.get().and_then(Weak::upgrade).map(|next| (next, 0));
+        }
+        claims
     }
 
     /// Whether anything in the tree was written since the snapshot. `None` if that is forgotten.
@@ -126,6 +149,18 @@ impl Reads {
             || self.ranges.iter().any(|(tree, range)| *tree == row.tree && range.contains(row.key))
     }
 
+    /// What would have kept another transaction from writing this row, if it was read.
+    fn claim_against(&self, row: RowKey<'_>, with_ranges: bool) -> Option<Claim> {
+        if !self.contains(row) {
+            return None;
+        }
+        if self.hashes.contains(&row.hash) || !with_ranges {
+            return Some(Claim::row(row.hash, RowLock::Share));
+        }
+        let noted = self.ranges.iter().find(|(tree, it)| *tree == row.tree && it.contains(row.key));
+        Some(Claim::range(row.tree, noted.map_or(KeyRange::ALL, |(_, range)| range.clone())))
+    }
+
     /// Dropping a tree counts as writing all of it: later writes go to its successor, or to other
     /// indexes, and would never be seen to overlap.
     fn overlap(&self, Commit { writes, .. }: &Commit) -> bool {
@@ -157,6 +192,28 @@ impl Transaction {
         if let Some(reads) = self.fixed.as_mut().and_then(|fixed| fixed.reads.as_mut()) {
             reads.outdated = true;
         }
+    }
+
+    /// The time that its commit spends waiting from now on says nothing of how long a retry will take.
+    pub(super) fn note_end_of_work(&mut self) {
+        if let Some(fixed) = &mut self.fixed {
+            fixed.finished = Some(self.client.engine().host.now());
+        }
+    }
+
+    /// After its commit has failed, earns seniority on whatever reads were overwritten.
+    #[cold]
+    pub(super) fn note_lost_reads(&mut self, row_locks: usize) {
+        let Some(fixed) = &self.fixed else { return };
+        let finished = fixed.finished.unwrap_or_else(|| self.client.engine().host.now());
+        let lost = fixed.lost_reads(Self::fits_in_a_lease(finished.since(fixed.began)));
+        self.earn_seniority(lost, row_locks);
+    }
+
+    #[cold]
+    fn lose_row(&mut self, row: RowKey<'_>, mode: RowLock) -> Error {
+        self.earn_seniority(vec![Claim::row(row.hash, mode)], self.row_locks.len());
+        Error::ConcurrentUpdate
     }
 
     /// Where a read of `tree` is to be noted, if it must be.
@@ -250,7 +307,7 @@ impl Transaction {
         if old.is_none() && newest.value.is_none() || only_the_key {
             return Ok(old.or(newest.value));
         }
-        Err(Error::ConcurrentUpdate)
+        Err(self.lose_row(row, mode))
     }
 
     /// Says that the new tree `copy` is filled from the latest rows of `source`, which the caller has

@@ -9,6 +9,7 @@ mod increments;
 mod large;
 mod rows;
 mod runs;
+mod seniority;
 mod trees;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use follow::Followed;
 pub use increments::Increments;
 use ledgerline_memory::Charge;
 pub(crate) use rows::Source;
+pub(crate) use seniority::Seniority;
 use smallvec::SmallVec;
 use trees::Trees;
 
@@ -68,6 +70,8 @@ pub struct Transaction {
     dependence: dependence::Dependence,
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
+    /// Set once it has a reservation, or has lost a race.
+    standing: Option<Box<seniority::Standing>>,
     writes: Writes,
     /// Each of their rows is locked, by a lock that was taken no later than its first increment.
     increments: increments::Pending,
@@ -102,6 +106,7 @@ impl Transaction {
             seen: Seen::default(),
             dependence: Default::default(),
             fixed: None,
+            standing: None,
             writes: Writes::default(),
             increments: Default::default(),
             departed: Vec::new(),
@@ -120,7 +125,7 @@ impl Transaction {
     /// Begins anew, after `commit_in_place` or `rollback_in_place`. Cheaper than [`Client::begin`].
     pub fn restart(&mut self, isolation: Isolation) {
         let has_locks = !self.row_locks.is_empty() || !self.inserts.is_empty();
-        if self.has_writes() || has_locks || self.trees.is_some() {
+        if self.has_writes() || has_locks || self.trees.is_some() || self.standing.is_some() {
             self.end();
         }
         self.view = self.client.view();
@@ -181,7 +186,9 @@ impl Transaction {
             return Ok(latest);
         }
         let Snapshot { stamp, newest_catalog_version, .. } = latest;
-        let fixed = self.fixed.get_or_insert_with(|| Fixed::new(latest, self.isolation));
+        let fixed = self.fixed.get_or_insert_with(|| {
+            Fixed::new(latest, self.isolation, self.client.engine().host.now())
+        });
         Ok(Snapshot { stamp, newest_catalog_version, ..fixed.snapshot.clone() })
     }
 
@@ -292,6 +299,7 @@ impl Transaction {
     fn end(&mut self) {
         self.settle_reads_broadly();
         self.end_increments(None);
+        self.end_standing(false);
         self.unlock_rows(0);
         self.end_runs();
         if self.row_locks.spilled() {
@@ -318,6 +326,12 @@ impl Transaction {
 
     #[inline]
     async fn order(&mut self) -> Result<Ticket> {
+        if !self.writes.is_empty() && !self.client.engine().locks.reserved_ranges.is_empty() {
+            self.note_end_of_work();
+            Box::pin(self.yield_to_seniors()).await?;
+        }
+        // The locks that settling adds are not for a retry to reserve.
+        let row_locks = self.row_locks.len();
         if !self.increments.is_empty() {
             Box::pin(self.settle_increments()).await?;
         }
@@ -337,13 +351,19 @@ impl Transaction {
         }
         // Most of the checking is done before the order is locked.
         let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
-        validate()?;
-        let number = handle.writer.order(commit, validate)?;
+        let number = match validate().and_then(|()| handle.writer.order(commit, validate)) {
+            Ok(number) => number,
+            Err(error) => {
+                self.note_lost_reads(row_locks);
+                return Err(error);
+            }
+        };
         self.seen.add_commit(number);
         if !departures.is_empty() {
             handle.writer.departures.note(number, departures);
         }
         self.end_increments(Some(number));
+        self.end_standing(true);
 
         while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
             self.unlock_rows(keep);

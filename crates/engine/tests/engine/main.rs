@@ -10,6 +10,7 @@ mod large;
 mod locks;
 mod model;
 mod runs;
+mod seniority;
 mod trees;
 
 use std::ops::Bound::Unbounded;

@@ -110,6 +110,7 @@ impl Lists {
         let (mut transaction, mut onto) = (session.begin(), BTreeMap::new());
         let early_results = session.rng.chance(0.2);
         transaction.set_early_results(early_results);
+        transaction.use_seniority().await?;
         let tree = open_tree(&mut transaction, NAME).await?;
         for list in lists {
             let savepoint = session.rng.chance(0.1).then(|| transaction.savepoint());

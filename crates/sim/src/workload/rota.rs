@@ -22,6 +22,7 @@ impl Rota {
     async fn change_shift(&self, session: &mut Session) -> Result<()> {
         let team = [session.rng.below(self.teams) as u8];
         let mut transaction = session.client.begin(Isolation::Serializable);
+        transaction.use_seniority().await?;
         let tree = open_tree(&mut transaction, NAME).await?;
         let snapshot = transaction.statement()?;
         let on_call = scan(session, &mut transaction, &snapshot, Some(tree), &team).await?;
