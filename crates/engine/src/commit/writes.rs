@@ -194,14 +194,16 @@ impl Writes {
         taken
     }
 
-    /// At least the keys of `tree` that have been written, in order.
-    pub fn ordered_keys(&mut self, tree: TreeId) -> &BTreeSet<Key> {
+    /// At least the keys of `tree` that were written with stamps below `before`, in order. So a
+    /// statement that updates the rows that it scans does not index its own writes as it goes.
+    pub fn ordered_keys(&mut self, tree: TreeId, before: u32) -> &BTreeSet<Key> {
         let (keys, covered) = self.ordered.entry(tree).or_default();
-        for write in self.writes[*covered..].iter().filter(|write| write.tree == tree) {
+        let end = *covered + self.writes[*covered..].partition_point(|write| write.stamp < before);
+        for write in self.writes[*covered..end].iter().filter(|write| write.tree == tree) {
             let key = &self.bytes[write.offset as usize..][..write.key_bytes as usize];
             keys.insert(Key::from_slice(key));
         }
-        *covered = self.writes.len();
+        *covered = end;
         keys
     }
 

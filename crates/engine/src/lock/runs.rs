@@ -1,4 +1,4 @@
-//! Locks on runs of rising keys, which a bulk load holds without entries in the lock table.
+//! Locks on runs of rising keys, which a bulk load or a large update holds without entries in the lock table.
 //!
 //! A run lists its keys in order, and holds each in `NoKeyUpdate` mode. It locks those keys and not
 //! the gaps between them, so nobody waits who would not have waited for a lock on each row. Whoever
@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use super::{HeldRow, Locks, Owner, RowLock};
 use crate::{Key, TreeId};
 
-/// The mode in which a run holds its keys: that of an insert.
+/// The mode in which a run holds its keys: that of an insert, or of an update that keeps its key.
 pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
 /// What a run keeps for each key, besides the key.
 pub(crate) const RUN_ENTRY_BYTES: usize = size_of::<Entry>();

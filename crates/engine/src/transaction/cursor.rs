@@ -163,7 +163,8 @@ impl Cursor {
         keys_in((small.len(), |at| &small[at][..]), window, direction, limit, &mut keys);
         self.snapshot.overlay().large_keys(self.tree, window, direction, limit, &mut keys);
         if self.snapshot.stamp > 0 && !window.is_empty() {
-            let own = transaction.writes.ordered_keys(self.tree).range::<[u8], _>(window.bounds());
+            let own = transaction.writes.ordered_keys(self.tree, self.snapshot.stamp);
+            let own = own.range::<[u8], _>(window.bounds());
             match direction {
                 Direction::Forward => keys.extend(own.take(limit).cloned()),
                 Direction::Backward => keys.extend(own.rev().take(limit).cloned()),

@@ -80,6 +80,8 @@ pub struct Transaction {
     row_locks: SmallVec<[HeldRow; 8]>,
     /// Empty unless it is large. These hold row locks too.
     inserts: Vec<runs::Inserts>,
+    /// The hash of the last row that was locked in a run before it was read, while that is held.
+    newest_in_run: Option<u64>,
     last_read: rows::LastRead,
     foresight: Option<Box<Foresight>>,
     /// The cache's turnover at the first write.
@@ -112,6 +114,7 @@ impl Transaction {
             departed: Vec::new(),
             row_locks: SmallVec::new(),
             inserts: Vec::new(),
+            newest_in_run: None,
             last_read: Default::default(),
             foresight: None,
             turnover: 0,

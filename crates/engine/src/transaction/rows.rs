@@ -1,13 +1,13 @@
 //! Reading and writing single rows.
 
-use ledgerline_log::PageId;
 use ledgerline_log::page::Cell;
+use ledgerline_log::{Lsn, PageId};
 
 use super::{Isolation, Transaction};
 use crate::commit::{Departure, RowKey};
 use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
-use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked};
+use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked, lookup_near};
 use crate::{
     Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
 };
@@ -24,6 +24,9 @@ pub(super) struct LastRead {
     tree: Option<TreeId>,
     key: crate::Key,
     hint: Hint,
+    /// If the last two look-ups led to one leaf, the batch as of which the second was made. The next
+    /// key is then looked for in that leaf first.
+    same_leaf_as_of: Option<Lsn>,
     /// The leaf of the last blind write, and what the writes to it in a row have asked of it.
     blind_run: (Option<PageId>, Demand),
 }
@@ -68,7 +71,7 @@ impl LastRead {
 
     #[inline]
     fn set(&mut self, row: RowKey<'_>, hint: Hint) {
-        (self.tree, self.hint) = (Some(row.tree), hint);
+        (self.tree, self.hint, self.same_leaf_as_of) = (Some(row.tree), hint, None);
         self.key.clear();
         self.key.extend_from_slice(row.key);
     }
@@ -162,7 +165,15 @@ impl Transaction {
             self.check_not_newer(snapshot.unwrap_or(&fixed.snapshot), tree)?;
         }
         let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
-        if !self.take_lock(row, mode, wait, snapshot).await? {
+        let stamp = self.writes.stamp();
+        // Without a snapshot the caller may be following a row, and may want to free this lock alone.
+        let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
+        if in_run {
+            // No write need follow, so the lock has a stamp of its own for savepoints to go by.
+            self.writes.take_stamp();
+            self.newest_in_run = Some(row.hash);
+            self.charge_for_rows(0)?;
+        } else if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
         }
         let newest = self.read_newest(row, Need::Value).await?;
@@ -180,6 +191,9 @@ impl Transaction {
         };
         if value.is_none() {
             self.unlock_rows(held);
+            if in_run {
+                self.truncate_runs(stamp);
+            }
         }
         self.with_own_increments(row, value, u32::MAX)
     }
@@ -318,6 +332,9 @@ impl Transaction {
         {
             return Ok(true);
         }
+        if self.newest_in_run == Some(row.hash) && lock == RUN_LOCK {
+            return Ok(true);
+        }
         if self.has_run_long(1) {
             self.pause().await?;
         }
@@ -392,13 +409,18 @@ impl Transaction {
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
         let base = &self.view.base;
-        let foreseen =
-            self.foresight.as_ref().and_then(|it| it.resume(need, base, row.tree, row.key));
-        let found = match foreseen.or_else(|| lookup_locked(need, base, row.tree, row.key)) {
+        let (as_of, last) = (Some(base.lsn()), &self.last_read);
+        let is_near = last.same_leaf_as_of == as_of && last.tree == Some(row.tree);
+        let at_hand = (is_near.then(|| lookup_near(last.hint, base, row.key)).flatten())
+            .or_else(|| self.foresight.as_ref()?.resume(need, base, row.tree, row.key))
+            .or_else(|| lookup_locked(need, base, row.tree, row.key));
+        let found = match at_hand {
             Some(found) => found,
             None => Box::pin(lookup_for(need, base, row.tree, row.key, whole)).await?,
         };
+        let is_same_leaf = found.hint.leaf() == self.last_read.hint.leaf();
         self.last_read.set(row, found.hint);
+        self.last_read.same_leaf_as_of = as_of.filter(|_| is_same_leaf);
         Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
     }
 

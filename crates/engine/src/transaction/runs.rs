@@ -1,4 +1,4 @@
-//! Noticing that a transaction inserts rising keys, so that it can lock them as runs
+//! Noticing that a transaction inserts or updates rising keys, so that it can lock them as runs
 //! (`lock/runs.rs`) and not one by one.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ const FIRST_STREAK: usize = 32;
 /// Bounds the search for a tree's state, which every insert makes.
 const MAX_WATCHED_TREES: usize = 16;
 
-/// A large transaction's inserts into one tree.
+/// A large transaction's inserts and updates in one tree.
 pub(super) struct Inserts {
     tree: TreeId,
     /// Oldest first. Only the last one grows.
@@ -29,7 +29,7 @@ pub(super) struct Inserts {
 }
 
 impl Transaction {
-    /// Takes an insert's lock as part of a run. False if it must be taken in the usual way.
+    /// Takes the lock of an insert or an update as part of a run. False if it must be taken in the usual way.
     #[inline]
     pub(super) async fn lock_in_run(&mut self, row: RowKey<'_>) -> Result<bool> {
         if self.row_locks.len() < MIN_ROW_LOCKS && self.inserts.is_empty() || self.owns(row.tree) {
@@ -64,18 +64,19 @@ impl Transaction {
         is_locked
     }
 
-    /// Roughly what its runs take. They have at most one key for each write, and the writes are
-    /// counted exactly, so a poor guess at the keys' length can hide no more than as much again.
+    /// Roughly what its runs take. They have at most one key for each stamp, and one key's length
+    /// stands for all.
     #[inline]
     pub(super) fn run_memory(&self) -> usize {
         let with_runs = self.inserts.iter().filter(|inserts| !inserts.runs.is_empty());
         let key_bytes = with_runs.map(|inserts| inserts.last_key.len()).max();
-        key_bytes.map_or(0, |bytes| self.writes.all().len() * (bytes + RUN_ENTRY_BYTES))
+        key_bytes.map_or(0, |bytes| self.writes.stamp() as usize * (bytes + RUN_ENTRY_BYTES))
     }
 
     /// Releases the keys that runs took for the writes from `stamp` on.
     #[inline]
     pub(super) fn truncate_runs(&mut self, stamp: u32) {
+        self.newest_in_run = None;
         for run in self.inserts.iter().flat_map(|inserts| &inserts.runs) {
             self.client.engine().locks.truncate_run(run, stamp);
         }
@@ -84,6 +85,7 @@ impl Transaction {
     #[inline]
     pub(super) fn end_runs(&mut self) {
         if !self.inserts.is_empty() {
+            self.newest_in_run = None;
             for run in self.inserts.drain(..).flat_map(|inserts| inserts.runs) {
                 self.client.engine().locks.end_run(&run);
             }

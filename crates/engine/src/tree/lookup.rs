@@ -159,3 +159,22 @@ pub(crate) fn lookup_locked(need: Need, base: &Base, tree: TreeId, key: &[u8]) -
         }
     }
 }
+
+/// A shortcut past [`lookup_locked`] for a key that is in the same leaf as an earlier one, most likely
+/// in the next slot. `earlier` must come from a look-up in the same tree as of the same `base`. If the
+/// leaf has not changed since, the descent to any of its keys would end there again.
+#[inline]
+pub(crate) fn lookup_near(earlier: Hint, base: &Base, key: &[u8]) -> Option<Found> {
+    let (leaf, slot) = (earlier.searched_leaf()?, earlier.place().ok()?);
+    base.cache.peek(leaf, |frame| {
+        let page = &frame.page;
+        if page.lsn() != earlier.lsn {
+            return None;
+        }
+        let is_next = slot + 1 < page.len() && page.cell(slot + 1).key == key;
+        let slot = if is_next { slot + 1 } else { page.search(0, key).ok()? };
+        let cell = Some(page.cell(slot)).filter(|cell| !cell.external)?;
+        let (value, hint) = (Some(Blob::from_slice(cell.value)), Hint::new(leaf, page, Ok(slot)));
+        Some(Found { value, hint, lsn: page.lsn() })
+    })?
+}

@@ -164,3 +164,81 @@ async fn racing_loads_and_inserts_add_each_key_once() {
         assert_eq!(racers.join_all().await.into_iter().sum::<u32>(), KEYS);
     }
 }
+
+/// Locks the even numbers of the range as an UPDATE does, and writes every other one of them.
+async fn update(transaction: &mut Transaction, tree: TreeId, numbers: Range<u32>) {
+    let snapshot = transaction.statement().unwrap();
+    for number in numbers.step_by(2) {
+        let (key, mode) = (key(number), RowLock::NoKeyUpdate);
+        let found = transaction.lock_row_of(Some(&snapshot), tree, &key, mode, Wait::Block).await;
+        if found.unwrap().is_some() && number % 4 == 0 {
+            transaction.put(tree, &key, b"update").await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_large_update_locks_the_rows_that_it_found_until_its_savepoint_is_rolled_back() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let mut loader = begin(&engine);
+    load(&mut loader, tree, 0..3000).await;
+    load(&mut loader, tree, 3100..6000).await;
+    commit(loader).await;
+
+    // The last row before the savepoint is locked and not written.
+    let mut updater = begin(&engine);
+    update(&mut updater, tree, 0..4000).await;
+    let savepoint = updater.savepoint();
+    update(&mut updater, tree, 4000..6000).await;
+    updater.rollback_to(savepoint);
+    for number in 0..6000 {
+        let is_held = number % 2 == 0 && number < 4000 && !(3000..3100).contains(&number);
+        assert_eq!(is_locked(&engine, tree, number, RowLock::Share).await, is_held, "{number}");
+    }
+
+    // The run's last key is no longer held, so writing it must lock it again.
+    updater.put(tree, &key(5998), b"update").await.unwrap();
+    assert!(is_locked(&engine, tree, 5998, RowLock::Share).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn large_and_small_updates_of_the_same_rows_lose_none_of_each_other() {
+    const ROWS: u32 = 3000;
+    async fn add_one(engine: &Arc<Engine>, tree: TreeId, numbers: Range<u32>) {
+        let mut transaction = begin(engine);
+        let snapshot = transaction.statement().unwrap();
+        for key in numbers.map(key) {
+            let mode = RowLock::NoKeyUpdate;
+            let old = transaction.lock_row_of(Some(&snapshot), tree, &key, mode, Wait::Block).await;
+            // The value grows, so that leaves split under the others.
+            let new = [&old.unwrap().unwrap()[..], b"+"].concat();
+            transaction.put(tree, &key, &new).await.unwrap();
+        }
+        commit(transaction).await;
+    }
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let mut loader = begin(&engine);
+    for number in 0..ROWS {
+        loader.put(tree, &key(number), b"").await.unwrap();
+    }
+    commit(loader).await;
+
+    let mut clients = JoinSet::new();
+    for rows_at_once in [1, 1, 10, 500, ROWS, ROWS] {
+        let engine = engine.clone();
+        clients.spawn(async move {
+            for first in (0..ROWS)
+                .step_by(rows_at_once as usize)
+                .cycle()
+                .take(2 * (ROWS / rows_at_once) as usize)
+            {
+                add_one(&engine, tree, first..first + rows_at_once).await;
+            }
+        });
+    }
+    clients.join_all().await;
+    let rows = all_rows(&mut begin(&engine), tree).await.unwrap();
+    assert!(rows.len() == ROWS as usize && rows.iter().all(|(_, value)| value.len() == 12));
+}
