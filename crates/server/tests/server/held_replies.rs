@@ -229,6 +229,8 @@ async fn a_shutdown_does_not_acknowledge_what_is_not_durable() {
 const COLD: &str = "CREATE TABLE cold (id int PRIMARY KEY, n int); CREATE SEQUENCE s;
     INSERT INTO cold VALUES (1, 1), (2, 2); INSERT INTO t VALUES (5, 50), (6, 60);
     SELECT nextval('s');
+    CREATE TABLE purse (id int PRIMARY KEY, n int NOT NULL); INSERT INTO purse VALUES (1, 0);
+    ALTER TABLE purse ALTER COLUMN n SET (commutative = true);
     CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%', NEW.n; END $$;
     CREATE TABLE told (n int);
     CREATE CONSTRAINT TRIGGER tell AFTER INSERT ON told INITIALLY DEFERRED
@@ -259,7 +261,10 @@ async fn rows_do_not_wait_for_what_an_earlier_write_read_but_the_blocks_end_does
 #[tokio::test]
 async fn rows_wait_for_a_commit_that_reaches_them_through_an_earlier_write() {
     let copy = "UPDATE cold SET n = (SELECT n FROM t WHERE id = 1) WHERE id = 1";
+    let increment = "UPDATE purse SET n = purse.n + t.n FROM t WHERE purse.id = 1 AND t.id = 1";
     let cases = [
+        (increment, "SELECT n FROM purse WHERE id = 1"),
+        (increment, "TABLE purse"),
         (copy, "SELECT n FROM cold WHERE id = 1"),
         (copy, "SELECT sum(n) FROM cold"),
         (copy, "UPDATE cold SET n = n + 1 WHERE id = 1 RETURNING n"),
