@@ -34,6 +34,12 @@ pub trait Route: Send + Sync {
     fn send_all(&self, messages: &mut Vec<Bytes>) {
         messages.drain(..).for_each(|message| _ = self.send(message));
     }
+    /// Takes the messages that have arrived, in place of the inbox, and spares the link's task a
+    /// wake-up for each one that follows. Those may then wait until the next call, so the caller must
+    /// call this often, until it calls `stop_polling`. Any message may still go to the inbox.
+    fn poll(&self, _messages: &mut Vec<Bytes>) {}
+    /// Messages go to the inbox as they arrive again, those that are waiting too.
+    fn stop_polling(&self) {}
     /// Bytes accepted and not yet handed to the network.
     fn queued_bytes(&self) -> usize;
     /// True while the connection is known to be closed or refused. A hint: silence leaves it false.

@@ -64,6 +64,43 @@ async fn messages_of_every_size_arrive_whole_with_and_without_tls() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_is_polled_now_and_then_delivers_each_message_once() {
+    for tls in [None, Some(new_cluster())] {
+        let (host, address) = (real::host(tls), free_address());
+        host.network.listen(&address, echo()).unwrap();
+        let (inbox, mut replies) = collector();
+        let link = host.network.dial(&address, inbox);
+        let mut polled_messages = 0;
+        // The largest bursts pass the low-water mark, so that the link's task reads as well.
+        for size in [10, 3000, 10, 50_000, 10] {
+            let mut sent: Vec<Bytes> = (0..20).map(|byte| vec![byte; size].into()).collect();
+            let mut received = Vec::new();
+            link.poll(&mut received);
+            for message in &sent {
+                assert!(link.send(message.clone()));
+            }
+            while received.len() < sent.len() {
+                let before = received.len();
+                link.poll(&mut received);
+                polled_messages += received.len() - before;
+                received.extend(replies.try_recv());
+                tokio::task::yield_now().await;
+            }
+            received.sort();
+            assert!(received == sent);
+
+            // What arrives after the last poll must not be left in the socket.
+            sent.truncate(1);
+            assert!(link.send(sent[0].clone()));
+            host.sleep(Duration::from_millis(5)).await;
+            link.stop_polling();
+            assert!(replies.recv().await.unwrap() == sent[0]);
+        }
+        assert!(polled_messages > 0);
+    }
+}
+
 #[tokio::test]
 async fn a_refused_link_is_broken_until_its_peer_listens() {
     let (host, address) = (real::host(None), free_address());

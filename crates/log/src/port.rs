@@ -67,7 +67,7 @@ pub struct PageRequest {
 pub trait Recipient: Send {
     /// Whether the page is still wanted. This is called under a lock, so it must take none.
     fn is_waiting(&self) -> bool;
-    /// Runs on the network's own task, so it must not block. It may make further requests.
+    /// Runs on a task that serves other reads too, so it must not block. It may make further requests.
     fn receive(self: Box<Self>, outcome: Result<Page, ReadError>);
 }
 

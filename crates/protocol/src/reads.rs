@@ -139,6 +139,11 @@ impl Reads {
         self.reads.len()
     }
 
+    /// How many requests the node has yet to answer. Zero if it has gone silent.
+    pub fn expected_from(&self, node: NodeId) -> usize {
+        self.places.get(&node).map_or(0, |&place| self.sources[place].expected_answers())
+    }
+
     /// Whether some read is waiting to be sent.
     pub fn has_queued(&self) -> bool {
         !self.first_queue.is_empty() || !self.second_queue.is_empty()

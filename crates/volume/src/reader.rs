@@ -1,31 +1,29 @@
 //! The driver for page reads, whose rules are in `protocol::reads`, and for the other questions that
 //! any database node may ask of storage.
 //!
-//! A read has no task or timer of its own. Whoever wants a page queues a request; one thread sends
-//! what has gathered, in one system call for each storage node; and the link that receives the
-//! answer hands the page to its recipient.
+//! A read has no task or timer of its own. Whoever wants a page queues a request, one thread sends
+//! what has gathered (`reader/sender.rs`), and whichever thread receives the answer hands the page to
+//! its recipient.
+
+mod sender;
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Link, Priority};
 use ledgerline_log::port::{PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::{Map, MapVersion};
-use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal, Reply, Request};
-use ledgerline_protocol::reads::{Actions, Finished, Reads};
+use ledgerline_protocol::message::{Answer, Ask, Refusal, Reply, Request};
+use ledgerline_protocol::reads::{Finished, Reads};
 use ledgerline_protocol::{NodeId, codec};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use sender::Sender;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::links::Links;
 
-/// System calls and wake-ups are most of a read's cost, at both ends. So the more reads are pending,
-/// the longer the sender lets requests gather, while a few clients are not held up at all.
-const LINGER_PER_READ: Duration = Duration::from_micros(10);
-const LINGERING_READS: std::ops::RangeInclusive<usize> = 8..=25;
 /// Answers to one question: one for each node asked, and some that the network repeats.
 const MAX_ANSWERS: usize = 4096;
 
@@ -38,6 +36,7 @@ struct Shared {
     /// Never locked together with `state`.
     links: Mutex<Links>,
     wake_sender: Notify,
+    bad_frames: BadFrames,
     waits: Histogram,
     hedges: Counter,
 }
@@ -67,12 +66,9 @@ impl Reader {
     pub fn new(host: Host, zone: String) -> Self {
         Self(Arc::new_cyclic(|shared: &Weak<Shared>| {
             let shared = shared.clone();
-            let bad_frames = BadFrames::new(&host);
             let inbox = move |link: &Link, frame: Bytes| {
-                if let Some(shared) = shared.upgrade()
-                    && let Some(reply) = bad_frames.check(codec::decode(&frame))
-                {
-                    Self(shared).handle_reply(link, reply);
+                if let Some(shared) = shared.upgrade() {
+                    Self(shared).handle_frame(link, &frame);
                 }
             };
             let first_id = host.random() >> 16;
@@ -87,6 +83,7 @@ impl Reader {
                 state: Mutex::new(state),
                 links: Mutex::new(Links::new(host.clone(), Arc::new(inbox))),
                 wake_sender: Notify::new(),
+                bad_frames: BadFrames::new(&host),
                 waits: metrics.histogram("page_read_seconds", "Waits for pages read from storage"),
                 hedges: metrics
                     .counter("page_read_hedges", "Page reads sent to a further copy when late"),
@@ -97,7 +94,7 @@ impl Reader {
 
     /// Starts the sender. It has a thread of its own because it sleeps for less than a millisecond.
     pub fn start(&self) {
-        let sender = Box::pin(self.clone().send_forever());
+        let sender = Box::pin(Sender::new(self.clone()).run());
         self.0.host.runtime.spawn_dedicated("page-reads", Priority::Foreground, sender);
     }
 
@@ -150,56 +147,16 @@ impl Reader {
         }
     }
 
-    async fn send_forever(self) {
-        let Shared { host, state, wake_sender, hedges, .. } = &*self.0;
-        let (mut actions, mut frames) = (Actions::default(), Vec::new());
-        loop {
-            let (map, next_poll, linger) = {
-                let mut state = state.lock();
-                let next_poll = state.reads.poll(host.now(), &mut actions);
-                let linger = linger(state.reads.pending()).filter(|_| !actions.sends.is_empty());
-                state.sender_is_idle = linger.is_none();
-                (state.reads.map().cloned(), next_poll, linger)
-            };
-            if let Some(map) = map {
-                self.send(&map, &mut actions.sends, &mut frames);
-            }
-            hedges.inc_by(std::mem::take(&mut actions.hedges));
-            actions.finished.drain(..).for_each(|finished| self.deliver(finished));
-            match (linger, next_poll) {
-                (Some(linger), _) => host.sleep(linger).await,
-                (None, Some(at)) => {
-                    host.timeout(at.since(host.now()), wake_sender.notified()).await;
-                }
-                (None, None) => wake_sender.notified().await,
-            }
-        }
-    }
-
-    /// Empties `sends`. `frames` is only room to work in.
-    fn send(&self, map: &Map, sends: &mut Vec<(NodeId, ReadPage)>, frames: &mut Vec<Bytes>) {
-        sends.sort_by_key(|&(node, _)| node);
-        for reads in sends.chunk_by(|a, b| a.0 == b.0) {
-            let node = reads[0].0;
-            let Some(link) = self.link(map, node).filter(|link| !link.is_broken()) else {
-                self.handle_loss(node);
-                continue;
-            };
-            let encode = |&(_, read): &(_, _)| encode_request(map, node, Ask::ReadPage(read));
-            frames.extend(reads.iter().map(encode));
-            link.send_all(frames);
-            frames.clear();
-        }
-        sends.clear();
-    }
-
     fn handle_loss(&self, node: NodeId) {
         let mut state = self.0.state.lock();
         state.reads.handle_loss(self.0.host.now(), node);
         self.unlock_and_wake_sender(state);
     }
 
-    fn handle_reply(&self, link: &Link, Reply { from, body, .. }: Reply) {
+    fn handle_frame(&self, link: &Link, frame: &[u8]) {
+        let Some(Reply { from, body, .. }) = self.0.bad_frames.check(codec::decode(frame)) else {
+            return;
+        };
         match body {
             Answer::Page { id, page } => self.handle_page(from, id, page),
             Answer::Changes { id, .. } | Answer::Hearing { id, .. } => {
@@ -240,12 +197,6 @@ impl Reader {
         state.reads.handle_request(now, request);
         self.unlock_and_wake_sender(state);
     }
-}
-
-/// How long to let requests gather after some have been sent.
-fn linger(pending_reads: usize) -> Option<Duration> {
-    let (&least, &most) = (LINGERING_READS.start(), LINGERING_READS.end());
-    (pending_reads >= least).then(|| LINGER_PER_READ * pending_reads.min(most) as u32)
 }
 
 fn encode_request(map: &Map, to: NodeId, body: Ask) -> Bytes {

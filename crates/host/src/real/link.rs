@@ -3,10 +3,15 @@
 //! A sender writes to the socket itself when nothing is queued, so the usual message costs one
 //! system call and wakes no task. Only when the socket is full do messages queue, and the link's
 //! task then writes many of them in each call.
+//!
+//! The task also reads, unless the link's owner polls it. Then the socket's low-water mark keeps the
+//! kernel from waking the task, except for a backlog that the owner needs help with.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, BufRead, IoSlice, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -26,6 +31,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_DIRECT_BYTES: usize = 1 << 20;
 const FRAMES_PER_WRITE: usize = 64;
 const READ_BYTES: usize = 128 << 10;
+/// While a link is polled, its task is woken once this much is waiting.
+const POLLED_LOW_WATER_BYTES: libc::c_int = 96 << 10;
 
 thread_local! {
     /// Shared by all the links that a thread reads, as a writer has thousands.
@@ -68,6 +75,8 @@ pub(super) struct Handle(pub(super) Arc<Channel>);
 
 pub(super) struct Channel {
     outbox: Mutex<Outbox>,
+    /// Present while there is a connection. Locked before `outbox`.
+    intake: Mutex<Option<Intake>>,
     queued_bytes: AtomicUsize,
     broken: AtomicBool,
     /// Signalled when a sender leaves bytes for the task to write.
@@ -84,6 +93,32 @@ struct Outbox {
     written: usize,
     /// The task has been told to write, so senders only queue.
     backlogged: bool,
+}
+
+/// The receiving side of a connection, which the link's task and a polling owner share.
+struct Intake {
+    socket: Arc<TcpStream>,
+    is_encrypted: bool,
+    splitter: Splitter,
+    /// The socket's low-water mark is raised.
+    is_polled: bool,
+}
+
+impl Intake {
+    fn set_polled(&mut self, is_polled: bool) {
+        if std::mem::replace(&mut self.is_polled, is_polled) != is_polled {
+            let bytes = if is_polled { POLLED_LOW_WATER_BYTES } else { 1 };
+            if set_low_water_mark(&self.socket, bytes).is_err() && !is_polled {
+                // Messages would otherwise be left waiting for ever.
+                self.abort();
+            }
+        }
+    }
+
+    /// The link's task then finds the connection closed, and deals with that as usual.
+    fn abort(&self) {
+        SockRef::from(&*self.socket).shutdown(Shutdown::Both).ok();
+    }
 }
 
 impl Handle {
@@ -133,6 +168,26 @@ impl Route for Handle {
         self.submit(messages.drain(..), true);
     }
 
+    fn poll(&self, messages: &mut Vec<Bytes>) {
+        let Some(mut intake) = self.0.intake.try_lock() else { return };
+        let Some(connected) = intake.as_mut() else { return };
+        connected.set_polled(true);
+        let received = READ_BUFFER.with_borrow_mut(|buffer| {
+            let filled = (&*SockRef::from(&*connected.socket)).read(buffer)?;
+            self.0.receive(connected, &buffer[..filled], messages)
+        });
+        if received.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock) {
+            connected.abort();
+            *intake = None;
+        }
+    }
+
+    fn stop_polling(&self) {
+        if let Some(intake) = self.0.intake.lock().as_mut() {
+            intake.set_polled(false);
+        }
+    }
+
     fn queued_bytes(&self) -> usize {
         self.0.queued_bytes.load(Relaxed)
     }
@@ -152,6 +207,7 @@ impl Channel {
     pub(super) fn new(traffic: Traffic) -> Arc<Self> {
         Arc::new(Self {
             outbox: Mutex::default(),
+            intake: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             broken: AtomicBool::new(false),
             backlog: Notify::new(),
@@ -163,6 +219,7 @@ impl Channel {
     /// Drops the connection and all that waited for it. `broken` is for a peer that is known to be
     /// gone, rather than merely silent.
     pub(super) fn reset(&self, broken: bool) {
+        *self.intake.lock() = None;
         let mut outbox = self.outbox.lock();
         self.broken.store(broken, Relaxed);
         *outbox = Outbox::default();
@@ -177,13 +234,19 @@ impl Channel {
         inbox: &Inbox,
     ) -> io::Error {
         let socket = connection.socket.clone();
-        let encrypted = connection.tls.is_some();
+        let intake = Intake {
+            socket: socket.clone(),
+            is_encrypted: connection.tls.is_some(),
+            splitter: Splitter::default(),
+            is_polled: false,
+        };
         self.outbox.lock().connection = Some(connection);
+        *self.intake.lock() = Some(intake);
         self.broken.store(false, Relaxed);
         let Err(error) = tokio::select! {
             biased;
             ended = self.write_backlog(&socket) => ended,
-            ended = self.read(&socket, encrypted, handle, inbox) => ended,
+            ended = self.read(&socket, handle, inbox) => ended,
         };
         error
     }
@@ -204,14 +267,13 @@ impl Channel {
     async fn read(
         &self,
         socket: &TcpStream,
-        encrypted: bool,
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) -> io::Result<std::convert::Infallible> {
-        let (mut splitter, mut messages) = (Splitter::default(), Vec::new());
-        if encrypted {
+        let mut messages = Vec::new();
+        if let Some(intake) = self.intake.lock().as_mut().filter(|intake| intake.is_encrypted) {
             // The handshake may have read past its own end.
-            self.decrypt(&[], &mut splitter, &mut messages)?;
+            self.receive(intake, &[], &mut messages)?;
         }
         loop {
             if let Some(link) = handle.upgrade() {
@@ -222,14 +284,24 @@ impl Channel {
             tokio::task::consume_budget().await;
             socket.readable().await?;
             READ_BUFFER.with_borrow_mut(|buffer| {
-                let bytes = read_ready(socket, buffer)?;
-                self.traffic.bytes_received.inc_by(bytes.len() as u64);
-                if encrypted {
-                    self.decrypt(bytes, &mut splitter, &mut messages)
-                } else {
-                    splitter.feed(bytes, &mut messages)
-                }
+                let mut intake = self.intake.lock();
+                let intake = intake.as_mut().ok_or(io::ErrorKind::ConnectionAborted)?;
+                self.receive(intake, read_ready(socket, buffer)?, &mut messages)
             })?;
+        }
+    }
+
+    fn receive(
+        &self,
+        intake: &mut Intake,
+        bytes: &[u8],
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
+        self.traffic.bytes_received.inc_by(bytes.len() as u64);
+        if intake.is_encrypted {
+            self.decrypt(bytes, &mut intake.splitter, messages)
+        } else {
+            intake.splitter.feed(bytes, messages)
         }
     }
 
@@ -281,6 +353,17 @@ fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u
         Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
         _ => Ok(&buffer[..filled]),
     }
+}
+
+/// The socket counts as readable only once it holds this much. A read still takes whatever is there.
+#[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT")]
+fn set_low_water_mark(socket: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
+    let (value, size) = (std::ptr::from_ref(&bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: the descriptor is open while `socket` is borrowed, and `value` points to `size` bytes.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 impl Outbox {

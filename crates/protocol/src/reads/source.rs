@@ -60,6 +60,10 @@ impl Source {
         self.outstanding.len() < MAX_OUTSTANDING
     }
 
+    pub fn expected_answers(&self) -> usize {
+        if self.is_silent { 0 } else { self.outstanding.len() }
+    }
+
     /// A silent node is sent one request at a time, which finds out when it is back.
     pub fn is_worth_asking(&self) -> bool {
         !self.is_silent || self.outstanding.is_empty()

@@ -1,0 +1,132 @@
+//! The thread that sends page reads.
+//!
+//! System calls and wake-ups are most of what a read costs, at both ends. So while many reads are
+//! pending this thread works in rounds of a fraction of a millisecond. Each round takes the answers that
+//! have come on the busy links and then sends the requests that have gathered, with one system call for
+//! each link and no wake-up of any other thread on the way. With few reads pending there are no rounds,
+//! and nothing waits.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Instant, Link};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::feed::Map;
+use ledgerline_protocol::message::{Ask, ReadPage};
+use ledgerline_protocol::reads::Actions;
+
+use super::{Reader, encode_request};
+
+/// A round lasts this long for each pending read, within the range. Below that there are no rounds.
+const ROUND_PER_READ: Duration = Duration::from_micros(10);
+const READS_FOR_ROUNDS: RangeInclusive<usize> = 8..=25;
+/// Rounds end once this long has passed without a request to send, as when storage is stalled.
+const MOST_IDLE_TIME: Duration = Duration::from_millis(1);
+/// A link is polled from when it owes this many answers until it owes none. With fewer, as in a large
+/// fleet, the polls that find nothing would cost more than the wake-ups that they save.
+const ANSWERS_FOR_POLLING: usize = 4;
+
+pub(super) struct Sender {
+    reader: Reader,
+    actions: Actions,
+    /// The links whose answers may wait for this thread. It is empty whenever there are no rounds.
+    polled: Vec<(NodeId, Link)>,
+    last_send: Instant,
+    /// Only room to work in.
+    frames: Vec<Bytes>,
+}
+
+impl Sender {
+    pub fn new(reader: Reader) -> Self {
+        let (actions, polled, last_send, frames) = Default::default();
+        Self { reader, actions, polled, last_send, frames }
+    }
+
+    pub async fn run(mut self) {
+        let shared = self.reader.0.clone();
+        loop {
+            let began = shared.host.now();
+            self.receive();
+            let (map, next_poll, round) = {
+                let mut state = shared.state.lock();
+                let next_poll = state.reads.poll(shared.host.now(), &mut self.actions);
+                let round = self.round_length(began, state.reads.pending());
+                state.sender_is_idle = round.is_none();
+                (state.reads.map().cloned(), next_poll, round)
+            };
+            if let Some(map) = map {
+                self.send(&map);
+                self.choose_polled_links(&map, round.is_some());
+            }
+            self.actions.sends.clear();
+            shared.hedges.inc_by(std::mem::take(&mut self.actions.hedges));
+            for finished in self.actions.finished.drain(..) {
+                self.reader.deliver(finished);
+            }
+
+            let (host, woken) = (&shared.host, shared.wake_sender.notified());
+            match (round, next_poll) {
+                (Some(length), _) => host.runtime.sleep_until(began + length).await,
+                (None, Some(at)) => _ = host.timeout(at.since(host.now()), woken).await,
+                (None, None) => woken.await,
+            }
+        }
+    }
+
+    fn round_length(&mut self, now: Instant, pending_reads: usize) -> Option<Duration> {
+        if !self.actions.sends.is_empty() {
+            self.last_send = now;
+        }
+        let (&least, &most) = (READS_FOR_ROUNDS.start(), READS_FOR_ROUNDS.end());
+        let is_busy = pending_reads >= least && now.since(self.last_send) < MOST_IDLE_TIME;
+        is_busy.then(|| ROUND_PER_READ * pending_reads.min(most) as u32)
+    }
+
+    fn receive(&mut self) {
+        for (_, link) in &self.polled {
+            link.poll(&mut self.frames);
+            for frame in self.frames.drain(..) {
+                self.reader.handle_frame(link, &frame);
+            }
+        }
+    }
+
+    fn send(&mut self, map: &Map) {
+        self.actions.sends.sort_by_key(|&(node, _)| node);
+        for reads in self.actions.sends.chunk_by(is_for_same_node) {
+            let node = reads[0].0;
+            let Some(link) = self.reader.link(map, node).filter(|link| !link.is_broken()) else {
+                self.reader.handle_loss(node);
+                continue;
+            };
+            let encode = |&(_, read): &(_, _)| encode_request(map, node, Ask::ReadPage(read));
+            self.frames.extend(reads.iter().map(encode));
+            link.send_all(&mut self.frames);
+        }
+    }
+
+    fn choose_polled_links(&mut self, map: &Map, is_in_rounds: bool) {
+        if !is_in_rounds && self.polled.is_empty() {
+            return;
+        }
+        let state = self.reader.0.state.lock();
+        let owed = |node| if is_in_rounds { state.reads.expected_from(node) } else { 0 };
+        let quiet: Vec<_> = self.polled.extract_if(.., |(node, _)| owed(*node) == 0).collect();
+        let asked = self.actions.sends.chunk_by(is_for_same_node).map(|reads| reads[0].0);
+        let is_polled = |node| self.polled.iter().any(|&(polled, _)| polled == node);
+        let busy: Vec<_> =
+            asked.filter(|&node| owed(node) >= ANSWERS_FOR_POLLING && !is_polled(node)).collect();
+        drop(state);
+
+        for (_, link) in quiet {
+            link.stop_polling();
+        }
+        let with_link = |node| Some((node, self.reader.link(map, node)?));
+        self.polled.extend(busy.into_iter().filter_map(with_link));
+    }
+}
+
+fn is_for_same_node(a: &(NodeId, ReadPage), b: &(NodeId, ReadPage)) -> bool {
+    a.0 == b.0
+}
