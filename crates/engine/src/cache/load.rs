@@ -170,7 +170,6 @@ impl Cache {
         if self.is_closed() {
             return;
         }
-        self.counters.cache_misses.inc();
         let recipient = Box::new(Miss { cache: self.clone(), id, demand, in_flight });
         self.pages.request(&self.host, PageRequest { page: id, at, is_urgent, recipient });
     }
@@ -180,6 +179,7 @@ impl Cache {
         let is_abandoned = matches!(page, Err(ReadError::Abandoned));
         let page = page.map_err(Error::from).and_then(checked);
         if let Ok(page) = &page {
+            self.counters.cache_misses.inc();
             self.make_room(1);
             if page.level() > 0 {
                 self.note_inner_miss(TreeId(page.tree()));
