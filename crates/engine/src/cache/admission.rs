@@ -6,7 +6,8 @@
 //!
 //! So the cache keeps a score of how leaves on probation fare, and packs them only while enough come
 //! back. It also remembers the ids of those that it drops, as the *ghost list* of 2Q and ARC does. One
-//! that is missed while it is still remembered counts as having come back, and is proven.
+//! that is missed while it is still remembered counts as having come back. While packing pays, that
+//! proves it. Otherwise it must come back twice, since among so many leaves some do once by chance.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicIsize, AtomicU16, Ordering::Relaxed};
@@ -20,6 +21,8 @@ const LOSSES_PER_RETURN: isize = 3;
 /// The score stays within the count of ghosts over this, so that it soon follows a new workload.
 const SCORE_SHARE: usize = 16;
 const NO_GHOST: u16 = 0;
+/// Set in a ghost whose page has come back once. The other bits are the page's tag.
+const HAS_RETURNED: u16 = 1 << 15;
 
 pub(super) struct Admission {
     /// A dropped page's tag, at the place that its id selects, until another page takes the place.
@@ -46,21 +49,25 @@ impl Admission {
         let ghosts =
             self.ghosts.get_or_init(|| (0..self.places).map(|_| NO_GHOST.into()).collect());
         let (place, tag) = self.ghost_of(id);
-        ghosts[place].store(tag, Relaxed);
+        if ghosts[place].load(Relaxed) != tag | HAS_RETURNED {
+            ghosts[place].store(tag, Relaxed);
+        }
         self.count_loss();
     }
 
-    /// Whether a page that was missed is remembered. It is then forgotten.
+    /// Notes a miss, and says whether it proves the page.
     pub fn recall(&self, id: PageId) -> bool {
         let Some(ghosts) = self.ghosts.get() else { return false };
         let (place, tag) = self.ghost_of(id);
-        let is_remembered = ghosts[place].load(Relaxed) == tag;
-        if is_remembered {
-            ghosts[place].store(NO_GHOST, Relaxed);
-            // It was counted as lost when it was dropped.
-            self.add_to_score(LOSSES_PER_RETURN + 1);
+        let ghost = ghosts[place].load(Relaxed);
+        if ghost & !HAS_RETURNED != tag {
+            return false;
         }
-        is_remembered
+        let is_proven = ghost & HAS_RETURNED != 0 || self.packing_pays();
+        ghosts[place].store(if is_proven { NO_GHOST } else { tag | HAS_RETURNED }, Relaxed);
+        // It was counted as lost when it was dropped.
+        self.add_to_score(LOSSES_PER_RETURN + 1);
+        is_proven
     }
 
     /// A leaf that was packed while on probation has been wanted again.
@@ -80,6 +87,6 @@ impl Admission {
 
     fn ghost_of(&self, id: PageId) -> (usize, u16) {
         let (lap, place) = (id.0 as usize / self.places, id.0 as usize % self.places);
-        (place, (lap % usize::from(u16::MAX)) as u16 + 1)
+        (place, (lap % usize::from(HAS_RETURNED - 1)) as u16 + 1)
     }
 }
