@@ -97,7 +97,7 @@ impl Options {
     }
 }
 
-#[tokio::main(worker_threads = 3)]
+#[tokio::main(worker_threads = 6)]
 async fn main() {
     let options = Options::parse();
     assert!(options.read_pages + options.unread_pages <= options.pages);
@@ -127,6 +127,7 @@ async fn main() {
 
     let mut writer = Writer::open(&host, meta, options.pages).await;
     writer.load().await;
+    until_merged(&node).await;
     if options.drop_cache {
         machine::keep_dropping_layers(options.dir.join("node"));
     }
@@ -140,6 +141,15 @@ async fn main() {
     );
     let rate = machine::random_read_rate(&host, &*disk).await;
     println!("the disk alone: {rate:.0} random reads of 4 KiB a second");
+}
+
+/// Waits for the merges that the load has left to do.
+async fn until_merged(node: &Host) {
+    let mut written = 0.0;
+    while std::mem::replace(&mut written, machine::metric(node, "storage_written_bytes")) < written
+    {
+        node.sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn run(options: &Options, writer: &mut Writer, node: &Host) {

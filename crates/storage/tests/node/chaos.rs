@@ -24,31 +24,51 @@ pub fn seeds(usual: Range<u64>) -> Range<u64> {
 fn nothing_acknowledged_is_lost_and_no_page_is_wrong_under_random_faults() {
     for seed in seeds(0..12) {
         println!("seed {seed}");
+        simulate(seed, NODES, suffer_random_faults);
+    }
+}
+
+/// With these limits most merges count as long, and run beside others of the same segment.
+#[test]
+fn the_same_holds_while_long_merges_overlap_and_the_cache_holds_almost_nothing() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
         simulate(seed, NODES, async |fleet| {
-            let mut rng = fleet.sim.rng();
-            fleet.sim.net().set_conditions(NetConditions {
-                loss_chance: *rng.pick(&[0.0, 0.01, 0.1]),
-                repeat_chance: 0.02,
-                late_chance: *rng.pick(&[0.0, 0.1]),
-                longest_delay: Duration::from_millis(40),
-                ..NetConditions::default()
-            });
-            for _ in 0..25 {
-                write(fleet, &mut rng).await;
-                fault(fleet, &mut rng).await;
-                read(fleet, &mut rng).await;
-            }
+            (fleet.limits.merge_bytes, fleet.limits.cache_bytes) = (32, 16 << 10);
+            fleet.limits.flush_bytes = 4 << 10;
+            fleet.limits.step_bytes = 512;
             for node in 0..NODES {
-                fleet.assign(node).await;
+                fleet.machines[node].kill();
+                fleet.start_and_admit(node).await;
             }
-            fleet.durable = settle(fleet).await;
-            for node in 0..NODES {
-                fleet.until_caught_up(node, false).await;
-            }
-            for node in 0..NODES {
-                fleet.until_pages_are_served(node).await;
-            }
+            suffer_random_faults(fleet).await;
         });
+    }
+}
+
+async fn suffer_random_faults(fleet: &mut Fleet) {
+    let mut rng = fleet.sim.rng();
+    fleet.sim.net().set_conditions(NetConditions {
+        loss_chance: *rng.pick(&[0.0, 0.01, 0.1]),
+        repeat_chance: 0.02,
+        late_chance: *rng.pick(&[0.0, 0.1]),
+        longest_delay: Duration::from_millis(40),
+        ..NetConditions::default()
+    });
+    for _ in 0..25 {
+        write(fleet, &mut rng).await;
+        fault(fleet, &mut rng).await;
+        read(fleet, &mut rng).await;
+    }
+    for node in 0..NODES {
+        fleet.assign(node).await;
+    }
+    fleet.durable = settle(fleet).await;
+    for node in 0..NODES {
+        fleet.until_caught_up(node, false).await;
+    }
+    for node in 0..NODES {
+        fleet.until_pages_are_served(node).await;
     }
 }
 

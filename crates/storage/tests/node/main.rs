@@ -12,5 +12,6 @@ mod holder;
 mod holes;
 mod model;
 mod pages;
+mod reads;
 mod real_files;
 mod relays;

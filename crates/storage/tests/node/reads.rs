@@ -1,0 +1,96 @@
+//! What page reads ask of the disk, and what a node does when it gets more than it can serve.
+
+use std::time::Duration;
+
+use ledgerline_log::PageId;
+use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal};
+
+use crate::fleet::{Fleet, simulate};
+use crate::model::{GROUPS, PAGES, group_of};
+
+const PAGE_READS: &str = r#"storage_disk_reads_total{for="pages"}"#;
+const BACKGROUND_READS: &str = r#"storage_disk_reads_total{for="background"}"#;
+
+/// Leaves node 0 just started, with several layers in each segment and no merge to do.
+async fn fill_and_restart(fleet: &mut Fleet) {
+    fleet.churn(1500, &[0]).await;
+    fleet.until_flushed(0).await;
+    fleet.sim.sleep(Duration::from_secs(3)).await;
+    fleet.machines[0].kill();
+    fleet.start_and_admit(0).await;
+}
+
+/// Sends the reads all at once, and gives the answers.
+async fn read_at_once(fleet: &Fleet, count: u64) -> Vec<Result<(), Refusal>> {
+    let heard = &fleet.nodes[0].heard;
+    heard.lock().others.clear();
+    for id in 0..count {
+        let (page, group) = (PageId(id % PAGES), group_of(PageId(id % PAGES)));
+        let upto = fleet.model.tail(group, fleet.durable);
+        fleet.send(0, Ask::ReadPage(ReadPage { id, group, page, upto }));
+    }
+    let all = || (heard.lock().others.len() as u64 == count).then_some(());
+    fleet.until("an answer to every read", || {}, all).await;
+    let outcome = |answer: &Answer| match answer {
+        Answer::Page { page, .. } => page.clone().map(drop),
+        other => panic!("{other:?}"),
+    };
+    heard.lock().others.iter().map(|reply| outcome(&reply.body)).collect()
+}
+
+#[test]
+fn a_node_starts_without_reading_a_layer_and_then_reads_one_block_for_a_page() {
+    simulate(1, 1, async |fleet| {
+        fill_and_restart(fleet).await;
+        assert_eq!(fleet.metric(0, PAGE_READS) + fleet.metric(0, BACKGROUND_READS), 0);
+        assert!(fleet.metric(0, "storage_layers") > 8);
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+
+        // Now the index and the recent records are in memory.
+        let before = fleet.metric(0, PAGE_READS);
+        fleet.check_pages(0, head).await;
+        assert!(fleet.metric(0, PAGE_READS) - before <= PAGES);
+    });
+}
+
+#[test]
+fn reads_wait_for_the_disk_side_by_side_and_those_that_have_waited_too_long_are_refused() {
+    simulate(2, 1, async |fleet| {
+        fill_and_restart(fleet).await;
+        assert!(read_at_once(fleet, PAGES).await.iter().all(Result::is_ok));
+        let latency = Duration::from_millis(50);
+        fleet.machines[0].drive().change_conditions(|disk| disk.latency = latency..2 * latency);
+        // One after another, these would take two seconds.
+        assert!(read_at_once(fleet, 30).await.iter().all(Result::is_ok));
+
+        let answers = read_at_once(fleet, 5000).await;
+        let refused = answers.iter().filter(|&&it| it == Err(Refusal::TryAnother)).count();
+        assert!((4000..4950).contains(&refused), "{refused}");
+        assert_eq!(fleet.metric(0, "storage_reads_shed"), refused as u64);
+        assert!(read_at_once(fleet, 30).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_block_that_cannot_be_mended_costs_only_its_own_pages_and_stops_no_merge_above_it() {
+    simulate(3, 1, async |fleet| {
+        fill_and_restart(fleet).await;
+        fleet.machines[0].power_off();
+        let drive = fleet.machines[0].drive();
+        let layer_files = drive.files().into_iter().filter(|(name, _)| name.contains("layers"));
+        let (largest, _) = layer_files.max_by_key(|&(_, size)| size).unwrap();
+        drive.flip_bit(&largest, 10, 0);
+        drive.flip_bit(&largest.replace("layers", "parity"), 0, 0);
+        fleet.start_and_admit(0).await;
+
+        for _ in 0..2 {
+            let refused = read_at_once(fleet, PAGES).await.into_iter().filter(Result::is_err);
+            assert!((refused.count() as u64) < PAGES / u64::from(GROUPS));
+            fleet.churn(1500, &[0]).await;
+        }
+        fleet.until_flushed(0).await;
+        assert_eq!(fleet.metric(0, "storage_bad_layers"), 1);
+        assert!(fleet.metric(0, "storage_layers") <= 4 * 6);
+    });
+}
