@@ -88,7 +88,7 @@ impl Metrics {
             background_disk_bytes: disk_bytes("background"),
             cached_index_bytes: all.gauge("storage_cached_index_bytes", "Index pages in memory"),
             cached_record_bytes: all
-                .gauge("storage_cached_record_bytes", "Blocks of records in memory"),
+                .gauge("storage_cached_record_bytes", "Records of layers in memory"),
             blocks_read: all.counter("storage_blocks_read", "Blocks opened to rebuild pages"),
             scrubbed_bytes: all.counter("storage_scrubbed_bytes", "Bytes checked by the scrubber"),
             scrub_passes: all.counter("storage_scrub_passes", "Passes that the scrubber finished"),

@@ -203,14 +203,18 @@ async fn read_page(
         return Err(Refusal::TooOld);
     }
 
-    let rebuilt = rebuild(store.page_access(), stack.layers(), Key { page, lsn: upto }, known);
-    let Ok(Rebuilt { mut version, applied, sources }) = rebuilt.await else {
+    let access = store.page_access();
+    let Ok(rebuilt) = rebuild(access, stack.layers(), Key { page, lsn: upto }, known).await else {
         store.check_for_damage(&segment);
         return Err(Refusal::TryAnother);
     };
-    store.metrics.blocks_read.inc_by(sources.len() as u64);
-    charge_for_extra_blocks(store, &sources);
+    if let Some(delta) = rebuilt.delta(page, COSTLY_FOLDS * store.limits.fold_bytes) {
+        access.cache.keep_delta(page, delta);
+    }
+    store.metrics.blocks_read.inc_by(rebuilt.sources.len() as u64);
+    charge_for_extra_blocks(store, &rebuilt.sources);
 
+    let Rebuilt { mut version, applied, .. } = rebuilt;
     let applied =
         applied + version.advance(&recent, recent.len()).map_err(|_| Refusal::TryAnother)?;
     let bytes = version.page.pack(Bytes::copy_from_slice);

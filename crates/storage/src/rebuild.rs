@@ -1,7 +1,8 @@
 //! How a page is rebuilt from a segment's layers.
 //!
 //! The indexes say which blocks matter, from the newest layer down to the first that has a base for
-//! the page: an image, or a record that formats it. Those blocks are then fetched side by side.
+//! the page: an image, or a record that formats it. Those blocks are then fetched side by side,
+//! unless the cache has their records.
 
 use std::sync::Arc;
 
@@ -10,8 +11,8 @@ use ledgerline_log::page::starts_afresh;
 use ledgerline_log::{Lsn, Malformed, PageId};
 
 use crate::changes::{Changes, Version};
-use crate::layer::block::{self, Items};
-use crate::layer::{Access, BadBlock, Key, Layer, Run};
+use crate::layer::block::{self, ItemWriter, Items};
+use crate::layer::{Access, BadBlock, Delta, Key, Layer, Run};
 
 /// A block is bad, or a record does not fit its page.
 #[derive(Clone, Copy, Debug)]
@@ -29,11 +30,32 @@ pub struct Rebuilt<'a> {
     pub applied: usize,
     /// The blocks that were used, oldest first.
     pub sources: Vec<Source<'a>>,
+    changes: Changes,
+    /// `changes` has every record in `after < lsn <= upto`, and the cached delta lacks some.
+    new_delta: Option<(Lsn, Lsn)>,
+}
+
+impl Rebuilt<'_> {
+    /// The records after the layer with the page's base, if they are worth caching.
+    pub fn delta(&self, page: PageId, most_bytes: usize) -> Option<Delta> {
+        let (after, upto) = self.new_delta?;
+        let range = self.changes.count_upto(after)..self.changes.count_upto(upto);
+        if range.is_empty() || self.changes.stored_bytes(range.clone()) > most_bytes {
+            return None;
+        }
+        let mut records = ItemWriter::default();
+        for (lsn, change) in range.map(|index| self.changes.get(index)) {
+            records.put(Key { page, lsn }, change);
+        }
+        Some(Delta { after, upto, records: records.bytes.into() })
+    }
 }
 
 pub struct Source<'a> {
     pub layer: &'a Layer,
     pub was_cached: bool,
+    /// The cached delta stands in for this run, and perhaps for later ones.
+    is_delta: bool,
     run: Run,
     contents: Contents,
 }
@@ -54,21 +76,36 @@ pub async fn rebuild<'a>(
     known: Option<Version>,
 ) -> Result<Rebuilt<'a>, Unreadable> {
     let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
-    let mut sources = locate(access, layers, wanted.page, (after, wanted.lsn)).await?;
+    let delta = access.cache.delta(wanted.page);
+    let mut sources =
+        locate(access, layers, delta.as_deref(), wanted.page, (after, wanted.lsn)).await?;
     let mut unread: Vec<_> = sources.iter_mut().filter(|source| !source.was_cached).collect();
     match &mut unread[..] {
         [] => {}
         [only] => only.fetch(access).await?,
         _ => _ = try_join_all(unread.into_iter().map(|source| source.fetch(access))).await?,
     }
-    let (version, applied) = assemble(&sources, wanted, known)?;
-    Ok(Rebuilt { version, applied, sources })
+    let end = layers.last().map_or(Lsn::ZERO, |top| top.info.upto.min(wanted.lsn));
+    let is_news = |&after: &Lsn| delta.is_none_or(|old| after < old.after || old.upto < end);
+    let new_delta = complete_after(&sources).filter(|after| known.is_none() && is_news(after));
+    let new_delta = new_delta.map(|after| (after, end));
+    let mut changes = Changes::default();
+    let (version, applied) = assemble(&sources, wanted, known, &mut changes)?;
+    Ok(Rebuilt { version, applied, sources, changes, new_delta })
+}
+
+/// Where the first source's layer ends, if the others have every record after that. A run with a
+/// base may lack the records before it.
+fn complete_after(sources: &[Source<'_>]) -> Option<Lsn> {
+    let (first, later) = sources.split_first()?;
+    later.iter().all(|source| !source.run.has_base).then_some(first.layer.info.upto)
 }
 
 /// The runs that bring the page from `after` to `upto`, oldest first.
 async fn locate<'a>(
     access: Access<'_>,
     layers: &'a [Arc<Layer>],
+    delta: Option<&Delta>,
     page: PageId,
     (after, upto): (Lsn, Lsn),
 ) -> Result<Vec<Source<'a>>, BadBlock> {
@@ -80,7 +117,10 @@ async fn locate<'a>(
         let mut end = layer.info.upto;
         while let Some(run) = runs.pop() {
             if end > after && run.start <= upto {
-                sources.push(Source::new(access, layer, run));
+                let source = Source::new(access, layer, run, delta);
+                // The delta is needed only once, in the place of the oldest run that it covers.
+                sources.pop_if(|later: &mut Source<'_>| later.is_delta && source.is_delta);
+                sources.push(source);
                 // The index does not say where in its run a base is, so it may be after `upto`.
                 if run.has_base && end <= upto {
                     break 'layers;
@@ -98,10 +138,11 @@ fn assemble(
     sources: &[Source<'_>],
     wanted: Key,
     known: Option<Version>,
+    changes: &mut Changes,
 ) -> Result<(Version, usize), Unreadable> {
-    let (mut newest_image, mut changes) = (None, Changes::default());
+    let mut newest_image = None;
     for source in sources {
-        let gathered = source.gather(wanted, &mut changes, |lsn, section| {
+        let gathered = source.gather(wanted, changes, |lsn, section| {
             if newest_image.is_none_or(|(newest, _, _)| newest < lsn) {
                 newest_image = Some((lsn, section, source.layer));
             }
@@ -121,20 +162,22 @@ fn assemble(
     {
         version.lsn = changes.get(last_needless).0;
     }
-    let applied = version.advance(&changes, changes.len()).map_err(|_| Unreadable)?;
+    let applied = version.advance(changes, changes.len()).map_err(|_| Unreadable)?;
     Ok((version, applied))
 }
 
 impl<'a> Source<'a> {
-    fn new(access: Access<'_>, layer: &'a Layer, run: Run) -> Self {
-        let cached = if run.has_base { None } else { layer.cached_records(access, run) };
+    fn new(access: Access<'_>, layer: &'a Layer, run: Run, delta: Option<&Delta>) -> Self {
+        let covers =
+            |delta: &&Delta| delta.after <= layer.info.after && layer.info.upto <= delta.upto;
+        let (cached, is_delta) = match delta.filter(covers) {
+            _ if run.has_base => (None, false),
+            Some(delta) => (Some(delta.records.clone()), true),
+            None => (layer.cached_records(access, run), false),
+        };
         let was_cached = cached.is_some();
-        Self {
-            layer,
-            was_cached,
-            run,
-            contents: cached.map_or(Contents::Unread, Contents::Records),
-        }
+        let contents = cached.map_or(Contents::Unread, Contents::Records);
+        Self { layer, was_cached, is_delta, run, contents }
     }
 
     async fn fetch(&mut self, access: Access<'_>) -> Result<(), BadBlock> {

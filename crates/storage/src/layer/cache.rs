@@ -1,14 +1,19 @@
-//! What a node keeps of its layers in memory: index pages, and the records of recent blocks.
+//! What a node keeps of its layers in memory: index pages, and the records that follow pages' bases.
 //!
 //! Images are not kept. A node is asked for a page only after a far larger cache has dropped it, so
-//! it is seldom asked twice. A block of records is different: it serves up to a hundred pages, and
-//! each of them needs it on top of its image.
+//! holding its image would seldom spare a read. Its later records are far smaller, and may lie in
+//! every layer. They are cached in two forms:
+//!
+//! - By block, which suits the newest layers, where one block serves up to a hundred pages.
+//! - By page, which suits merged layers. There a block is mostly of pages that nobody reads, and
+//!   the next merge will replace it.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use ledgerline_log::{Lsn, PageId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
@@ -18,8 +23,9 @@ use super::index::IndexPage;
 const SHARDS: usize = 16;
 /// About what an entry takes beside its contents.
 const ENTRY_OVERHEAD: usize = 128;
-/// Index pages get this fraction of the fixed budget, and records the rest.
+/// Index pages and blocks get these fractions of the fixed budget, and deltas the rest.
 const INDEX_SHARE: usize = 8;
+const BLOCK_SHARE: usize = 4;
 /// Index pages also get a byte for so many that the node holds, which is enough for all of them
 /// unless pages pack to less than a third. With the directories that is under 1 GB for each TB.
 const HELD_BYTES_PER_INDEX_BYTE: u64 = 1050;
@@ -27,20 +33,43 @@ const HELD_BYTES_PER_INDEX_BYTE: u64 = 1050;
 /// A layer's file number and its offset there. No number is used twice in one boot.
 pub type LayerId = (u64, u64);
 /// A layer, and an offset in it.
-type Key = (LayerId, u64);
+type Place = (LayerId, u64);
+
+/// Every record of one page in `after < lsn <= upto`. They are durable, so this stays true whatever
+/// happens to the layers that they came from.
+pub struct Delta {
+    pub after: Lsn,
+    pub upto: Lsn,
+    /// Encoded as in a block.
+    pub records: Arc<[u8]>,
+}
 
 pub struct Cache {
     fixed_bytes: usize,
-    pub(super) index: Clock<IndexPage>,
+    pub(super) index: Clock<Place, IndexPage>,
     /// The opened section of records of a block.
-    pub(super) records: Clock<[u8]>,
+    pub(super) records: Clock<Place, [u8]>,
+    deltas: Clock<PageId, Delta>,
 }
 
 impl Cache {
     pub fn new(fixed_bytes: usize) -> Self {
-        let index_bytes = fixed_bytes / INDEX_SHARE;
-        let (index, records) = (Clock::new(index_bytes), Clock::new(fixed_bytes - index_bytes));
-        Self { fixed_bytes, index, records }
+        let (index_bytes, block_bytes) = (fixed_bytes / INDEX_SHARE, fixed_bytes / BLOCK_SHARE);
+        Self {
+            fixed_bytes,
+            index: Clock::new(index_bytes),
+            records: Clock::new(block_bytes),
+            deltas: Clock::new(fixed_bytes - index_bytes - block_bytes),
+        }
+    }
+
+    pub fn delta(&self, page: PageId) -> Option<Arc<Delta>> {
+        self.deltas.get(page)
+    }
+
+    pub fn keep_delta(&self, page: PageId, delta: Delta) {
+        let bytes = delta.records.len() + size_of::<Delta>();
+        self.deltas.insert(page, Arc::new(delta), bytes);
     }
 
     /// Tells how many bytes of layers the node holds.
@@ -51,26 +80,26 @@ impl Cache {
 
     /// Gives up the room of layers that have been merged away.
     pub fn keep_only(&self, live: &FxHashSet<LayerId>) {
-        self.index.keep_only(live);
-        self.records.keep_only(live);
+        self.index.retain(|(layer, _)| live.contains(layer));
+        self.records.retain(|(layer, _)| live.contains(layer));
     }
 
     /// The bytes in use for index pages, and for records.
     pub fn used_bytes(&self) -> (usize, usize) {
-        (self.index.used_bytes(), self.records.used_bytes())
+        (self.index.used_bytes(), self.records.used_bytes() + self.deltas.used_bytes())
     }
 }
 
 /// A map of bounded size that evicts by the clock algorithm.
-pub(super) struct Clock<T: ?Sized> {
+pub(super) struct Clock<K, T: ?Sized> {
     capacity: AtomicUsize,
-    shards: [Mutex<Shard<T>>; SHARDS],
+    shards: [Mutex<Shard<K, T>>; SHARDS],
 }
 
-struct Shard<T: ?Sized> {
-    entries: FxHashMap<Key, Entry<T>>,
+struct Shard<K, T: ?Sized> {
+    entries: FxHashMap<K, Entry<T>>,
     /// Every entry's key, once. The clock's hand is at the front.
-    order: VecDeque<Key>,
+    order: VecDeque<K>,
     bytes: usize,
 }
 
@@ -81,31 +110,40 @@ struct Entry<T: ?Sized> {
     referenced: bool,
 }
 
-impl<T: ?Sized> Clock<T> {
+impl<K: Copy + Eq + Hash, T: ?Sized> Clock<K, T> {
     fn new(capacity: usize) -> Self {
         let shard = |_| Shard { entries: FxHashMap::default(), order: VecDeque::new(), bytes: 0 };
         Self { capacity: capacity.into(), shards: std::array::from_fn(shard).map(Mutex::new) }
     }
 
-    fn shard(&self, key: Key) -> &Mutex<Shard<T>> {
+    fn shard(&self, key: K) -> &Mutex<Shard<K, T>> {
         // The map uses the hash's lowest and highest bits.
         &self.shards[(FxBuildHasher.hash_one(key) >> 32) as usize % SHARDS]
     }
 
-    pub fn get(&self, key: Key) -> Option<Arc<T>> {
+    pub fn get(&self, key: K) -> Option<Arc<T>> {
         let mut shard = self.shard(key).lock();
         let entry = shard.entries.get_mut(&key)?;
         entry.referenced = true;
         Some(entry.value.clone())
     }
 
-    pub fn insert(&self, key: Key, value: Arc<T>, bytes: usize) {
+    /// Replaces any value that the key has.
+    pub fn insert(&self, key: K, value: Arc<T>, bytes: usize) {
         let (capacity, bytes) = (self.capacity.load(Relaxed) / SHARDS, bytes + ENTRY_OVERHEAD);
-        let shard = &mut *self.shard(key).lock();
-        if bytes > capacity || shard.entries.contains_key(&key) {
+        if bytes > capacity {
             return;
         }
-        while shard.bytes + bytes > capacity
+        let shard = &mut *self.shard(key).lock();
+        shard.bytes += bytes;
+        if let Some(entry) = shard.entries.get_mut(&key) {
+            shard.bytes -= std::mem::replace(&mut entry.bytes, bytes);
+            entry.value = value;
+        } else {
+            shard.order.push_back(key);
+            shard.entries.insert(key, Entry { value, bytes, referenced: false });
+        }
+        while shard.bytes > capacity
             && let Some(oldest) = shard.order.pop_front()
         {
             let entry = shard.entries.get_mut(&oldest).expect("the order names only entries");
@@ -116,18 +154,15 @@ impl<T: ?Sized> Clock<T> {
                 shard.entries.remove(&oldest);
             }
         }
-        shard.bytes += bytes;
-        shard.order.push_back(key);
-        shard.entries.insert(key, Entry { value, bytes, referenced: false });
     }
 
-    fn keep_only(&self, live: &FxHashSet<LayerId>) {
+    fn retain(&self, is_live: impl Fn(&K) -> bool) {
         for shard in &self.shards {
             let mut dead = Vec::new();
             let mut shard = shard.lock();
             let Shard { entries, order, bytes } = &mut *shard;
             order.retain(|key| {
-                let is_live = live.contains(&key.0);
+                let is_live = is_live(key);
                 if !is_live {
                     dead.extend(entries.remove(key).inspect(|entry| *bytes -= entry.bytes));
                 }
@@ -149,7 +184,7 @@ mod tests {
 
     #[test]
     fn the_cache_stays_within_its_size_and_keeps_what_is_used() {
-        let clock = Clock::<u64>::new(100_000);
+        let clock = Clock::<Place, u64>::new(100_000);
         let (hot, live, dead) = (((1, 0), 0), (1, 0), (2, 0));
         clock.insert(hot, Arc::new(7), 500);
         for offset in 0..5000 {
@@ -157,7 +192,7 @@ mod tests {
             clock.insert((dead, offset), Arc::new(offset), 500);
             assert!(clock.used_bytes() <= 100_000);
         }
-        clock.keep_only(&[live].into_iter().collect());
+        clock.retain(|&(layer, _)| layer == live);
         assert_eq!(clock.used_bytes(), 500 + ENTRY_OVERHEAD);
     }
 }

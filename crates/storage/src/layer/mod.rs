@@ -25,7 +25,7 @@ use block::Extent;
 pub use block::Key;
 pub use builder::{Builder, Draft};
 use bytes::Bytes;
-pub use cache::Cache;
+pub use cache::{Cache, Delta};
 pub use cursor::Cursor;
 pub use file::{LayerFile, ReadFrom, Unsound};
 pub use index::Run;
