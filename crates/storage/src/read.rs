@@ -208,8 +208,8 @@ async fn read_page(
         store.check_for_damage(&segment);
         return Err(Refusal::TryAnother);
     };
-    if let Some(delta) = rebuilt.delta(page, COSTLY_FOLDS * store.limits.fold_bytes) {
-        access.cache.keep_delta(page, delta);
+    if let Some(delta) = rebuilt.delta(group, page) {
+        store.cache.keep_delta(page, delta);
     }
     store.metrics.blocks_read.inc_by(rebuilt.sources.len() as u64);
     charge_for_extra_blocks(store, &rebuilt.sources);

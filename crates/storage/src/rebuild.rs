@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use ledgerline_log::page::starts_afresh;
-use ledgerline_log::{Lsn, Malformed, PageId};
+use ledgerline_log::{GroupId, Lsn, Malformed, PageId};
 
 use crate::changes::{Changes, Version};
-use crate::layer::block::{self, ItemWriter, Items};
+use crate::layer::block::{self, Items};
 use crate::layer::{Access, BadBlock, Delta, Key, Layer, Run};
 
 /// A block is bad, or a record does not fit its page.
@@ -31,23 +31,14 @@ pub struct Rebuilt<'a> {
     /// The blocks that were used, oldest first.
     pub sources: Vec<Source<'a>>,
     changes: Changes,
-    /// `changes` has every record in `after < lsn <= upto`, and the cached delta lacks some.
+    /// `changes` has every record in `after < lsn <= upto`, and the cached delta is not the same.
     new_delta: Option<(Lsn, Lsn)>,
 }
 
 impl Rebuilt<'_> {
-    /// The records after the layer with the page's base, if they are worth caching.
-    pub fn delta(&self, page: PageId, most_bytes: usize) -> Option<Delta> {
-        let (after, upto) = self.new_delta?;
-        let range = self.changes.count_upto(after)..self.changes.count_upto(upto);
-        if range.is_empty() || self.changes.stored_bytes(range.clone()) > most_bytes {
-            return None;
-        }
-        let mut records = ItemWriter::default();
-        for (lsn, change) in range.map(|index| self.changes.get(index)) {
-            records.put(Key { page, lsn }, change);
-        }
-        Some(Delta { after, upto, records: records.bytes.into() })
+    /// The records after the layer with the page's base, unless the cache has just those already.
+    pub fn delta(&self, group: GroupId, page: PageId) -> Option<Delta> {
+        Some(Delta::new(group, page, self.new_delta?, &self.changes))
     }
 }
 
@@ -86,9 +77,10 @@ pub async fn rebuild<'a>(
         _ => _ = try_join_all(unread.into_iter().map(|source| source.fetch(access))).await?,
     }
     let end = layers.last().map_or(Lsn::ZERO, |top| top.info.upto.min(wanted.lsn));
-    let is_news = |&after: &Lsn| delta.is_none_or(|old| after < old.after || old.upto < end);
-    let new_delta = complete_after(&sources).filter(|after| known.is_none() && is_news(after));
-    let new_delta = new_delta.map(|after| (after, end));
+    let is_news = |after| delta.is_none_or(|old| after != old.after || old.upto() < end);
+    let new_delta = complete_after(&sources)
+        .filter(|&after| known.is_none() && after <= end && is_news(after))
+        .map(|after| (after, end));
     let mut changes = Changes::default();
     let (version, applied) = assemble(&sources, wanted, known, &mut changes)?;
     Ok(Rebuilt { version, applied, sources, changes, new_delta })
@@ -168,8 +160,7 @@ fn assemble(
 
 impl<'a> Source<'a> {
     fn new(access: Access<'_>, layer: &'a Layer, run: Run, delta: Option<&Delta>) -> Self {
-        let covers =
-            |delta: &&Delta| delta.after <= layer.info.after && layer.info.upto <= delta.upto;
+        let covers = |delta: &&Delta| delta.covers(layer.info.after, layer.info.upto);
         let (cached, is_delta) = match delta.filter(covers) {
             _ if run.has_base => (None, false),
             Some(delta) => (Some(delta.records.clone()), true),

@@ -63,7 +63,7 @@ pub struct Store {
     pub limits: Limits,
     pub metrics: Metrics,
     pub bad_frames: BadFrames,
-    cache: Cache,
+    pub cache: Cache,
     /// The bytes that merges may write for what page reads have cost since the start.
     pub read_credit: AtomicU64,
 

@@ -5,10 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use ledgerline_log::{Lsn, PageId};
+use rustc_hash::FxHashMap;
 
 use super::finish_file;
 use super::fold::{Folder, PageInput};
-use crate::layer::{Draft, Output};
+use crate::layer::{Draft, Flushed, Output};
 use crate::segment::Segment;
 use crate::stack::Stack;
 use crate::store::{Store, WRITE_RETRY};
@@ -59,7 +60,7 @@ async fn write_layers(
     output: &mut Output<'_>,
     durable: Lsn,
 ) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
-    let mut drafts = Vec::new();
+    let (mut drafts, mut flushed) = (Vec::new(), FxHashMap::default());
     let mut slices = Tail::default();
     for segment in store.segments().values() {
         let stack = {
@@ -68,19 +69,24 @@ async fn write_layers(
             contents.stack.clone()
         };
         if slices.end() > slices.base() {
-            drafts.push((segment.clone(), write_layer(store, output, &stack, &slices).await?));
+            let (draft, pages) = write_layer(store, output, &stack, &slices).await?;
+            drafts.push((segment.clone(), draft));
+            flushed
+                .insert(segment.group, Flushed { after: slices.base(), upto: slices.end(), pages });
             store.check_for_damage(segment);
         }
     }
+    store.cache.pass_over(&flushed);
     Ok(drafts)
 }
 
+/// Also gives the pages that the slices change, in order.
 async fn write_layer(
     store: &Store,
     output: &mut Output<'_>,
     stack: &Stack,
     slices: &Tail,
-) -> io::Result<Draft> {
+) -> io::Result<(Draft, Vec<PageId>)> {
     let mut records: Vec<(Lsn, &[u8])> = Vec::new();
     let mut order: Vec<(PageId, usize)> = Vec::new();
     for (lsn, encoded) in slices.between(Lsn::ZERO, Lsn::MAX) {
@@ -93,12 +99,15 @@ async fn write_layer(
 
     let mut folder =
         Folder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
-    let mut input = PageInput::default();
+    let (mut input, mut pages) = (PageInput::default(), Vec::new());
     for of_page in order.chunk_by(|one, next| one.0 == next.0) {
         for &(_, at) in of_page {
             input.changes.push(records[at].0, records[at].1);
         }
-        folder.add(of_page[0].0, &mut input).await?;
+        let page = of_page[0].0;
+        pages.push(page);
+        store.cache.extend_delta(page, (slices.base(), slices.end()), &input.changes);
+        folder.add(page, &mut input).await?;
     }
-    folder.finish(slices.base(), slices.end()).await
+    Ok((folder.finish(slices.base(), slices.end()).await?, pages))
 }

@@ -155,6 +155,15 @@ pub struct ItemWriter {
 }
 
 impl ItemWriter {
+    /// Goes on from `written`, whose last key is `last`.
+    pub fn resume(written: &[u8], last: Key) -> Self {
+        Self { bytes: written.to_vec(), previous: last }
+    }
+
+    pub fn last(&self) -> Key {
+        self.previous
+    }
+
     #[inline]
     pub fn put(&mut self, key: Key, item: &[u8]) {
         varint::put(&mut self.bytes, key.page.0 - self.previous.page.0);

@@ -4,28 +4,32 @@
 //! holding its image would seldom spare a read. Its later records are far smaller, and may lie in
 //! every layer. They are cached in two forms:
 //!
-//! - By block, which suits the newest layers, where one block serves up to a hundred pages.
-//! - By page, which suits merged layers. There a block is mostly of pages that nobody reads, and
-//!   the next merge will replace it.
+//! - By page, as a *delta*. A read makes it, each flush extends it, and no merge disturbs it. So a
+//!   page that is read again costs only its image.
+//! - By block, for pages that have no delta. A block of a new layer serves up to a hundred of them.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use ledgerline_log::{Lsn, PageId};
+use ledgerline_log::{GroupId, Lsn, PAGE_SIZE, PageId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::index::IndexPage;
+use super::{Delta, Flushed};
+use crate::changes::Changes;
 
 /// Keeps reader threads from waiting for each other.
 const SHARDS: usize = 16;
 /// About what an entry takes beside its contents.
 const ENTRY_OVERHEAD: usize = 128;
 /// Index pages and blocks get these fractions of the fixed budget, and deltas the rest.
-const INDEX_SHARE: usize = 8;
-const BLOCK_SHARE: usize = 4;
+const INDEX_SHARE: usize = 16;
+const BLOCK_SHARE: usize = 8;
+/// A longer delta is not kept, since it would take the room of many. Its page is about to be folded.
+const MAX_DELTA_BYTES: usize = 2 * PAGE_SIZE;
 /// Index pages also get a byte for so many that the node holds, which is enough for all of them
 /// unless pages pack to less than a third. With the directories that is under 1 GB for each TB.
 const HELD_BYTES_PER_INDEX_BYTE: u64 = 1050;
@@ -34,15 +38,6 @@ const HELD_BYTES_PER_INDEX_BYTE: u64 = 1050;
 pub type LayerId = (u64, u64);
 /// A layer, and an offset in it.
 type Place = (LayerId, u64);
-
-/// Every record of one page in `after < lsn <= upto`. They are durable, so this stays true whatever
-/// happens to the layers that they came from.
-pub struct Delta {
-    pub after: Lsn,
-    pub upto: Lsn,
-    /// Encoded as in a block.
-    pub records: Arc<[u8]>,
-}
 
 pub struct Cache {
     fixed_bytes: usize,
@@ -68,8 +63,26 @@ impl Cache {
     }
 
     pub fn keep_delta(&self, page: PageId, delta: Delta) {
-        let bytes = delta.records.len() + size_of::<Delta>();
-        self.deltas.insert(page, Arc::new(delta), bytes);
+        let bytes = delta.memory_bytes();
+        if bytes <= MAX_DELTA_BYTES {
+            self.deltas.insert(page, Arc::new(delta), bytes);
+        }
+    }
+
+    /// Adds a page's records from a flush of `after < lsn <= upto` to its delta, if it has one.
+    pub fn extend_delta(&self, page: PageId, (after, upto): (Lsn, Lsn), changes: &Changes) {
+        if let Some(delta) = self.deltas.peek(page).filter(|it| it.is_continued_by(after, upto)) {
+            self.keep_delta(page, delta.with(page, upto, changes));
+        }
+    }
+
+    /// Brings up to date the deltas of the pages for which a flush had no records.
+    pub fn pass_over(&self, flushed: &FxHashMap<GroupId, Flushed>) {
+        self.deltas.for_each(|page, delta| {
+            if let Some(flushed) = flushed.get(&delta.group()) {
+                delta.pass_over(page, flushed);
+            }
+        });
     }
 
     /// Tells how many bytes of layers the node holds.
@@ -126,6 +139,22 @@ impl<K: Copy + Eq + Hash, T: ?Sized> Clock<K, T> {
         let entry = shard.entries.get_mut(&key)?;
         entry.referenced = true;
         Some(entry.value.clone())
+    }
+
+    /// Like [`Self::get`], but does not count as a use.
+    fn peek(&self, key: K) -> Option<Arc<T>> {
+        Some(self.shard(key).lock().entries.get(&key)?.value.clone())
+    }
+
+    /// Visits the entries in no particular order, and without a lock, since reads wait for those.
+    fn for_each(&self, mut visit: impl FnMut(K, &T)) {
+        for shard in &self.shards {
+            let entries: Vec<_> =
+                shard.lock().entries.iter().map(|(key, it)| (*key, it.value.clone())).collect();
+            for (key, value) in entries {
+                visit(key, &value);
+            }
+        }
     }
 
     /// Replaces any value that the key has.

@@ -17,6 +17,7 @@ async fn fill_and_restart(fleet: &mut Fleet) {
     fleet.until_flushed(0).await;
     fleet.sim.sleep(Duration::from_secs(3)).await;
     fleet.machines[0].kill();
+    fleet.limits.cache_bytes = 4 << 20;
     fleet.start_and_admit(0).await;
 }
 
@@ -52,6 +53,29 @@ fn a_node_starts_without_reading_a_layer_and_then_reads_one_block_for_a_page() {
         fleet.check_pages(0, head).await;
         assert!(fleet.metric(0, PAGE_READS) - before <= PAGES);
     });
+}
+
+#[test]
+fn cached_records_stay_right_through_flushes_and_merges_and_for_old_snapshots() {
+    for seed in 0..4 {
+        simulate(seed, 1, async |fleet| {
+            fill_and_restart(fleet).await;
+            for round in 0..12 {
+                // Reads arrive while flushes are under way, as well as between them.
+                for _ in 0..20 {
+                    match round % 3 {
+                        0 => fleet.commit(10, &[0]).await,
+                        _ => fleet.churn(10, &[0]).await,
+                    }
+                    let (page, head) = (PageId(fleet.sim.rng().range(0..PAGES)), fleet.durable);
+                    assert_eq!(fleet.read(0, page, head).await, Ok(()));
+                }
+                let (floor, head) = (fleet.floor, fleet.durable);
+                fleet.check_pages(0, floor).await;
+                fleet.check_pages(0, head).await;
+            }
+        });
+    }
 }
 
 #[test]

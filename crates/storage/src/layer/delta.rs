@@ -1,0 +1,79 @@
+//! One page's recent records, as the cache holds them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ledgerline_log::{GroupId, Lsn, PageId};
+
+use super::Key;
+use super::block::ItemWriter;
+use crate::changes::Changes;
+
+/// Every record of one page in `after < lsn <= upto`. They are durable, so this stays true whatever
+/// happens to the layers that they came from.
+pub struct Delta {
+    group: GroupId,
+    pub after: Lsn,
+    /// Raised past slices that have no record for the page.
+    upto: AtomicU64,
+    /// Encoded as in a block, with the key of the last.
+    pub records: Arc<[u8]>,
+    last: Key,
+}
+
+/// What one flush took from one segment.
+pub struct Flushed {
+    pub after: Lsn,
+    pub upto: Lsn,
+    /// Those that it had records for, in order.
+    pub pages: Vec<PageId>,
+}
+
+impl Delta {
+    /// `changes` has every record of the page in that range.
+    pub fn new(group: GroupId, page: PageId, (after, upto): (Lsn, Lsn), changes: &Changes) -> Self {
+        let (records, last) = (Arc::default(), Key::default());
+        Self { group, after, upto: after.0.into(), records, last }.with(page, upto, changes)
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    pub fn upto(&self) -> Lsn {
+        Lsn(self.upto.load(Relaxed))
+    }
+
+    pub fn covers(&self, after: Lsn, upto: Lsn) -> bool {
+        self.after <= after && upto <= self.upto()
+    }
+
+    /// Whether the slices in this range follow on from the delta, and go beyond it.
+    pub fn is_continued_by(&self, after: Lsn, upto: Lsn) -> bool {
+        (after..upto).contains(&self.upto())
+    }
+
+    /// A longer delta. `changes` has every record from this one's end to `upto`.
+    pub fn with(&self, page: PageId, upto: Lsn, changes: &Changes) -> Self {
+        let added = changes.count_upto(self.upto())..changes.count_upto(upto);
+        let mut writer = ItemWriter::resume(&self.records, self.last);
+        for (lsn, change) in added.map(|index| changes.get(index)) {
+            writer.put(Key { page, lsn }, change);
+        }
+        let (group, after, last) = (self.group, self.after, writer.last());
+        Self { group, after, upto: upto.0.into(), records: writer.bytes.into(), last }
+    }
+
+    /// Takes in a flush of the page's group, if that had nothing for the page.
+    pub fn pass_over(&self, page: PageId, flushed: &Flushed) {
+        if self.is_continued_by(flushed.after, flushed.upto)
+            && flushed.pages.binary_search(&page).is_err()
+        {
+            self.upto.fetch_max(flushed.upto.0, Relaxed);
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.records.len()
+    }
+}
