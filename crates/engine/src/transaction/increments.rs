@@ -111,6 +111,10 @@ impl Pending {
         self.trees.contains(&tree)
     }
 
+    pub fn keys_in(&self, tree: TreeId) -> impl Iterator<Item = &[u8]> {
+        self.rows.iter().filter(move |row| row.tree == tree).map(|row| &row.key[..])
+    }
+
     /// Whether the row has an increment with this stamp or a later one.
     #[inline]
     pub fn has_since(&self, row: RowKey<'_>, stamp: u32) -> bool {

@@ -329,7 +329,7 @@ impl Transaction {
 
     #[inline]
     async fn order(&mut self) -> Result<Ticket> {
-        if !self.writes.is_empty() && !self.client.engine().locks.reserved_ranges.is_empty() {
+        if self.has_writes() && !self.client.engine().locks.reserved_ranges.is_empty() {
             self.note_end_of_work();
             Box::pin(self.yield_to_seniors()).await?;
         }

@@ -153,6 +153,7 @@ impl Transaction {
         let writes = &self.writes;
         let keys = locks.reserved_ranges.locks_of(|tree, range| {
             writes.all().iter().any(|it| it.tree == tree && range.contains(writes.key(it)))
+                || self.increments.keys_in(tree).any(|key| range.contains(key))
         });
         if keys.is_empty() {
             return Ok(());

@@ -1,13 +1,15 @@
 //! Commutative columns: their arithmetic against ordinary columns', and their bounds under load.
 //! `tests/schedules/ledgerline_only/commutative.txt` has the cases in which one session waits.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::node::{Node, code};
+use crate::node::{Node, code, until};
 
 /// The first column of the last row, or the SQLSTATE.
 async fn answer(client: &Client, sql: &str) -> String {
@@ -179,4 +181,32 @@ async fn two_debits_that_wait_for_each_other_are_found_in_deadlock() {
     let mut answers = <[_; 2]>::from(tokio::join!(debit(&one, 2), debit(&other, 1)));
     answers.sort();
     assert_eq!(answers, ["", "40P01"]);
+}
+
+#[tokio::test]
+async fn a_serializable_scan_of_rows_that_others_increment_is_not_starved() {
+    let node = Node::writer();
+    let set_up = "CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO t VALUES (1, 0), (2, 0); ALTER TABLE t ALTER n SET (commutative)";
+    node.client().await.batch_execute(set_up).await.unwrap();
+    let (scanner, rival) = (node.client().await, node.client().await);
+    for tries in 1..=5 {
+        let scan = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT sum(n) FROM t";
+        scanner.batch_execute(scan).await.unwrap();
+        let waits = node.engine.stats().lock_waits;
+        let is_done = Cell::new(false);
+        let increment = async {
+            rival.batch_execute("UPDATE t SET n = n + 1 WHERE id = 1").await.unwrap();
+            is_done.set(true);
+        };
+        let commit = async {
+            until(async || is_done.get() || node.engine.stats().lock_waits > waits).await;
+            answer(&scanner, "UPDATE t SET n = n + 1 WHERE id = 2; COMMIT").await
+        };
+        match tokio::join!(increment, commit).1.as_str() {
+            "40001" => {}
+            committed => return assert_eq!((committed, tries > 1), ("", true)),
+        }
+    }
+    panic!("the scan lost five times");
 }
