@@ -8,6 +8,7 @@ were on other machines, and with those files evicted.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -23,10 +24,11 @@ from pathlib import Path
 from benchmark_rig import output
 
 ROW_BYTES = 896
-ROWS_PER_INSERT = 50_000
-LOADERS = 4
+ROWS_PER_INSERT = 25_000
+LOADERS = 8
 RANDOM_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(ROW_BYTES // 64))
-# Merges count as over once no node has written a layer for this long.
+# Flushes and copies count as over after this long without any. Merges are slow when there is no load,
+# so they go on during the runs.
 QUIET_SECONDS = 3
 
 
@@ -55,7 +57,7 @@ class Cluster:
 
     def wait_until_quiet(self):
         written = None
-        while written != (written := total(self.storage("ab"), 'storage_written_bytes_total{by="(?:flush|merge|copy)"}')):
+        while written != (written := total(self.storage("ab"), 'storage_written_bytes_total{by="(?:flush|copy)"}')):
             time.sleep(QUIET_SECONDS)
 
 
@@ -81,7 +83,8 @@ def fill(cluster, megabytes):
 
 def set_cached(files, cached):
     for path in files:
-        with open(path, "rb", buffering=0) as file:
+        # A merge may have removed it.
+        with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
             while cached and file.read(8 << 20):
                 pass
             if not cached:
@@ -90,14 +93,15 @@ def set_cached(files, cached):
 
 def disk_rate(cluster, cached):
     """In MB/s: the better of two ways in which `dd` can make a durable copy of the largest file."""
-    source, rates = max(cluster.layer_files(), key=lambda path: path.stat().st_size), []
-    target = cluster.folder / "dd"
+    source, target, rates = cluster.folder / "dd-source", cluster.folder / "dd-target", []
+    os.link(max(cluster.layer_files(), key=lambda path: path.stat().st_size), source)
     for way in ["oflag=direct"], []:
         set_cached([source], cached)
         began = time.time()
         output("dd", f"if={source}", f"of={target}", "bs=8M", "conv=fdatasync", "status=none", *way)
         rates.append(target.stat().st_size / (time.time() - began) / 1e6)
         target.unlink()
+    source.unlink()
     return max(rates)
 
 
