@@ -24,8 +24,24 @@ would pay where a source is much slower than the newcomer, or dies during the co
 **When to give a source up.** Whole layers are always kept. For a half-fetched one, a copy waits about as long as it
 would take to fetch that much again, and at most 30 s. So it never loses much more than twice what the right guess would.
 
+**Measured** on real files. A newcomer was killed about 220 MB into a copy of 400 MB. After its restart it wrote
+202 MB, parity included, and its layers were sound. The source had 64 KiB of its largest file overwritten
+beforehand, and mended those 16 blocks as it sent them.
+
+`scripts/rebuild.py` times the first commit after a zone and a node are lost, and `dd` on the same disk in the same run.
+All nodes share that disk, and speak over loopback. "Cached" has the source's files in the kernel's cache, as
+if it had a disk of its own. These runs were on a machine with twice as much work as cores, so they are rough.
+
+| Segment, MB | Source | Commits waited, s | `status` said, s | Copy, MB/s | `dd`, MB/s |
+|---|---|---|---|---|---|
+| 970 | Cached | 3.9; 4.3 | 9; 9 | 559; 489 | 1,034; 1,127 |
+| 960 | Evicted | 4.0; 3.9 | 9; 10 | 536; 562 | 501; 347 |
+
+`status` is too gloomy here because it goes by the rate of flushes and merges, which sync after every megabyte.
+
 **What went wrong.** The first test of resuming found a large copy that had fetched nothing while three small ones
-finished: copies polled the budget, and one could lose every time. They now queue for it.
+finished. Copies polled the budget, so one could lose every time, and each paid for a whole window before it asked
+for anything. They now queue for it, and pay as chunks arrive.
 A copy that resumed after a loss of power trusted a parity record whose checksums had reached the disk, though its
 XOR had not. It now checks the one against the other. Another found nothing to resume, since neither its files'
 names nor its records were synced before the end. For a large copy both now are.

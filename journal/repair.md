@@ -1,5 +1,7 @@
 # Repair, measured
 
+The speeds of copies below are from before [they were rebuilt](copies.md).
+
 **Problem.** Losing a zone and a node stops commits until some groups have a fourth copy, so that
 copying must be fast. Rebuilding a zone moves far more, and commits should hardly notice.
 
