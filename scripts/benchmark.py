@@ -43,6 +43,7 @@ from benchmark_rig import ROOT, Ledgerline, Meter, Peer, disk_reads_per_second, 
 
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
+EARLY_RESULTS = ["env", "PGOPTIONS=-c ledgerline.early_results=on"]
 # After a failover the tail counts as back once it has stayed low for this many seconds.
 CALM_SECONDS = 5
 
@@ -73,6 +74,9 @@ SCENARIOS = {
     "tpcb": None,
     "sysbench": None,
     "assorted": None,
+    "assorted-early": None,
+    "tpcc": None,
+    "tpcc-early": None,
     "small-cache": None,
     "beside-load": None,
     "beside-index": None,
@@ -375,15 +379,41 @@ def run_tpcb(args, target, dsn):
 
 
 def run_assorted(args, target, dsn, name):
-    """assorted@SCRIPT: one of those in workloads/assorted."""
-    folder, script = ROOT / "workloads/assorted", name.partition("@")[2]
+    """assorted@SCRIPT[@CLIENTS]: one of those in workloads/assorted. assorted-early asks for early results."""
+    scenario, script, clients = [*name.split("@"), args.clients][:3]
+    folder = ROOT / "workloads/assorted"
     if not output("psql", dsn, "-XAtc", "SELECT to_regclass('wallets')").strip():
         output("psql", dsn, "-Xq", "-v", "ON_ERROR_STOP=1", "-f", folder / "schema.sql", "-c", "ANALYZE wallets, books")
-    command = ["pgbench", "-n", "-M", args.protocol, "-c", args.clients, "-j", max(1, os.cpu_count() // 4),
-               "-T", args.seconds + WARMUP, "--max-tries", 100, "-f", folder / f"{script}.pgbench", dsn]
-    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    options = EARLY_RESULTS if scenario == "assorted-early" else []
+    with tempfile.TemporaryDirectory() as logs:
+        command = [*options, "pgbench", "-n", "-M", args.protocol, "-c", clients, "-j", max(1, os.cpu_count() // 4),
+                   "-T", args.seconds + WARMUP, "--max-tries", 100, "--log", "--log-prefix", f"{logs}/log",
+                   "-f", folder / f"{script}.pgbench", dsn]
+        text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+        # A line's third field is its microseconds, or that it failed. Its last is its retries.
+        requests = [line.split() for log in Path(logs).iterdir() for line in log.read_text().splitlines()]
+    waits = sorted(int(request[2]) / 1000 for request in requests if request[2].isdigit())
+    tries = 1 + max(int(request[-1]) for request in requests)
     rate = round(float(re.search(r"tps = ([\d.]+)", text)[1]))
-    return f"{rate}/s", rate, costs
+    return (f"{rate}/s p50 {waits[len(waits) // 2]:.1f} p99 {waits[len(waits) * 99 // 100]:.1f}; "
+            f"at most {tries} tries, {len(requests) - len(waits)} failed"), rate, costs
+
+
+def run_tpcc(args, target, dsn, name):
+    """tpcc@WAREHOUSES[@CLIENTS]: workloads/tpcc, and then its checks. tpcc-early asks for early results."""
+    scenario, warehouses, clients = [*name.split("@"), args.clients][:3]
+    folder, psql = ROOT / "workloads/tpcc", ["psql", dsn, "-XAtq", "-v", "ON_ERROR_STOP=1"]
+    if not output(*psql, "-c", "SELECT to_regclass('warehouse')").strip():
+        output(*psql, "-v", f"warehouses={warehouses}", "-f", folder / "schema.sql")
+    weights = {"new-order": 45, "payment": 43, "order-status": 4, "delivery": 40, "stock-level": 4}
+    command = [*EARLY_RESULTS * (scenario == "tpcc-early"), "pgbench", "-n", "-M", args.protocol, "-c", clients,
+               "-j", max(1, os.cpu_count() // 4), "-T", args.seconds + WARMUP, "-D", f"warehouses={warehouses}",
+               *(f"--file={folder / script}.pgbench@{weight}" for script, weight in weights.items()), dsn]
+    text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
+    if set(violations := output(*psql, "-f", folder / "check.sql").split()) != {"0"}:
+        sys.exit(f"the consistency conditions have these violations: {violations}")
+    rate, new_orders = (float(found) for found in re.findall(r"tps = ([\d.]+)", text)[:2])
+    return f"{new_orders * 60:.0f} new orders a minute, {rate:.0f} transactions/s; consistent", rate, costs
 
 
 def run_sysbench(args, target, dsn):
@@ -461,7 +491,8 @@ def run_scenario(args, target, name):
     if scenario != "against-cached":
         target.run_with(args.cache_mb, args.cold)
     tools = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}
-    runs = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted, "against-cached": run_against_cached,
+    runs = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted, "assorted-early": run_assorted,
+            "tpcc": run_tpcc, "tpcc-early": run_tpcc, "against-cached": run_against_cached,
             "history": run_history, "copy": run_copy,
             "eightfold": run_eightfold, "misses": run_misses, "switchover": run_failover, "kill": run_failover}
     if name in tools:
