@@ -10,6 +10,7 @@ mod large;
 mod rows;
 mod runs;
 mod seniority;
+mod sweep;
 mod trees;
 
 use std::sync::Arc;

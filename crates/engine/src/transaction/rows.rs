@@ -4,6 +4,7 @@ use ledgerline_log::page::Cell;
 use ledgerline_log::{Lsn, PageId};
 
 use super::{Isolation, Transaction};
+use crate::cache::Base;
 use crate::commit::{Departure, RowKey};
 use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
@@ -67,6 +68,30 @@ impl LastRead {
         }
         self.blind_run.1.add(key, value);
         !self.blind_run.1.is_met_by(self.hint)
+    }
+
+    #[inline]
+    pub fn hint(&self) -> Hint {
+        self.hint
+    }
+
+    /// Whether the last two look-ups led to one leaf of this tree.
+    #[inline]
+    pub fn is_dwelling_in(&self, tree: TreeId) -> bool {
+        self.same_leaf_as_of.is_some() && self.tree == Some(tree)
+    }
+
+    /// What to give [`lookup_near`], if that is worth trying.
+    #[inline]
+    pub fn near(&self, tree: TreeId, base: &Base) -> Option<Hint> {
+        (self.same_leaf_as_of == Some(base.lsn()) && self.tree == Some(tree)).then_some(self.hint)
+    }
+
+    #[inline]
+    pub fn set_from_pages(&mut self, row: RowKey<'_>, hint: Hint, base: &Base) {
+        let is_same_leaf = hint.leaf() == self.hint.leaf();
+        self.set(row, hint);
+        self.same_leaf_as_of = is_same_leaf.then(|| base.lsn());
     }
 
     #[inline]
@@ -169,9 +194,7 @@ impl Transaction {
         // Without a snapshot the caller may be following a row, and may want to free this lock alone.
         let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
         if in_run {
-            // No write need follow, so the lock has a stamp of its own for savepoints to go by.
-            self.writes.take_stamp();
-            self.newest_in_run = Some(row.hash);
+            self.hold_in_run(row);
             self.charge_for_rows(0)?;
         } else if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
@@ -409,18 +432,15 @@ impl Transaction {
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
         let base = &self.view.base;
-        let (as_of, last) = (Some(base.lsn()), &self.last_read);
-        let is_near = last.same_leaf_as_of == as_of && last.tree == Some(row.tree);
-        let at_hand = (is_near.then(|| lookup_near(last.hint, base, row.key)).flatten())
+        let at_hand = (self.last_read.near(row.tree, base))
+            .and_then(|earlier| lookup_near(earlier, base, row.key))
             .or_else(|| self.foresight.as_ref()?.resume(need, base, row.tree, row.key))
             .or_else(|| lookup_locked(need, base, row.tree, row.key));
         let found = match at_hand {
             Some(found) => found,
             None => Box::pin(lookup_for(need, base, row.tree, row.key, whole)).await?,
         };
-        let is_same_leaf = found.hint.leaf() == self.last_read.hint.leaf();
-        self.last_read.set(row, found.hint);
-        self.last_read.same_leaf_as_of = as_of.filter(|_| is_same_leaf);
+        self.last_read.set_from_pages(row, found.hint, base);
         Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
     }
 

@@ -41,6 +41,22 @@ impl Transaction {
         Ok(self.extend_or_start_run(self.writer()?.term, row))
     }
 
+    /// Locks the row if it comes next in its tree's run, and nobody else holds or wants it.
+    #[inline]
+    pub(super) fn extend_run(&self, row: RowKey<'_>) -> bool {
+        let (locks, stamp) = (&self.client.engine().locks, self.writes.stamp());
+        let run = self.inserts.iter().find(|it| it.tree == row.tree).and_then(|it| it.runs.last());
+        run.is_some_and(|run| locks.extend_run(run, row.key, row.hash ^ self.term(), stamp))
+    }
+
+    /// Call when a run has taken a row that may not be written. The lock gets a stamp of its own, for
+    /// savepoints to go by.
+    #[inline]
+    pub(super) fn hold_in_run(&mut self, row: RowKey<'_>) {
+        self.writes.take_stamp();
+        self.newest_in_run = Some(row.hash);
+    }
+
     fn extend_or_start_run(&mut self, term: u64, row: RowKey<'_>) -> bool {
         let Some(inserts) = watch(&mut self.inserts, row.tree) else { return false };
         let (locks, stamp) = (&self.client.engine().locks, self.writes.stamp());

@@ -232,8 +232,13 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
         let detail = Detail::without_window((self.row)(rows.start).hint.is_checked());
         let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
+        let mut next = 0;
         for Row { key, value, .. } in rows.map(&self.row) {
-            let spot = Spot::search(page, key)?;
+            // An update of a range finds each row in the slot after the last one's.
+            let is_next = next < page.len() && page.cell(next).key == key;
+            let place = if is_next { Ok(next) } else { page.search(0, key) };
+            next = place.map_or_else(|gap| gap, |slot| slot + 1);
+            let spot = Spot::at(page, place)?;
             if spot.external.is_some() || value.is_some_and(|it| External::is_needed(key, it)) {
                 return Ok(None);
             }

@@ -33,6 +33,7 @@ mod sort;
 mod sorter;
 mod spill;
 mod spool;
+mod sweep;
 mod window;
 mod write;
 mod write_parts;

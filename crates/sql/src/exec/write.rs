@@ -65,7 +65,7 @@ pub(super) struct Writer<'a> {
     pub plan: &'a WritePlan,
     pub scratch: &'a mut Scratch,
     returned: Option<&'a mut Spool>,
-    count: u64,
+    pub count: u64,
     /// Whether it stops after its first row, for another [`Writer`] to go on.
     pauses: bool,
 }
@@ -343,7 +343,17 @@ impl<'a> Writer<'a> {
         let target = &self.plan.target;
         let layout = &target.layout;
         let mut found = FxHashSet::default();
+        let sweepable = self.plan.sweepable(change).filter(|_| !self.pauses);
         while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
+            if let Some(assignments) = sweepable {
+                /// A swept row costs about as much as scanning this many.
+                const SWEPT_ROW: usize = 4;
+                let swept = self.sweep(run, (change, assignments), tested, source)?;
+                if swept > 0 {
+                    run.cx.spend(swept * SWEPT_ROW).await?;
+                    continue;
+                }
+            }
             source.advance();
             run.cx.breathe().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());

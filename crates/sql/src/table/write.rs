@@ -8,7 +8,7 @@ use ledgerline_value::{Result, SqlError, Value};
 use super::foreign_key::{self, Obligation};
 use super::long_key::refuse_if_compressible;
 use super::target::{IndexRule, TriggerRule};
-use super::{AfterQueue, Target, violation};
+use super::{AfterQueue, Layout, Target, violation};
 use crate::exec::{Run, eval};
 use crate::expr::identical;
 use crate::{Context, EngineResult, routine};
@@ -50,6 +50,13 @@ pub(super) enum Entry {
 }
 
 impl Writing {
+    /// Gives the row's stored value, in this one's buffer.
+    #[inline]
+    pub fn encode(&mut self, layout: &Layout, row: &[Value]) -> &[u8] {
+        layout.encode_value(row, &mut self.value);
+        &self.value
+    }
+
     pub fn buffer_bytes(&self) -> usize {
         self.value.capacity() + self.after.buffer_bytes()
     }
@@ -81,6 +88,23 @@ impl Target {
             }
         }
         Ok(true)
+    }
+
+    /// [`Target::prepare`], where there is no `BEFORE` trigger and no expression waits.
+    #[inline]
+    pub fn prepare_at_once(&self, run: &Run<'_>, new: &mut [Value]) -> Result<()> {
+        for (id, value) in &self.generated {
+            new[*id] = value.eval(&run.scope(new))?;
+        }
+        if let Some(&id) = self.not_null.iter().find(|&&id| new[id].is_null()) {
+            return Err(violation::not_null(run.cx, &self.relation, id, new));
+        }
+        for (name, condition) in &self.checks {
+            if condition.truth(&run.scope(new))? == Some(false) {
+                return Err(violation::check(run.cx, &self.relation, name, new));
+            }
+        }
+        Ok(())
     }
 
     /// Stores a prepared row. If one of the `arbiters` already has its key, stores nothing.
@@ -211,7 +235,7 @@ impl Target {
     }
 
     #[inline]
-    fn has_dependents(&self) -> bool {
+    pub fn has_dependents(&self) -> bool {
         self.indexes.len() + self.parents.len() + self.children.len() + self.after_row.len() > 0
     }
 
