@@ -47,7 +47,9 @@ about 55 on 32 cores. The counts of tries are the result; the rates are mostly n
 | `refunds` | Before | 100 | 103 | 2,080 | 1,067 |
 | | After | **2** | 0 | 2,831 | 508 |
 
-The PostgreSQL peer needed up to 100 tries on the first, with 60 failures, and up to 86 on the second.
+With 16 clients, in two runs of 3 s, `serializable-hot` fell from 892 and 859 a second to 841 and 784, and its
+most tries from 51 and 67 to 2. As one call with 64 clients, where 1% of requests are retried, it made 6,368 and 5,522
+before, and 5,790 and 6,542 after. The PostgreSQL peer needed up to 100 tries on the first, with 60 failures, and up to 86 on the second.
 
 ## Limits
 
