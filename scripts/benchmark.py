@@ -39,7 +39,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark_rig import ROOT, Ledgerline, Meter, Peer, disk_reads_per_second, output
+from benchmark_rig import ROOT, Ledgerline, Meter, Peer, describe_stages, disk_reads_per_second, output
 
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
@@ -441,6 +441,7 @@ def parse_arguments():
     parser.add_argument("--keep", metavar="FOLDER", help="keep the stopped cluster here, and use the one that is here already")
     parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
     parser.add_argument("--warm-storage", action="store_true", help="with --rides, leave the data files in the kernel's cache")
+    parser.add_argument("--stages", action="store_true", help="after each scenario, show the time in each stage of a commit")
     parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
     numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
@@ -501,6 +502,8 @@ def run_scenario(args, target, name):
         run = runs.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
         line, rate, costs = run(args, target, target.dsn, name)
     print(f"{name}: {line}{describe_costs(costs, rate)}", flush=True)
+    if args.stages:
+        print(describe_stages(sum(costs.values(), Counter())), flush=True)
 
 
 def check(args, target):

@@ -15,6 +15,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+STAGES = "execution batching planning page_wait shipping quorum storage_queue storage_fsync counting waking reply".split()
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
@@ -115,7 +116,8 @@ class Ledgerline(LocalCluster, Target):
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
-            layers=found["storage_layers"], segments=found["storage_segments"])
+            layers=found["storage_layers"], segments=found["storage_segments"],
+            **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
 
     def settle(self, limit):
         """Waits until storage has finished the flushes and merges that a load left it, or for `limit` seconds."""
@@ -165,6 +167,19 @@ def metrics(node):
     for name, labels, value in re.findall(r"^ledgerline_(\w+)(\{.*\})? (\S+)", text, re.M):
         found.update(dict.fromkeys([name, name + labels], float(value)))
     return found
+
+
+def describe_stages(counts):
+    """A table of a commit's stages, from what `commit_stage_seconds` counted in some period on any nodes."""
+    lines = [f"  {'stage':<14}{'mean':>7}{'p50':>7}{'p99':>7}  ms; a quantile is its bucket's upper bound"]
+    for stage in STAGES:
+        total, seconds = (counts[f'commit_stage_seconds_{part}{{stage="{stage}"}}'] for part in ("count", "sum"))
+        buckets = [(float(re.search(r'le="([^"]+)"', name)[1]), count) for name, count in counts.items()
+                   if f'stage="{stage}"' in name and "_bucket" in name]
+        if total:
+            p50, p99 = (min(bound for bound, count in buckets if count >= share * total) for share in (0.5, 0.99))
+            lines.append(f"  {stage:<14}{seconds / total * 1e3:7.2f}{p50 * 1e3:7.2f}{p99 * 1e3:7.2f}")
+    return "\n".join(lines)
 
 
 def process_counters(pids):

@@ -12,6 +12,7 @@ use ledgerline_memory::Budget;
 use tokio::sync::Notify;
 
 use crate::cache::{Base, Cache};
+use crate::commit::StageTimes;
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
 use crate::{Client, Error, FirstColumn, LockInfo, Result, wait_until};
@@ -80,6 +81,7 @@ pub(crate) struct Counters {
     pub lock_waits: Counter,
     pub deadlocks: Counter,
     pub refused_commits: Counter,
+    pub stages: StageTimes,
 }
 
 impl Counters {
@@ -98,6 +100,7 @@ impl Counters {
             deadlocks: metrics.counter("deadlocks", "Lock requests failed by a deadlock"),
             refused_commits: metrics
                 .counter("engine_refused_commits", "Commits refused at the bound on log in flight"),
+            stages: StageTimes::new(metrics),
         }
     }
 }

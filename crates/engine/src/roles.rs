@@ -63,7 +63,7 @@ impl Compute for Engine {
         if lsn > cache.durable() {
             cache.set_durable(point);
             self.high_water.fetch_max(lsn.0, Relaxed);
-            writer.progress.set_durable(lsn);
+            writer.progress.set_durable(lsn, self.host.now());
             self.moved.notify_waiters();
             if cache.excess() > NOTABLE_EXCESS {
                 writer.wake_applier();

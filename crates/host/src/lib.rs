@@ -8,6 +8,7 @@ mod disk;
 mod metrics;
 mod net;
 pub mod real;
+mod stages;
 mod time;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use disk::{Disk, File, KernelCache, RandomReader};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+pub use stages::{STAGE_SAMPLE, Stage};
 pub use time::Instant;
 
 /// Clocks, tasks and randomness.

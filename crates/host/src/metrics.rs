@@ -108,7 +108,16 @@ impl Metrics {
 
     /// A distribution of durations. By convention its name ends in `_seconds`.
     pub fn histogram(&self, name: &'static str, help: &'static str) -> Histogram {
-        match self.series(name, help, &[], Series::Histogram(Histogram::default())) {
+        self.histogram_with(name, help, &[])
+    }
+
+    pub fn histogram_with(
+        &self,
+        name: &'static str,
+        help: &'static str,
+        labels: &[(&'static str, &str)],
+    ) -> Histogram {
+        match self.series(name, help, labels, Series::Histogram(Histogram::default())) {
             Series::Histogram(histogram) => histogram,
             _ => panic!("metric {name} is not a histogram"),
         }
@@ -202,6 +211,13 @@ impl Distribution {
             (rank, low) = (rank - count as f64, high);
         }
         None
+    }
+
+    /// What was recorded after an earlier reading of the same histogram.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let pairs = self.buckets.iter().zip(&earlier.buckets);
+        let buckets = pairs.map(|(now, earlier)| (now.0, now.1 - earlier.1)).collect();
+        Self { buckets, sum: self.sum - earlier.sum }
     }
 
     pub fn count(&self) -> u64 {

@@ -128,6 +128,11 @@ impl<'a> Client<'a> {
         self.socket.lock().outbox.push(&mut self.replies, clearance, self.statement_timeout);
     }
 
+    #[inline]
+    pub fn begin_request(&mut self) {
+        self.socket.lock().outbox.timed_request = crate::stages::sample_request();
+    }
+
     /// If not, the task is woken once the outbox has.
     #[inline]
     pub fn has_room(&mut self) -> bool {

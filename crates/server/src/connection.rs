@@ -71,8 +71,10 @@ async fn converse(
 ) {
     let backend = session.backend().clone();
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
-    let socket =
-        Mutex::new(Socket::new(visitor.stream, Outbox::new(backend.clone(), home.clone())));
+    let socket = Mutex::new(Socket::new(
+        visitor.stream,
+        Outbox::new(backend.clone(), home.clone(), shared.stages.clone()),
+    ));
     {
         let client = Client::new(
             &socket,
@@ -121,6 +123,7 @@ async fn close(mut socket: Socket) {
 impl Connection<'_> {
     async fn run(&mut self) {
         self.ready();
+        let mut is_between_requests = true;
         loop {
             let frame = match self.next_frame().await {
                 Ok(Some(frame)) if frame.kind != b'X' => frame,
@@ -134,6 +137,9 @@ impl Connection<'_> {
                 continue;
             }
             let ends_request = matches!(frame.kind, b'Q' | b'S' | b'F');
+            if std::mem::replace(&mut is_between_requests, ends_request) {
+                self.client.begin_request();
+            }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
                 if self.fail(error, self.client.is_broken) {

@@ -17,6 +17,7 @@ mod replies;
 mod requests;
 mod seating;
 mod socket;
+mod stages;
 mod stats;
 mod watchdog;
 
@@ -61,6 +62,7 @@ struct Shared {
     door: login::Door,
     gate: gate::Gate,
     pressure: overload::Pressure,
+    stages: Arc<stages::StageTimes>,
     has_catalog: AtomicBool,
     is_closing: AtomicBool,
 }
@@ -68,6 +70,7 @@ struct Shared {
 impl Server {
     /// Binds and starts to serve. Fails at once if the address is taken.
     pub fn start(engine: Arc<Engine>, config: Config) -> io::Result<Self> {
+        let stages = Arc::new(stages::StageTimes::new(&engine.host().metrics));
         let listener = listener::bind(config.listen)?;
         let address = listener.local_addr()?;
         let door = login::Door::new(config.tls.as_ref());
@@ -80,6 +83,7 @@ impl Server {
             loops,
             door,
             gate: gate::Gate::default(),
+            stages,
             has_catalog: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });

@@ -15,6 +15,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::replies::Replies;
 use crate::seating::Seat;
+use crate::stages::StageTimes;
 
 /// A connection that holds this much runs no further request. It is some 1,500 short replies.
 const MAX_HELD_BYTES: usize = 128 << 10;
@@ -37,6 +38,11 @@ pub struct Outbox {
     is_sealed: bool,
     backend: Arc<Backend>,
     home: Arc<Seat>,
+    stages: Arc<StageTimes>,
+    /// When the running request began, if it is in the sample whose stages are timed.
+    pub timed_request: Option<std::time::Instant>,
+    /// When the reply to such a request's commit was cleared, until it has been written.
+    timed_reply: Option<Instant>,
 }
 
 struct Hold {
@@ -44,10 +50,11 @@ struct Hold {
     clearance: Clearance,
     since: Instant,
     give_up: Option<Instant>,
+    is_timed: bool,
 }
 
 impl Outbox {
-    pub fn new(backend: Arc<Backend>, home: Arc<Seat>) -> Self {
+    pub fn new(backend: Arc<Backend>, home: Arc<Seat>, stages: Arc<StageTimes>) -> Self {
         let (bytes, holds) = (Vec::new(), VecDeque::new());
         Self {
             bytes,
@@ -59,6 +66,9 @@ impl Outbox {
             is_sealed: false,
             backend,
             home,
+            stages,
+            timed_request: None,
+            timed_reply: None,
         }
     }
 
@@ -79,11 +89,16 @@ impl Outbox {
             self.cleared += length;
         } else {
             let since = Instant::now();
+            let began = self.timed_request.take_if(|_| clearance.has_commit);
+            if let Some(began) = began {
+                self.stages.execution.observe(began.elapsed());
+            }
             self.holds.push_back(Hold {
                 length,
                 clearance,
                 since,
                 give_up: timeout.map(|limit| since + limit),
+                is_timed: began.is_some(),
             });
         }
     }
@@ -141,6 +156,12 @@ impl Outbox {
         if hold.clearance.has_commit {
             self.home.counters.record_commit(hold.since.elapsed());
         }
+        if hold.is_timed
+            && let Some(durable_for) = hold.clearance.ticket.durable_for()
+        {
+            self.stages.waking.observe(durable_for);
+            self.timed_reply.get_or_insert_with(Instant::now);
+        }
     }
 
     /// The held replies can never be sent. Later requests have run on the strength of them, so the
@@ -179,6 +200,9 @@ impl Outbox {
     #[inline]
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
+        if let Some(cleared) = self.timed_reply.take_if(|_| self.sent == self.cleared) {
+            self.stages.reply.observe(cleared.elapsed());
+        }
         // Moving the rest down costs no more than what was sent since the last time.
         if self.sent * 2 >= self.bytes.len() {
             self.bytes.drain(..self.sent);

@@ -61,7 +61,8 @@ impl Door {
         // A fence or a heartbeat still gets in when slices no longer do.
         let bulky = matches!(&request.body, Ask::Append(append) if !append.batches.is_empty());
         let limit = store.limits.queue_bytes + if bulky { 0 } else { store.limits.queue_bytes / 4 };
-        let event = Event::Request(link.clone(), request);
+        let slices_read = bulky.then(|| store.host.now());
+        let event = Event::Request { link: link.clone(), request, slices_read };
         if store.events.offer(event, message.len() + MESSAGE_OVERHEAD, limit).is_err() {
             store.metrics.dropped.inc();
         }

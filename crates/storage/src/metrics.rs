@@ -2,7 +2,7 @@
 //! `storage_record_bytes`. Disk reads a page are `storage_disk_reads{for="pages"}` over the count of
 //! `storage_read_seconds`.
 
-use ledgerline_host::{Counter, Gauge, Histogram};
+use ledgerline_host::{Counter, Gauge, Histogram, Stage};
 
 pub struct Metrics {
     pub slices: Counter,
@@ -11,6 +11,8 @@ pub struct Metrics {
     pub annulled: Counter,
     pub pulled: Counter,
     pub fsync: Histogram,
+    pub commit_queue: Histogram,
+    pub commit_fsync: Histogram,
     pub journal_written: Counter,
     pub flush_written: Counter,
     pub merge_written: Counter,
@@ -69,6 +71,8 @@ impl Metrics {
             annulled: all.counter("storage_annulled_tails", "Segments that lost slices to a cut"),
             pulled: all.counter("storage_pulled_slices", "Slices received from peers"),
             fsync: all.histogram("storage_fsync_seconds", "Write and fsync of a journal frame"),
+            commit_queue: Stage::StorageQueue.histogram(all),
+            commit_fsync: Stage::StorageFsync.histogram(all),
             journal_written: written("journal"),
             flush_written: written("flush"),
             merge_written: written("merge"),

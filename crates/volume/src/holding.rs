@@ -56,7 +56,8 @@ const ABSTAIN_AFTER_HANDOVER: Duration = Duration::from_secs(1);
 type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
 
 pub enum Input {
-    Reply(Bytes),
+    /// With the time at which it was read.
+    Reply(Bytes, Instant),
     Probe(Link, Probe),
     Recorded(Version),
     Registrations(Registrations),
@@ -82,23 +83,32 @@ pub enum Input {
     },
 }
 
+/// A batch that is not yet durable.
+struct InFlight {
+    point: ReadPoint,
+    appended: Instant,
+    /// When the holder first had the chance to send it, and had done so unless its window was full.
+    sent: Option<Instant>,
+}
+
 /// The engine's end of the log.
 struct Appender {
     node: Arc<Node>,
     geometry: Geometry,
     tails: Mutex<Tails>,
     /// Bounded by the engine (R3).
-    batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
+    batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     short_of_room: Arc<AtomicBool>,
 }
 
 impl Log for Appender {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
+        let appended = self.node.host.now();
         let mut tails = self.tails.lock();
         let batch = Batch::new(self.geometry, &mut tails, lsn, records);
         let point = self.node.points.issue(tails.clone());
-        let _ = self.batches.send((batch, point.clone()));
+        let _ = self.batches.send((batch, InFlight { point: point.clone(), appended, sent: None }));
         point
     }
 
@@ -120,13 +130,15 @@ struct Holding<'a> {
     recording_since: Option<Instant>,
     links: Links,
     inputs: mpsc::Sender<Input>,
-    batches: mpsc::UnboundedSender<(Batch, ReadPoint)>,
+    batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     short_of_room: Arc<AtomicBool>,
     /// Present while the engine is the writer.
     publisher: Option<Publisher>,
-    /// The read point of each batch in flight, and when it was appended.
-    in_flight: VecDeque<(ReadPoint, Instant)>,
+    /// In log order.
+    in_flight: VecDeque<InFlight>,
+    /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
+    first_reply: Option<Instant>,
     retention: Retention,
     lease_end: Instant,
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
@@ -143,8 +155,9 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
-    let replies = inputs.clone();
-    let inbox = move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame)));
+    let (replies, clock) = (inputs.clone(), host.runtime.clone());
+    let inbox =
+        move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame, clock.now())));
 
     tracing::info!("{} claimed epoch {}", config.name, epoch.0);
     node.bulletin.lock().recorded = Revision::of(&state);
@@ -170,6 +183,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         short_of_room: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
+        first_reply: None,
         retention: Retention::new(config.snapshot_log_bytes),
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -190,7 +204,7 @@ impl Holding<'_> {
     async fn run(
         &mut self,
         inputs: &mut mpsc::Receiver<Input>,
-        appended: &mut mpsc::UnboundedReceiver<(Batch, ReadPoint)>,
+        appended: &mut mpsc::UnboundedReceiver<(Batch, InFlight)>,
     ) -> Flow<std::convert::Infallible> {
         let host = self.node.host.clone();
         let (mut next_tick, mut next_report) = (host.now() + TICK, host.now());
@@ -199,12 +213,12 @@ impl Holding<'_> {
             self.act()?;
             tokio::select! {
                 biased;
-                Some((batch, point)) = appended.recv() => self.append(batch, point),
+                Some((batch, flight)) = appended.recv() => self.append(batch, flight),
                 Some(input) = inputs.recv() => self.handle(input)?,
                 () = &mut timer => {}
             }
-            while let Ok((batch, point)) = appended.try_recv() {
-                self.append(batch, point);
+            while let Ok((batch, flight)) = appended.try_recv() {
+                self.append(batch, flight);
             }
             for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_PER_TURN) {
                 self.handle(input)?;
@@ -225,17 +239,18 @@ impl Holding<'_> {
         }
     }
 
-    fn append(&mut self, batch: Batch, point: ReadPoint) {
+    fn append(&mut self, batch: Batch, flight: InFlight) {
         let now = self.node.host.now();
         self.gauges.count_batch(&batch);
-        self.in_flight.push_back((point, now));
+        self.in_flight.push_back(flight);
         self.holder.append(now, batch);
     }
 
     fn handle(&mut self, input: Input) -> Flow {
         let now = self.node.host.now();
         match input {
-            Input::Reply(frame) => {
+            Input::Reply(frame, read) => {
+                self.first_reply.get_or_insert(read);
                 self.gauges.replies.inc();
                 if let Some(reply) = self.node.bad_frames.check(codec::decode(&frame)) {
                     for cause in self.holder.handle_reply(now, reply) {
@@ -366,14 +381,27 @@ impl Holding<'_> {
         if let Some(point) = durable {
             self.replica.compute.durable(point);
         }
+        self.time_shipping();
+        self.first_reply = None;
         outcome
     }
 
+    fn time_shipping(&mut self) {
+        for flight in self.in_flight.iter_mut().rev().take_while(|flight| flight.sent.is_none()) {
+            let sent = *flight.sent.insert(self.node.host.now());
+            self.gauges.shipping.observe(sent.since(flight.appended));
+        }
+    }
+
     fn handle_durable(&mut self, batch: &Batch) -> ReadPoint {
-        let (point, appended) = self.in_flight.pop_front().expect("a durable batch was in flight");
+        let InFlight { point, appended, sent } =
+            self.in_flight.pop_front().expect("a durable batch was in flight");
         assert_eq!(point.lsn(), batch.header.lsn);
         let now = self.node.host.now();
         self.gauges.waits.observe(now.since(appended));
+        let decided = self.first_reply.unwrap_or(now);
+        self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
+        self.gauges.counting.observe(now.since(decided));
         self.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));

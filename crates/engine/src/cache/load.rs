@@ -97,7 +97,10 @@ impl Cache {
 
     /// Like `load`, but outlasts an outage: an ordered commit cannot be given up.
     pub async fn load_for_applier(self: &Arc<Self>, id: PageId) -> Result<()> {
-        match self.load(id, true).await {
+        let began = self.host.now();
+        let outcome = self.load(id, true).await;
+        self.counters.stages.add_page_wait(self.host.now().since(began));
+        match outcome {
             _ if self.is_closed() => return Err(Error::Deposed),
             Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => self.host.sleep(RETRY).await,
             outcome => outcome?,

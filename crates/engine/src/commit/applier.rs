@@ -128,6 +128,8 @@ impl Applier {
 
         self.cache.turn_round();
         let plans = self.plan(&mut closed).await?;
+        let Writer { host, counters, .. } = &*self.writer;
+        counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
         let (last_commit, weight) = (closed.last_commit, closed.weight);
         self.ship(&plans, |lsn| Shipped { lsn, last_commit, weight }).await?;
         self.cache.turn_round();

@@ -12,6 +12,8 @@ use tokio::sync::{Notify, oneshot};
 use crate::{Error, Padded, Result, wait_until};
 
 const WAIT_LISTS: usize = 16;
+/// How many batches' times of becoming durable are kept, to time the waking of their replies.
+const TIMED_BATCHES: usize = 256;
 
 /// What an answer depends on: a commit that was read from the overlay, and a batch that was read
 /// from pages.
@@ -59,6 +61,8 @@ pub(crate) struct Progress {
     lease_end: AtomicU64,
     deposed: AtomicBool,
     shipped: Padded<Mutex<VecDeque<Shipped>>>,
+    /// The last commit of each recent batch, and when it became durable. Oldest first.
+    durable_times: Mutex<VecDeque<(u64, Instant)>>,
     /// Replies wait here, so that a batch wakes only its own.
     wait_lists: [Padded<WaitList>; WAIT_LISTS],
     /// For rarer waits. Notified whenever anything above changes.
@@ -136,16 +140,31 @@ impl Progress {
         self.shipped.lock().push_back(shipped);
     }
 
-    pub fn set_durable(&self, lsn: Lsn) {
+    pub fn set_durable(&self, lsn: Lsn, now: Instant) {
         let mut shipped = self.shipped.lock();
         self.durable_lsn.fetch_max(lsn.0, Release);
         while let Some(batch) = shipped.front().filter(|batch| batch.lsn <= self.durable_lsn()) {
+            self.note_durable_time(batch.last_commit, now);
             self.durable_weight.store(batch.weight, Release);
             self.durable_commit.store(batch.last_commit, Release);
             shipped.pop_front();
         }
         drop(shipped);
         self.wake();
+    }
+
+    fn note_durable_time(&self, last_commit: u64, now: Instant) {
+        let mut times = self.durable_times.lock();
+        if times.len() == TIMED_BATCHES {
+            times.pop_front();
+        }
+        times.push_back((last_commit, now));
+    }
+
+    /// When a commit became durable. For one of long ago, the answer is too late.
+    pub fn durable_time(&self, commit: u64) -> Option<Instant> {
+        let times = self.durable_times.lock();
+        times.get(times.partition_point(|&(last, _)| last < commit)).map(|&(_, at)| at)
     }
 
     pub(super) fn set_applied(&self, commit: u64) {

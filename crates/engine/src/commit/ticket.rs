@@ -48,6 +48,12 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Unconfirmed)))
     }
 
+    /// For how long the commit that the reply depends on has been durable.
+    pub fn durable_for(&self) -> Option<Duration> {
+        let writer = self.writer.as_ref()?;
+        Some(writer.host.now().since(writer.progress.durable_time(self.seen.commit)?))
+    }
+
     /// Makes this ticket cover `other` too.
     pub fn merge(&mut self, mut other: Ticket) {
         let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use ledgerline_host::{Host, Priority};
+use ledgerline_host::{Host, Instant, Priority, STAGE_SAMPLE};
 use ledgerline_log::port::Log;
 use ledgerline_log::{Epoch, Lsn, PageId};
 use parking_lot::Mutex;
@@ -103,6 +103,8 @@ pub(super) struct Pending {
     pub rows: usize,
     pub bytes: usize,
     pub changes_catalog: bool,
+    /// When a sample of them were ordered.
+    pub sampled: Vec<Instant>,
 }
 
 /// The commits that the applier takes in one round.
@@ -258,6 +260,9 @@ impl Writer {
         order.pending.bytes += bytes;
         order.pending.changes_catalog |= changes_catalog;
         let number = order.last_commit + 1;
+        if number.is_multiple_of(STAGE_SAMPLE) {
+            order.pending.sampled.push(self.host.now());
+        }
         order.weight += weight.min(MAX_COMMIT_WEIGHT);
         let open = order.chunks.last().expect("there is always a chunk");
         if !large && !changes_catalog && open.has_room(order.writes) {

@@ -82,6 +82,15 @@ function drawTraffic({ traffic, demo }) {
   drawChart(byId("wait-chart"), samples, logScale, [{ key: "p99_ms", colour: "second" }, { key: "p50_ms", colour: "first" }]);
 }
 
+function drawStages({ stages }) {
+  const longest = Math.max(...stages.map(({ mean_ms }) => mean_ms), 0.001);
+  const drawStage = ({ stage, mean_ms, p99_ms }) =>
+    element("div", "", element("span", "dim", stage.replace("_", " ")),
+      Object.assign(element("progress", ""), { max: longest, value: mean_ms }),
+      element("span", "first", millis(mean_ms)), " · ", element("span", "second", millis(p99_ms)));
+  byId("stages").replaceChildren(...(stages.length ? stages.map(drawStage) : ["Nothing was committed."]));
+}
+
 function drawNode(node, isDemo) {
   const state = !node.up ? "down" : node.trouble ? "unwell" : "";
   const made = element("button", `node ${node.role} ${state}`, element("i", ""), element("span", "", node.name), element("span", "", node.summary));
@@ -134,7 +143,7 @@ function draw(status) {
     const age = demo.checked_seconds_ago === null ? "" : `, as of ${demo.checked_seconds_ago} s ago`;
     setBadge("ledger", { true: "healthy", false: "unavailable" }[demo.ledger_is_true] ?? "", demo.ledger + age);
   }
-  for (const part of [drawTraffic, drawZones, drawGroups, drawEvents]) part(status);
+  for (const part of [drawTraffic, drawStages, drawZones, drawGroups, drawEvents]) part(status);
 }
 
 function request(path, method = "GET") {

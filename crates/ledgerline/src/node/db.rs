@@ -19,7 +19,7 @@ use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::traffic::{self, History};
+use super::traffic::{self, History, Stages};
 use super::vitals::{self, CommitAges};
 use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
 use crate::secrets::SUPERUSER;
@@ -39,6 +39,7 @@ pub struct Db {
     engine: Arc<Engine>,
     server: Server,
     history: Mutex<History>,
+    stages: Mutex<Stages>,
     commit_ages: Mutex<CommitAges>,
     /// Why the last login through this node's own SQL port failed, if nothing else explains it.
     login_failure: Mutex<Option<String>>,
@@ -71,6 +72,7 @@ impl Db {
             engine,
             server,
             history: Mutex::default(),
+            stages: Mutex::new(Stages::new(&host.metrics)),
             commit_ages: Mutex::default(),
             login_failure: Mutex::default(),
         });
@@ -83,6 +85,7 @@ impl Db {
                 sleep(traffic::until_next_second()).await;
                 let (stats, status) = (sampled.server.stats(), sampled.volume.status());
                 sampled.history.lock().record(stats, status.fleet.as_ref());
+                sampled.stages.lock().record();
             }
         });
         Ok(db)
@@ -130,6 +133,7 @@ impl Db {
             connections: self.server.stats().connections,
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
+            stages: self.stages.lock().last_second.clone(),
         }
     }
 

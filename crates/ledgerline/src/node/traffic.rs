@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use ledgerline_host::Distribution;
+use ledgerline_host::{Distribution, Histogram, Metrics, Stage};
 use ledgerline_server::{Stats, WAIT_BOUNDS_MICROS};
 use ledgerline_volume::status::{FleetStatus, StorageState};
 
 use crate::logging::unix_ms;
-use crate::status::{KEPT_SECONDS, Repair, Second};
+use crate::status::{KEPT_SECONDS, Repair, Second, StageTime};
 
 /// Samples fall on the wall clock's seconds, so that those of different nodes line up.
 pub fn until_next_second() -> Duration {
@@ -29,6 +29,40 @@ pub struct History {
     stats: Stats,
     seconds: VecDeque<Second>,
     storm: Option<Storm>,
+}
+
+/// Reads the histograms of the writer's stages once a second.
+pub struct Stages {
+    readings: Vec<(Stage, Histogram, Distribution)>,
+    /// Without the stages that nothing passed.
+    pub last_second: Vec<StageTime>,
+}
+
+impl Stages {
+    pub fn new(metrics: &Metrics) -> Self {
+        let read = |stage: Stage| {
+            let histogram = stage.histogram(metrics);
+            let reading = histogram.distribution();
+            (stage, histogram, reading)
+        };
+        Self { readings: Stage::ON_WRITER.map(read).into(), last_second: Vec::new() }
+    }
+
+    pub fn record(&mut self) {
+        let millis = |seconds: f64| (seconds * 1e6).round() / 1e3;
+        self.last_second.clear();
+        for (stage, histogram, reading) in &mut self.readings {
+            let earlier = std::mem::replace(reading, histogram.distribution());
+            let times = reading.since(&earlier);
+            if let Some(p99) = times.quantile(0.99) {
+                self.last_second.push(StageTime {
+                    stage: stage.name().to_owned(),
+                    mean_ms: millis(times.sum / times.count() as f64),
+                    p99_ms: millis(p99),
+                });
+            }
+        }
+    }
 }
 
 /// An unbroken stretch of repair work.

@@ -65,6 +65,9 @@ pub(super) fn status(
         zone_and_node: fleet.map(|fleet| outlook::after_zone_and_node(&fleet.storage).into()),
         short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
         events: events(&seen),
+        stages: (databases.iter().map(|db| &db.stages).find(|stages| !stages.is_empty()))
+            .cloned()
+            .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
     };
     let blockage = match holder {

@@ -47,6 +47,16 @@ pub struct DbReport {
     pub connections: u64,
     pub repair: Option<Repair>,
     pub traffic: Vec<Second>,
+    #[serde(default)]
+    pub stages: Vec<StageTime>,
+}
+
+/// The time that commits spent in one stage, over the last second.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StageTime {
+    pub stage: String,
+    pub mean_ms: f64,
+    pub p99_ms: f64,
 }
 
 impl DbReport {
@@ -147,6 +157,8 @@ pub struct Status {
     pub short_of_room: bool,
     pub events: Vec<Event>,
     pub traffic: Vec<Second>,
+    /// The writer's stages of a commit, in order.
+    pub stages: Vec<StageTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

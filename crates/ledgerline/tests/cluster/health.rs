@@ -1,6 +1,7 @@
 //! What operators and load balancers are told, held against what a client finds; and the troubles
 //! that the cluster gets out of by itself.
 
+use ledgerline_host::Stage;
 use tokio_postgres::error::SqlState;
 
 use crate::harness::{
@@ -36,6 +37,21 @@ async fn a_replica_that_cannot_reach_storage_sends_clients_to_the_next_host() {
     proxies.heal();
     cluster.until_healthy().await;
     assert_eq!(query(&cluster.session(&replica).await, "SELECT 1").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_stage_of_a_commit_is_timed() {
+    let cluster = Cluster::up(SMALL).await;
+    let status = cluster.until_healthy().await;
+    let load = cluster.pay("--riders 2000").await;
+    let (writer, store) = (status.writer(), status.node("store-a1"));
+    let on_writer = Stage::ON_WRITER.map(|stage| (writer, stage));
+    let on_storage = [(store, Stage::StorageQueue), (store, Stage::StorageFsync)];
+    for (node, stage) in on_writer.into_iter().chain(on_storage) {
+        let count = format!("commit_stage_seconds_count{{stage=\"{}\"}}", stage.name());
+        until(&count, async || (metric(node, &count).await > 0.0).then_some(())).await;
+    }
+    load.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -48,7 +48,12 @@ pub enum Ending {
 }
 
 pub enum Event {
-    Request(Link, Request),
+    Request {
+        link: Link,
+        request: Request,
+        /// When it was read, if it brings the writer's slices.
+        slices_read: Option<Instant>,
+    },
     /// From a peer.
     Reply(Reply),
     Copied {
@@ -77,6 +82,8 @@ pub struct Node {
     flush_asked: bool,
     fsync: Duration,
     last_save: Instant,
+    /// When each message of slices was read that has been taken since the last try at saving.
+    arrivals: Vec<Instant>,
     /// The durable point in the last frame, or at boot.
     stamped_durable: Lsn,
 }
@@ -119,6 +126,7 @@ impl Node {
             flush_asked: false,
             fsync: Duration::ZERO,
             last_save: store.host.now(),
+            arrivals: Vec::new(),
             stamped_durable: store.known().durable,
             store,
         }
@@ -154,7 +162,10 @@ impl Node {
 
     async fn handle(&mut self, event: Event) {
         match event {
-            Event::Request(link, request) => self.handle_request(link, request).await,
+            Event::Request { link, request, slices_read } => {
+                self.arrivals.extend(slices_read);
+                self.handle_request(link, request).await;
+            }
             Event::Reply(reply) => self.handle_peer_reply(reply).await,
             Event::Copied { group, source, outcome } => {
                 self.intake.resume(group);
@@ -189,6 +200,10 @@ impl Node {
                     (self.last_save, self.stamped_durable) = (store.host.now(), durable);
                     let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
+                    for &read in &self.arrivals {
+                        store.metrics.commit_queue.observe(started.since(read));
+                        store.metrics.commit_fsync.observe(took);
+                    }
                     let memory = if idle { 1 } else { 7 };
                     self.fsync = (self.fsync * memory + took) / (memory + 1);
                 }
@@ -196,6 +211,7 @@ impl Node {
                 Err(NotSaved::Refused(error)) => store.write_refused(&error),
             }
         }
+        self.arrivals.clear();
         let used = store.ring.lock().used();
         store.metrics.journal_used_bytes.set(used as i64);
         if used >= self.flush_at {

@@ -1,6 +1,6 @@
 //! The holder's metrics.
 
-use ledgerline_host::{Counter, Gauge, Histogram, Metrics};
+use ledgerline_host::{Counter, Gauge, Histogram, Metrics, Stage};
 use ledgerline_log::Epoch;
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::layout::COPIES;
@@ -13,6 +13,9 @@ pub struct Gauges {
     sent_bytes: Counter,
     pub replies: Counter,
     pub waits: Histogram,
+    pub shipping: Histogram,
+    pub quorum: Histogram,
+    pub counting: Histogram,
     epoch: Gauge,
     groups_by_copies: Vec<Gauge>,
     newcomers: Gauge,
@@ -43,6 +46,9 @@ impl Gauges {
                 .counter("shipping_replies", "Messages received from storage nodes and relays"),
             waits: metrics
                 .histogram("batch_durable_seconds", "Waits from shipping a batch to 4 of 6 copies"),
+            shipping: Stage::Shipping.histogram(metrics),
+            quorum: Stage::Quorum.histogram(metrics),
+            counting: Stage::Counting.histogram(metrics),
             epoch: metrics.gauge("held_epoch", "The epoch that this node holds, or 0"),
             groups_by_copies: (0..=COPIES).map(groups).collect(),
             newcomers: metrics.gauge("repair_newcomers", "Segments being built"),
