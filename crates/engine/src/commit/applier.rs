@@ -8,15 +8,17 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Log;
 use ledgerline_log::{Lsn, ReadPoint, Record};
-use smallvec::SmallVec;
 use tokio::sync::Mutex;
 
 use super::lane::{Helper, Planned, Round};
 use super::progress::Shipped;
+use super::sharing::{Ranges, Sample};
 use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
-use crate::tree::{CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Plan, Records, Space, Watch};
+use crate::tree::{
+    CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Merger, Plan, Records, Space, Watch,
+};
 use crate::{Error, Result, TreeId};
 
 /// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
@@ -31,12 +33,10 @@ const PRELUDES_IN_FLIGHT: usize = 8;
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
 const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// Lanes beside the applier's own, on a machine with [`MIN_CORES_FOR_HELPERS`].
-const HELPERS: usize = 2;
+/// Lanes beside the applier's own: one for so many cores, up to a bound.
+const CORES_PER_HELPER: usize = 2;
+const MAX_HELPERS: usize = 3;
 const MIN_CORES_FOR_HELPERS: usize = 4;
-/// A smaller round is done in about the time that it takes to wake the helpers twice.
-const MIN_ROWS_FOR_HELPERS: usize = 640;
-const MAX_BUSY_TREES: usize = 8;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -53,7 +53,7 @@ pub(super) struct Applier {
     last_close: Instant,
     last_commits: usize,
     /// The last round's, which is the best guess for the next.
-    rows_by_tree: Vec<(TreeId, usize)>,
+    samples: Vec<Sample>,
     /// Applied chunks with their sizes, oldest first.
     history: VecDeque<(Arc<Chunk>, usize)>,
     history_bytes: usize,
@@ -64,7 +64,10 @@ pub(super) struct Applier {
 impl Applier {
     pub fn new(writer: Arc<Writer>, cut: &Arc<Base>, log: Arc<dyn Log>, first: Lsn) -> Self {
         let (host, cache) = (&writer.host, &cut.cache);
-        let helpers = if host.runtime.cores() >= MIN_CORES_FOR_HELPERS { HELPERS } else { 0 };
+        let helpers = match host.runtime.cores() {
+            ..MIN_CORES_FOR_HELPERS => 0,
+            cores => (cores / CORES_PER_HELPER).min(MAX_HELPERS),
+        };
         Self {
             helpers: (1..=helpers).map(|lane| Helper::start(host, cache.clone(), lane)).collect(),
             writer,
@@ -77,7 +80,7 @@ impl Applier {
             point: cut.point.clone(),
             last_close: Instant::default(),
             last_commits: 0,
-            rows_by_tree: Vec::new(),
+            samples: Vec::new(),
             history: VecDeque::new(),
             history_bytes: 0,
             watches: Vec::new(),
@@ -141,7 +144,8 @@ impl Applier {
         Ok(())
     }
 
-    /// The plans of the helpers that took part, and then the applier's own.
+    /// The plans of the helpers that took part, then that of the applier's own lane, and last that for
+    /// its tasks and for the pages above the lanes' ranges.
     async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Planned>>> {
         let (mut chores, mut own) = (Plan::default(), Writes::default());
         for task in std::mem::take(&mut closed.pending.tasks) {
@@ -151,8 +155,13 @@ impl Applier {
             chores.changes.disown(CATALOG_STAMP);
         }
 
-        let lanes = self.share_out(closed.pending.rows);
-        let helpers = lanes.iter().map(|&(_, lane)| lane).max().unwrap_or(0);
+        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, self.point.lsn());
+        let (rows, helpers) = (closed.pending.rows, self.helpers.len());
+        let ranges = Ranges::choose(&mut merger, &self.samples, rows, helpers).await?;
+        let helpers = ranges.helpers();
+        if helpers > 0 {
+            tracing::debug!("sharing a round among the lanes");
+        }
         let round = Arc::new(Round {
             cache: self.cache.clone(),
             space: self.space.clone(),
@@ -160,12 +169,16 @@ impl Applier {
             last_batch: self.point.lsn(),
             chunks: closed.chunks.clone(),
             own,
-            lanes,
+            ranges,
         });
         let helping: Vec<_> =
             self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
         let own = round.plan(0).await?;
         let mut plans = futures::future::try_join_all(helping).await?;
+        let in_key_order = || std::iter::once(&own).chain(plans.iter().map(|planned| &**planned));
+        self.samples = in_key_order().flat_map(|planned| &planned.samples).cloned().collect();
+        let lifts: Vec<_> = in_key_order().map(|planned| &planned.lifts).collect();
+        let mut chores = merger.merge_upper_levels(chores, &lifts).await?;
         plans.push(Arc::new(own));
 
         let mut space = self.space.lock().await;
@@ -180,8 +193,11 @@ impl Applier {
         if is_idle(&chores) && plans.iter().all(|planned| is_idle(&planned.plan)) {
             chores.changes.disown(EMPTY_STAMP);
         }
-        plans.push(Arc::new(Planned { plan: chores, rows_by_tree: Vec::new() }));
-        self.rows_by_tree = plans.iter().flat_map(|plan| &plan.rows_by_tree).copied().collect();
+        plans.push(Arc::new(Planned {
+            plan: chores,
+            lifts: Default::default(),
+            samples: Vec::new(),
+        }));
         Ok(plans)
     }
 
@@ -229,24 +245,6 @@ impl Applier {
         Ok(())
     }
 
-    /// Gives the busiest trees to the least busy lanes.
-    fn share_out(&mut self, rows: usize) -> SmallVec<[(TreeId, usize); 8]> {
-        if rows < MIN_ROWS_FOR_HELPERS || self.rows_by_tree.len() < 2 {
-            return SmallVec::new();
-        }
-        tracing::debug!("sharing a round among the lanes");
-        self.rows_by_tree.sort_by_key(|&(_, rows)| std::cmp::Reverse(rows));
-        // The applier's own lane also hands the batch to the log.
-        let mut loads = vec![0; 1 + self.helpers.len()];
-        loads[0] = self.rows_by_tree.iter().map(|(_, rows)| rows).sum::<usize>() / 5 + 1;
-        let assign = |&(tree, rows): &(TreeId, usize)| {
-            let lane = (0..loads.len()).min_by_key(|&lane| loads[lane]).unwrap_or(0);
-            loads[lane] += rows;
-            (tree, lane)
-        };
-        self.rows_by_tree.iter().take(MAX_BUSY_TREES).map(assign).collect()
-    }
-
     /// Logs the plans and applies them.
     async fn ship(
         &mut self,
@@ -274,12 +272,15 @@ impl Applier {
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
-        let (helped, own) = plans.split_at(plans.len() - 2);
+        let [helped @ .., own, upper] = plans else { unreachable!("the applier has two plans") };
         let helping = self.helpers.iter().zip(helped).map(|(it, plan)| it.apply(plan.clone(), lsn));
         let helping: Vec<_> = helping.collect();
         self.append(&records);
-        own.iter().for_each(|planned| planned.plan.apply(&self.cache, lsn));
-        futures::future::try_join_all(helping).await.map(|_| ())
+        own.plan.apply(&self.cache, lsn);
+        futures::future::try_join_all(helping).await?;
+        // This may lead readers to the lanes' new pages, so it comes last.
+        upper.plan.apply(&self.cache, lsn);
+        Ok(())
     }
 
     /// Ships a plan's new pages ahead. Until the round's last batch nothing refers to them and they

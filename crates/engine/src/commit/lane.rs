@@ -1,5 +1,5 @@
-//! Planning and applying a round's commits, for some of the trees. Trees share no page, so in a
-//! large round several lanes work side by side.
+//! Planning and applying a round's commits, for one range of keys. The ranges share no page
+//! (`sharing.rs`), so in a large round several lanes work side by side.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -10,13 +10,15 @@ use ledgerline_log::page::compare_keys;
 use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
-use smallvec::SmallVec;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
+use super::sharing::{Ranges, Sample, sample};
 use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
-use crate::tree::{Anchored, AsRow, Candidate, LeafNotes, Merger, Plan, Row, Space, Staged, Work};
+use crate::tree::{
+    Anchored, AsRow, Candidate, LeafNotes, Lifts, Merger, Plan, Row, Space, Staged, Work,
+};
 use crate::{Error, Result, TreeId};
 
 /// How many commits early their memory is asked for.
@@ -33,14 +35,15 @@ pub(super) struct Round {
     pub chunks: Vec<Arc<Chunk>>,
     /// The applier's own rows.
     pub own: Writes,
-    /// The lane of each busy tree. All others go to lane zero.
-    pub lanes: SmallVec<[(TreeId, usize); 8]>,
+    pub ranges: Ranges,
 }
 
 /// What one lane made of a round.
 pub(super) struct Planned {
     pub plan: Plan,
-    pub rows_by_tree: Vec<(TreeId, usize)>,
+    /// What its parents of leaves ask of the pages above them.
+    pub lifts: Lifts,
+    pub samples: Vec<Sample>,
 }
 
 /// What was prepared ahead and has turned out to be of no use.
@@ -82,14 +85,15 @@ impl Round {
                 continue;
             }
             work.grafts.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
-            let trees = work.rows.chunk_by(|a, b| a.tree() == b.tree());
-            let rows_by_tree = trees.map(|rows| (rows[0].tree(), rows.len())).collect();
-            return Ok(Planned { plan: merger.merge(work).await?, rows_by_tree });
+            let samples = sample(&work.rows);
+            let (plan, lifts) = merger.merge(work).await?;
+            return Ok(Planned { plan, lifts, samples });
         }
     }
 
-    fn lane_of(&self, tree: TreeId) -> usize {
-        self.lanes.iter().find(|busy| busy.0 == tree).map_or(0, |busy| busy.1)
+    #[inline]
+    fn lane_of(&self, writes: &Writes, write: &Write) -> usize {
+        self.ranges.lane_of(write.tree, || writes.key(write))
     }
 
     /// Sorts what a large commit has prepared for this lane into `work`. Returns the ranges of its
@@ -107,13 +111,14 @@ impl Round {
             let ends = [write(graft.rows.start - 1), write(graft.rows.end)];
             let tree = ends[0].tree;
             let is_spoiled = spoiled.grafts.iter().any(|it| std::ptr::eq(it.graft, graft));
-            if self.lane_of(tree) == lane && !is_spoiled {
+            if self.lane_of(writes, ends[0]) == lane && !is_spoiled {
                 taken.push(graft.rows.clone());
                 work.grafts.push(Anchored { graft, tree, ends: ends.map(|end| writes.key(end)) });
             }
         }
         let Some(staged) = &large.staged else { return taken };
-        for leaf in staged.leaves.iter().filter(|leaf| self.lane_of(leaf.tree) == lane) {
+        let is_own = |first_row| self.lane_of(writes, write(first_row)) == lane;
+        for leaf in staged.leaves.iter().filter(|leaf| is_own(leaf.rows.start)) {
             let candidate = Candidate { staged, leaf, key: writes.key(write(leaf.rows.start)) };
             let is_spoiled =
                 spoiled.leaves.contains(&leaf.id) || spoiled.trees.contains(&leaf.tree);
@@ -138,7 +143,7 @@ impl Round {
         let mut work = Work::default();
         let (mut rows, mut has_blind_hints) = (Vec::with_capacity(commits.len() * 8), false);
         let mut add = |writes: &'a Writes, write: &'a Write| {
-            if self.lane_of(write.tree) == lane {
+            if self.lane_of(writes, write) == lane {
                 rows.push(Sortable::new(writes, write));
                 has_blind_hints |= write.hint.is_blind();
             }

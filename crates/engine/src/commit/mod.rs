@@ -8,6 +8,7 @@ mod lane;
 mod overlay;
 mod progress;
 mod reclaim;
+mod sharing;
 mod stages;
 mod ticket;
 mod unsettled;

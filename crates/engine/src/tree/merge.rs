@@ -9,7 +9,7 @@ use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
-use super::parents::{Fate, Fences, Lift, replace_with};
+use super::parents::{Fate, Fences, Lift, Lifts, replace_with};
 use super::plan::{Edit, Spot, changes_keys, push_edits, used_after, write_in_place};
 use super::staging::Prepared;
 use super::summary::FirstColumn;
@@ -23,7 +23,7 @@ use crate::{Error, Key, Result};
 
 /// Past this many bytes of changes in place in one lane, pages are moved instead. New pages can go in earlier
 /// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
-const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 6;
+const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 10;
 /// How many rows early a leaf's memory is asked for.
 const LOOK_AHEAD: usize = 6;
 
@@ -196,7 +196,8 @@ impl<'a> Merger<'a> {
         read_pinned(self.cache, tree.root(), |root| tree.check(root, None).is_ok()).await
     }
 
-    pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<Plan> {
+    /// Plans the leaves and their parents. Returns what those parents ask of the pages above them too.
+    pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<(Plan, Lifts)> {
         let Work { mut rows, grafts, staged, discarded, large_values, has_blind_hints } = work;
         if has_blind_hints || !self.cache.has_room() {
             self.log_blind(&mut rows).await?;
@@ -217,18 +218,20 @@ impl<'a> Merger<'a> {
         for Candidate { staged, leaf, .. } in discarded {
             self.freed.extend(staged.new_pages(leaf).into_iter().map(Extent::single));
         }
-        let mut level = 0;
-        while !self.lifts.is_empty() {
-            level += 1;
-            self.merge_parents(level).await?;
-        }
-        let mut space = self.space.lock().await;
-        self.freed.into_iter().for_each(|extent| space.free(extent));
+        self.merge_parents(1).await?;
+        self.give_back_freed().await;
         for anchored in grafts {
-            space.claim(&anchored.graft.pages).await?;
+            self.space.lock().await.claim(&anchored.graft.pages).await?;
             anchored.graft.pages.0.lock().iter().for_each(|&page| self.plan.unheld.stamp(page));
         }
-        Ok(self.plan)
+        Ok((self.plan, Lifts(self.lifts)))
+    }
+
+    pub(super) async fn give_back_freed(&mut self) {
+        if !self.freed.is_empty() {
+            let mut space = self.space.lock().await;
+            self.freed.drain(..).for_each(|extent| space.free(extent));
+        }
     }
 
     /// Puts what a transaction has prepared for a leaf into the batch.

@@ -34,6 +34,7 @@ use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
 pub(crate) use lookup::{Need, lookup, lookup_for, lookup_locked, lookup_near};
 pub(crate) use merge::{AsRow, Merger, Row, Work};
+pub(crate) use parents::Lifts;
 pub(crate) use plan::{Plan, Records};
 pub(crate) use prefetch::prefetch_inner_pages;
 pub use scan::Direction;

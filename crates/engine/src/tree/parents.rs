@@ -7,10 +7,15 @@ use ledgerline_log::{Page, PageId};
 use super::merge::{Merger, Open, Place, read_pinned, still_leads_to};
 use super::plan::{Action, Edit};
 use super::split::Child;
-use super::{ChildValue, TreeId, child, inner_cell, route};
+use super::{ChildValue, Plan, TreeId, child, inner_cell, route};
 use crate::{Error, Key, Result};
 
+/// In order of tree and key.
+#[derive(Default)]
+pub(crate) struct Lifts(pub(super) Vec<Lift>);
+
 /// What a page's change asks of its parent.
+#[derive(Clone)]
 pub(super) struct Lift {
     pub tree: TreeId,
     /// Leads to the page.
@@ -22,6 +27,7 @@ pub(super) struct Lift {
 }
 
 /// What happens to a page's cell in its parent.
+#[derive(Clone)]
 pub(super) enum Fate {
     Becomes(ChildValue),
     Gone,
@@ -74,6 +80,26 @@ pub(super) struct Edge {
 }
 
 impl Merger<'_> {
+    /// The lowest key that the parent of `key`'s leaf is responsible for. It is empty if that parent is
+    /// the tree's first, or there is none.
+    pub async fn start_of_parent(&mut self, tree: TreeId, key: &[u8]) -> Result<Key> {
+        let found = self.parent_for(tree, key).await?.and(self.last_parent.as_ref());
+        Ok(found.and_then(|(_, fences)| fences.low.clone()).unwrap_or_default())
+    }
+
+    /// Adds to `plan` what the lanes' lifts do to the pages above the parents of leaves.
+    pub async fn merge_upper_levels(mut self, plan: Plan, lanes: &[&Lifts]) -> Result<Plan> {
+        self.plan = plan;
+        self.lifts = lanes.iter().flat_map(|lifts| &lifts.0).cloned().collect();
+        let mut level = 1;
+        while !self.lifts.is_empty() {
+            level += 1;
+            self.merge_parents(level).await?;
+        }
+        self.give_back_freed().await;
+        Ok(self.plan)
+    }
+
     /// Applies the lifts to the pages of `level`, whose own changes make the next level's lifts.
     pub(super) async fn merge_parents(&mut self, level: u8) -> Result<()> {
         let lifts = std::mem::take(&mut self.lifts);

@@ -243,6 +243,22 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
     }
 }
 
+/// All that [`Edited`] would give, at less cost for each cell.
+pub(super) fn edited_cells<'a>(page: &'a Page, edits: &[Edit<'a>]) -> Vec<Cell<'a>> {
+    let (mut cells, mut next) = (Vec::with_capacity(page.len() + edits.len()), 0);
+    for edit in edits {
+        cells.extend((next..edit.slot()).map(|slot| page.cell(slot)));
+        next = edit.slot() + usize::from(!matches!(edit.action, Action::Insert(_)));
+        match edit.action {
+            Action::Insert(cell) => cells.push(cell),
+            Action::Update(value) => cells.push(Cell { value, ..page.cell(edit.slot()) }),
+            Action::Remove => {}
+        }
+    }
+    cells.extend((next..page.len()).map(|slot| page.cell(slot)));
+    cells
+}
+
 /// The cells that a page would have after some edits.
 #[derive(Clone)]
 pub(super) struct Edited<'a> {

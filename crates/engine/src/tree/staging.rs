@@ -19,7 +19,9 @@ use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
 use ledgerline_log::{Lsn, Page, PageId};
 use rustc_hash::FxHashMap;
 
-use super::plan::{Edit, Edited, Spot, changes_keys, push_edits, used_after, write_in_place};
+use super::plan::{
+    Edit, Edited, Spot, changes_keys, edited_cells, push_edits, used_after, write_in_place,
+};
 use super::split::{Child, FILL_BYTES, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{ChildValue, External, Records, Reservation, Row, TreeId, child, child_value, route};
@@ -252,7 +254,7 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             let allowed = MAX_RECORD_BYTES * (leaves.len() + 1) / watch.0.len();
             if records.len() <= allowed {
                 let summary = (changes_keys(&edits) || used > page.used())
-                    .then(|| summary_of(&Edited::new(page, &edits).collect::<Vec<_>>())[..].into());
+                    .then(|| summary_of(&edited_cells(page, &edits))[..].into());
                 return Ok(Some(Outcome::Record(start..records.len(), summary)));
             }
             records.truncate(start);

@@ -191,7 +191,7 @@ impl<'a> Summary<'a> {
         };
         let top = ceiling.top;
         ceiling.window.get_or_insert_with(|| Window::above(top)).add(key, suffix, top);
-        ceiling.top = top.max(suffix);
+        ceiling.top = higher(top, suffix);
     }
 
     pub fn forget_keys(&mut self) {
@@ -217,16 +217,18 @@ impl<'a> Summary<'a> {
             return None;
         }
         let is_later = |slot: &usize| {
-            suffix_of(leaf.cell(*slot).key, *skipped, columns).is_some_and(|it| it >= suffix)
+            suffix_of(leaf.cell(*slot).key, *skipped, columns)
+                .is_some_and(|it| !is_above(suffix, it))
         };
-        let lateness = (0..leaf.len()).filter(is_later).count();
+        let lateness =
+            MIN_GENERATION * (1 + (0..leaf.len()).step_by(MIN_GENERATION).filter(is_later).count());
         let present = window.as_ref().map_or(0, Window::generation).max(MIN_GENERATION);
         let generation = match lateness <= MAX_LATE_GENERATIONS * present {
             true => (2 * lateness).next_power_of_two().clamp(present, MAX_GENERATION),
             false if present > MIN_GENERATION => present / 2,
             false => return None,
         };
-        Some(Detail::Ceiling { generation })
+        Some(Detail::Ceiling { generation }).filter(|&better| better != self.detail())
     }
 
     /// Whether all that the summary says of `leaf` is so.
@@ -248,24 +250,27 @@ impl<'a> Ceiling<'a> {
     /// go to the end of the tree, which is cached, or follow no order at all.
     fn of(cells: &[Cell<'a>], generation: usize, columns: FirstColumn) -> Option<Self> {
         let skipped = columns_to_skip(cells, columns)?;
-        let suffixes = cells.iter().map(|cell| suffix_of(cell.key, skipped, columns));
+        let mut suffixes = cells.iter().map(|cell| suffix_of(cell.key, skipped, columns));
         if generation == 0 {
-            let top =
-                suffixes.into_iter().try_fold(&[][..], |top, suffix| Some(top.max(suffix?)))?;
+            let top = suffixes.try_fold(&[][..], |top, suffix| Some(higher(top, suffix?)))?;
             return Some(Self { skipped, top, window: None });
         }
 
         // The keys with the highest suffixes make the window's first generation.
-        let suffixes = suffixes.zip(cells).map(|(suffix, cell)| Some((suffix?, cell.key)));
-        let mut keys = suffixes.collect::<Option<Vec<_>>>()?;
+        let mut keys = Vec::with_capacity(cells.len());
+        for (suffix, cell) in suffixes.zip(cells) {
+            keys.push((suffix?, cell.key));
+        }
         let mut floor = &[][..];
         if keys.len() > generation {
-            floor = keys.select_nth_unstable_by(generation, |left, right| right.cmp(left)).1.0;
+            let highest_first =
+                |left: &(&[u8], _), right: &(&[u8], _)| compare_keys(right.0, left.0);
+            floor = keys.select_nth_unstable_by(generation, highest_first).1.0;
             keys.truncate(generation);
         }
         let mut fingerprints: Vec<u8> = keys.iter().flat_map(|(_, key)| fingerprint(key)).collect();
         fingerprints.resize(2 * generation * FINGERPRINT_BYTES, 0);
-        let top = keys.iter().map(|&(suffix, _)| suffix).max()?;
+        let top = keys.iter().map(|&(suffix, _)| suffix).reduce(higher)?;
         let (next, fingerprints) = (generation as u8, fingerprints.into());
         Some(Self {
             skipped,
@@ -339,6 +344,11 @@ fn suffix_of(key: &[u8], skipped: u8, columns: FirstColumn) -> Option<&[u8]> {
 #[inline]
 fn is_above(suffix: &[u8], bound: &[u8]) -> bool {
     compare_keys(suffix, bound).is_gt()
+}
+
+#[inline]
+fn higher<'a>(left: &'a [u8], right: &'a [u8]) -> &'a [u8] {
+    if is_above(right, left) { right } else { left }
 }
 
 #[inline]

@@ -12,7 +12,7 @@ use ledgerline_log::{Page, PageId};
 
 use super::merge::{Merger, Place, read_pinned};
 use super::parents::Edge;
-use super::plan::{Action, Edit, Edited};
+use super::plan::{Action, Edit, edited_cells};
 use super::summary::{Detail, Encoded, FirstColumn, Summary, summarize};
 use super::{CHILD_ID_BYTES, HEADROOM, child_value};
 use crate::Result;
@@ -148,7 +148,7 @@ fn revised<'s>(
     effect: Effect,
     columns: FirstColumn,
 ) -> Encoded {
-    let afresh = |detail| summarize(&Edited::new(leaf, edits).collect::<Vec<_>>(), detail, columns);
+    let afresh = |detail| summarize(&edited_cells(leaf, edits), detail, columns);
     let Some(mut summary) = old else { return afresh(Detail::without_window(effect.is_checked)) };
     if !effect.is_checked {
         summary.forget_keys();
