@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Log;
-use ledgerline_log::{Lsn, ReadPoint, Record};
+use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
 
 use super::lane::{Helper, Planned, Round};
@@ -59,6 +59,8 @@ pub(super) struct Applier {
     history_bytes: usize,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
+    /// Pages that this round erases, unless it puts them to use.
+    to_erase: Vec<PageId>,
 }
 
 impl Applier {
@@ -84,6 +86,7 @@ impl Applier {
             history: VecDeque::new(),
             history_bytes: 0,
             watches: Vec::new(),
+            to_erase: Vec::new(),
         }
     }
 
@@ -186,6 +189,14 @@ impl Applier {
         for staged in closed.chunks.iter().filter_map(|chunk| chunk.staged()) {
             space.claim(&staged.pages).await?;
         }
+        // Nothing is allocated from here on, so a page that is free has no other record.
+        self.to_erase.sort_unstable();
+        self.to_erase.dedup();
+        for page in self.to_erase.drain(..) {
+            if space.is_free(page).await? {
+                chores.unheld.disown(page);
+            }
+        }
         space.finish(&mut chores.changes).await?;
         // A commit that changes nothing here may change much after a failover. Only a batch that
         // follows it can show that there has been none (P3).
@@ -225,13 +236,7 @@ impl Applier {
                 tree.into_iter().for_each(|tree| plan.changes.disown(tree.root()));
                 extents.into_iter().for_each(|extent| space.free(extent));
             }
-            Task::Erase(pages) => {
-                for page in pages {
-                    if space.hold_if_free(page).await? {
-                        plan.unheld.disown(page);
-                    }
-                }
-            }
+            Task::Erase(pages) => self.to_erase.extend(pages),
             Task::Prebuild { leaves, pages } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let records =

@@ -46,8 +46,6 @@ pub(crate) struct Space {
     regions: BTreeMap<usize, Region>,
     /// Held back until the batch ends, as a batch has only one record for a page.
     freed: Vec<Extent>,
-    /// Free pages that count as used until the batch ends.
-    held: Vec<PageId>,
     /// Pages that count as used here, and as free in the log; each list with whose it is.
     reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
     /// The same pages as a bitmap for each region that has any, so that a batch's cost does not grow
@@ -71,7 +69,6 @@ impl Space {
             longest: Vec::new(),
             regions: BTreeMap::new(),
             freed: Vec::new(),
-            held: Vec::new(),
             reservations: Vec::new(),
             reserved: BTreeMap::new(),
         }
@@ -133,17 +130,10 @@ impl Space {
         self.freed.push(extent);
     }
 
-    /// If the page is free, keeps it from being allocated until the batch ends, so that the caller
-    /// can give it this batch's one record.
-    pub async fn hold_if_free(&mut self, page: PageId) -> Result<bool> {
+    /// A page that this batch frees still counts as used.
+    pub async fn is_free(&mut self, page: PageId) -> Result<bool> {
         let (index, offset) = locate(page);
-        let region = self.region(index).await?;
-        let is_free = !region.is_used(offset);
-        if is_free {
-            region.flip(offset);
-            self.held.push(page);
-        }
-        Ok(is_free)
+        Ok(!self.region(index).await?.is_used(offset))
     }
 
     /// Ends the batch, with the records for what it allocated and freed.
@@ -152,10 +142,6 @@ impl Space {
             let (index, offset) = locate(first);
             self.region(index).await?.give_back(offset, pages as usize)?;
             self.cache.counters.pages_freed.inc_by(pages.into());
-            self.reopen(index).await?;
-        }
-        for (index, offset) in std::mem::take(&mut self.held).into_iter().map(locate) {
-            self.region(index).await?.give_back(offset, 1)?;
             self.reopen(index).await?;
         }
         for (index, mut region) in std::mem::take(&mut self.regions) {
