@@ -259,3 +259,38 @@ async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_fo
     let reads = engine.stats().cache_misses - before;
     assert!((LEAVES / 2..LEAVES * 5 / 4).contains(&reads), "{reads} reads for {LEAVES} leaves");
 }
+
+/// Long keys make a tree of four levels, whose pages split and empty at the edges of the lanes' ranges.
+#[tokio::test(flavor = "multi_thread")]
+async fn large_batches_that_divide_one_deep_tree_among_the_lanes_lose_nothing() {
+    for cache in [TINY_CACHE, with_cache(256 << 20)] {
+        let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(3));
+        let writer = volume.replica_with(cache);
+        volume.promote(&writer);
+        let (tree, mut model) = (tree_with(&writer, &[]).await, std::collections::BTreeMap::new());
+        for round in 0..40 {
+            // The transactions are small, so that the applier merges all of their rows itself.
+            let mut transactions: Vec<_> = (0..40).map(|_| begin(&writer)).collect();
+            let first = rng.random_range(0..6_000u32);
+            for row in 0..2_000 {
+                let number = if round % 4 == 3 { first + row } else { rng.random_range(0..8_000) };
+                let key = [&[b'k'; 600][..], &number.to_be_bytes()].concat();
+                let value = (round % 4 != 3).then(|| vec![rng.random(); rng.random_range(0..300)]);
+                let transaction = &mut transactions[number as usize % 40];
+                transaction.write_unlocked(tree, &key, value.as_deref()).await.unwrap();
+                match value {
+                    Some(value) => model.insert(key, value),
+                    None => model.remove(&key),
+                };
+            }
+            futures::future::join_all(transactions.into_iter().map(commit)).await;
+        }
+        for engine in [writer, volume.replica_with(with_cache(256 << 20))] {
+            let mut reader = begin(&engine);
+            let snapshot = reader.statement().unwrap();
+            let stretch = reader.check_pages(&snapshot, tree, &[], usize::MAX).await.unwrap();
+            assert!(stretch.end.is_none() && stretch.bad_page.is_none(), "{stretch:?}");
+            assert!(all_rows(&mut reader, tree).await.unwrap().into_iter().eq(model.clone()));
+        }
+    }
+}
