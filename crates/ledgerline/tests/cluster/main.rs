@@ -18,5 +18,6 @@ mod repair;
 mod replicas;
 mod rollback;
 mod schema_changes;
+mod small_cache;
 mod tools;
 mod verify;
