@@ -67,6 +67,14 @@ pub async fn rebuild_metadata(
     for source in &sources {
         witnesses.push(witness(source).await?);
     }
+    // No disk names a node that shared no group with it, so only the configuration shows it missing.
+    let has_testified = |name: &str| {
+        let mut accounts = witnesses.iter().map(|witness| &witness.description);
+        accounts.any(|account| account.name == name && account.assignment.is_some())
+    };
+    let absent =
+        observer.cluster.with_role(Role::Storage).filter(|node| !has_testified(&node.name));
+    admin::check_absent(absent.filter_map(|node| node.zone.as_deref()))?;
     let state = admin::rebuild_metadata(&*observer.meta, &witnesses, &lost).await?;
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");

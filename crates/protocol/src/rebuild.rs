@@ -58,6 +58,8 @@ pub enum Unsafe {
     Missing(String),
     #[error("group {} has lost more than three disks, and perhaps commits with them", .0.0)]
     TooManyLost(GroupId),
+    #[error("two disks or more are missing in every zone, and may have held all copies of a group")]
+    GroupMayBeLost,
     #[error("a seat in group {} was changing hands, and the disks cannot say who has it", .0.0)]
     Changing(GroupId),
 }
@@ -71,6 +73,15 @@ pub fn succeed(state: &VolumeState) -> VolumeState {
     // Replicas ask at the old address, and so learn at once that the epoch has no holder.
     next.holder.nonce = !state.holder.nonce;
     next
+}
+
+/// Refuses if the absent disks, given by their zones, could have held a whole group. Only a group's
+/// own disks know of it, so the others would describe a volume that never had its pages.
+pub fn check_absent<'a>(zones: impl Iterator<Item = &'a str>) -> Result<(), Unsafe> {
+    let mut by_zone = BTreeMap::<&str, usize>::new();
+    zones.for_each(|zone| *by_zone.entry(zone).or_default() += 1);
+    let full_zones = by_zone.values().filter(|&&disks| disks >= COPIES_PER_ZONE).count();
+    if full_zones * COPIES_PER_ZONE >= COPIES { Err(Unsafe::GroupMayBeLost) } else { Ok(()) }
 }
 
 pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt, Unsafe> {
@@ -88,6 +99,7 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     }
     let addresses: BTreeMap<NodeId, String> =
         assigned().flat_map(|(_, assign)| assign.addresses.clone()).collect();
+    check_absent(lost_nodes.iter().map(|node| &node.zone[..]))?;
     let mut lost = BTreeMap::new();
     for (id, address) in addresses.iter().filter(|(id, _)| witnesses.iter().all(|it| it.id != **id))
     {
@@ -111,6 +123,11 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         }
         let seats = claims.settle(group, &lost, &mut layout)?;
         layout.groups.push(seats);
+    }
+    // Groups are added a stripe at a time.
+    let groups = layout.groups.len() as u32;
+    if !groups.is_multiple_of(layout.geometry.stripe_groups) {
+        return Err(Unsafe::TooManyLost(GroupId(groups)));
     }
     let mut registrations = BTreeMap::new();
     for Witness { id, description: Description { name, zone, .. }, .. } in witnesses {

@@ -6,6 +6,7 @@ mod encoding;
 mod lies;
 mod placing;
 mod reading;
+mod rebuilding;
 mod recovering;
 mod replicas;
 
