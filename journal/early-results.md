@@ -65,7 +65,8 @@ its own round trips, just as in PostgreSQL, so only a faster commit can improve 
 transactions that update first and read other rows later.
 
 The simulator caught both planted bugs within 560 seeds: an end that does not wait for early results,
-and an own write that is shown without the commit that it was computed from.
+and an own write that is shown without the commit that it was computed from. The audit caught each in its
+second run.
 
 ## Not built
 
