@@ -144,3 +144,24 @@ async fn a_copy_into_an_existing_table_may_be_larger_than_the_budget() {
     assert_eq!(raw.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
     assert_eq!(reader.query(count).await, "T, (1), SELECT 1, ready T");
 }
+
+#[tokio::test]
+async fn a_large_copy_does_not_fail_on_rows_that_were_there_before() {
+    const ROWS: usize = 4000;
+    let old_rows_that_would_be_refused_now = [
+        "ALTER TABLE t ADD CHECK (id >= 0 OR current_setting('application_name') <> 'later')",
+        "CREATE UNIQUE INDEX CONCURRENTLY ON t (left(pad, 8))",
+    ];
+    for cause in old_rows_that_would_be_refused_now {
+        let (_node, mut raw) = small_node().await;
+        raw.query("INSERT INTO t VALUES (-1, 'old'), (-2, 'old')").await;
+        raw.query(cause).await;
+        raw.query("SET application_name = later").await;
+
+        let mut messages = vec![query("COPY t FROM STDIN")];
+        messages
+            .extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+        messages.push(message(b'c', &[]));
+        assert_eq!(raw.exchange(&messages).await, format!("G, COPY {ROWS}, ready I"), "{cause}");
+    }
+}

@@ -38,7 +38,9 @@ pub(crate) async fn prepare(cx: &mut Context, table: &Relation) -> Result<bool> 
     // A rewrite would show an older snapshot newer rows, and a savepoint needs the old writes.
     let needs_old_trees =
         cx.txn.isolation() != Isolation::ReadCommitted || cx.session.has_savepoint;
-    if queues_work || needs_old_trees || cx.txn.owns(definition.tree) {
+    // A rewrite fills every index, and the old rows may be why one could not be built.
+    let may_fail = definition.indexes.iter().any(|index| !index.valid);
+    if queues_work || needs_old_trees || may_fail || cx.txn.owns(definition.tree) {
         return Ok(false);
     }
     let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;

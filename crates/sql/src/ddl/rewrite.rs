@@ -89,7 +89,10 @@ pub(super) async fn rewrite(
     }
     new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
-    table_mut(&mut checked)?.checks.retain(|check| check.validated);
+    // Rows that are only copied have passed the old checks, and one that reads the clock might not
+    // pass them again.
+    let passed = if computed.is_none() { &table_of(old)?.checks[..] } else { &[] };
+    table_mut(&mut checked)?.checks.retain(|check| check.validated && !passed.contains(check));
     let copied = new.live_columns().filter(|(_, column)| !column.generated);
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
 
