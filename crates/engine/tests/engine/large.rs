@@ -33,13 +33,6 @@ async fn even_keys(writer: &Arc<Engine>, rows: u32, bytes: usize) -> (TreeId, Mo
     (tree, model)
 }
 
-/// Lets the applier and the volume, which share the test's thread, do all that they can.
-async fn let_others_run() {
-    for _ in 0..1000 {
-        tokio::task::yield_now().await;
-    }
-}
-
 #[tokio::test]
 async fn the_applier_reads_no_leaf_for_a_commit_that_is_far_larger_than_the_cache() {
     // Inserts between old keys, which replace the leaves; and small updates, which do not.
@@ -140,16 +133,17 @@ async fn a_reply_that_shows_a_row_of_a_leaf_built_ahead_waits_for_its_commit() {
     let ordered = loader.commit().await.unwrap();
     volume.set_stalled(true);
     assert!(ordered.check().is_none(), "the stall came too late");
-    // Once the commit is applied, the reader finds its rows in the leaves alone.
-    let batches = writer.stats().batches;
-    // Its batch may have gone already, so a later commit makes sure that there is one to wait for.
-    let mut later = begin(&writer);
-    later.put(other_tree, b"later", b"").await.unwrap();
-    let _later = later.commit().await.unwrap();
-    while writer.stats().batches == batches {
-        tokio::task::yield_now().await;
+    // Once the commit is applied, the reader finds its rows in the leaves alone. The first batch that
+    // is counted here has the commit or follows it, and the second begins after that one is applied.
+    for _ in 0..2 {
+        let batches = writer.stats().batches;
+        let mut later = begin(&writer);
+        later.write_unlocked(other_tree, b"later", Some(b"")).await.unwrap();
+        let _later = later.commit().await.unwrap();
+        while writer.stats().batches == batches {
+            tokio::task::yield_now().await;
+        }
     }
-    let_others_run().await;
 
     let mut reader = begin(&writer);
     assert!(get(&mut reader, tree, "00500").await.unwrap().is_some());
