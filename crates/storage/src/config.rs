@@ -77,7 +77,7 @@ impl Default for Limits {
             held_bytes: 32 << 20,
             block_bytes: 4 << 10,
             fold_bytes: 4 << 10,
-            layers: 8,
+            layers: 16,
             merge_bytes: 8 * MIB,
             step_bytes: 256 << 10,
             least_background_bytes_per_second: 8 * MIB,

@@ -143,12 +143,16 @@ async fn main() {
     println!("the disk alone: {rate:.0} random reads of 4 KiB a second");
 }
 
-/// Waits for the merges that the load has left to do.
+/// Waits a while for the merges that the load has left to do. An idle node takes a long one slowly.
 async fn until_merged(node: &Host) {
-    let mut written = 0.0;
-    while std::mem::replace(&mut written, machine::metric(node, "storage_written_bytes")) < written
-    {
+    const MOST_SECONDS: usize = 15;
+    let written = || machine::metric(node, "storage_written_bytes");
+    for _ in 0..MOST_SECONDS {
+        let before = written();
         node.sleep(Duration::from_secs(1)).await;
+        if written() == before {
+            break;
+        }
     }
 }
 
