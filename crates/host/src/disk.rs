@@ -1,7 +1,8 @@
 //! One folder of files.
 //!
-//! The real disk blocks the calling thread, so these are only for dedicated tasks. After a crash,
-//! unsynced writes may be present, absent or torn, and unsynced changes of names undone.
+//! The real disk blocks the calling thread, so these are only for dedicated tasks. Only a
+//! [`RandomReader`] does not block. After a crash, unsynced writes may be present, absent or torn,
+//! and unsynced changes of names undone.
 
 use std::io;
 use std::ops::Range;

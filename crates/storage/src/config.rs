@@ -38,7 +38,7 @@ pub struct Limits {
     pub block_bytes: usize,
     /// A page's records are folded into its image once they take this much.
     pub fold_bytes: usize,
-    /// A segment with more layers than about this has some merged.
+    /// A segment with more layers than about this has some merged, even if nobody reads it.
     pub layers: usize,
     /// The least that is worth a merge, and a file and an fsync of its own.
     pub merge_bytes: u64,
