@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use budget::HedgeBudget;
-use ledgerline_host::Instant;
+use ledgerline_host::{Instant, jitter};
 use ledgerline_log::port::{PageRequest, ReadError};
 use ledgerline_log::{GroupId, Lsn, Page};
 use rustc_hash::FxHashMap;
@@ -26,7 +26,7 @@ use source::Source;
 
 use crate::NodeId;
 use crate::feed::Map;
-use crate::layout::COPIES;
+use crate::layout::{COPIES, Seats};
 use crate::message::{ReadPage, Refusal};
 use crate::placement::scramble;
 
@@ -162,7 +162,7 @@ impl Reads {
         self.places = layout.nodes.keys().copied().zip(0..).collect();
         // Among equals the order goes by group, so that each segment's files are warm in one node's
         // memory rather than in two.
-        let in_order = |(group, seats): (GroupId, &crate::layout::Seats)| {
+        let in_order = |(group, seats): (GroupId, &Seats)| {
             let mut copies = seats.map(|seat| self.places[&seat.voter.node]);
             copies.sort_by_key(|&place| {
                 let source = &self.sources[place];
@@ -340,8 +340,8 @@ impl Reads {
             Choice::AllAsked if read.too_old => Err(ReadError::TooOld),
             Choice::AllAsked => {
                 let pause = FIRST_BACKOFF * (1 << read.backoffs.min(MOST_BACKOFF_DOUBLINGS));
-                let jitter = (scramble(NodeId(id), read.backoffs.into()) >> 56) as u32;
-                self.backing_off.insert((now + (pause - pause * jitter / 512), id));
+                let random = scramble(NodeId(id), read.backoffs.into());
+                self.backing_off.insert((now + jitter(pause, random), id));
                 (read.asked, read.backoffs) = (0, read.backoffs + 1);
                 return true;
             }
