@@ -31,8 +31,9 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_DIRECT_BYTES: usize = 1 << 20;
 const FRAMES_PER_WRITE: usize = 64;
 const READ_BYTES: usize = 128 << 10;
-/// While a link is polled, its task is woken once this much is waiting.
-const POLLED_LOW_WATER_BYTES: libc::c_int = 96 << 10;
+/// While a link is polled, its task is woken once this much is waiting. That is enough to repay the
+/// wake-up, and it shares the work out when one thread cannot keep up.
+const POLLED_LOW_WATER_BYTES: libc::c_int = 32 << 10;
 
 thread_local! {
     /// Shared by all the links that a thread reads, as a writer has thousands.
