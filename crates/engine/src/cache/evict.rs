@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::behind::Behind;
-use super::packed::Packed;
+use super::packed::{Packed, Reason};
 use super::usage::Class;
 use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
 
@@ -183,10 +183,10 @@ impl Cache {
         if round % 2 == 1 && *frame.pinned.get_mut() == round {
             return Verdict::Keep;
         }
-        // Its transaction may be slow rather than gone, and a read would then hold up the applier.
-        let is_awaited = frame.usage.is_held_for_applier();
         let is_worth_packing = match frame.usage.class {
-            Class::Probation => is_awaited || self.admission.packing_pays(),
+            // Its transaction may be slow rather than gone, and would have to read it again.
+            Class::Probation if frame.usage.is_held_for_applier() => true,
+            Class::Probation => self.admission.packing_pays(),
             Class::Proven | Class::Inner => true,
             Class::Dense => false,
         };
@@ -194,7 +194,7 @@ impl Cache {
             if let Some(packed) = self.pack(id, frame) {
                 return Verdict::Pack(packed);
             }
-            if frame.usage.class == Class::Proven || is_awaited {
+            if frame.usage.class == Class::Proven {
                 frame.usage.mark_dense();
                 return Verdict::Keep;
             }
@@ -208,7 +208,7 @@ impl Cache {
             packed.credit = packed.credit.saturating_sub(1);
             return true;
         }
-        if packed.is_on_probation {
+        if packed.reason == Reason::MayReturn {
             self.admission.count_loss();
         }
         self.chunks.free(&packed.chain);

@@ -6,7 +6,7 @@ use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, varint};
 use super::chunks::{Chain, MAX_CHAIN_BYTES};
 use super::evict::PACKED_STRIDE;
 use super::undo::Link;
-use super::usage::{Class, STORAGE_PASSES};
+use super::usage::{Class, STORAGE_PASSES, WRITTEN_PASSES};
 use super::{Cache, Frame};
 
 /// A page that packs to more than this is not worth the trouble.
@@ -28,14 +28,26 @@ pub(super) struct Packed {
     page_end: u16,
     /// How many more looks of the clock it survives.
     pub credit: u8,
-    /// It is a leaf that has not been wanted a second time.
-    pub is_on_probation: bool,
+    pub reason: Reason,
+}
+
+/// Why a page was packed rather than dropped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// It is an inner page, or a leaf that has been wanted more than once.
+    Proven,
+    /// It is on probation, and enough such leaves come back.
+    MayReturn,
+    /// It is on probation, and the transaction that wrote to it has yet to commit. That next use says
+    /// nothing of whether it will be wanted afterwards.
+    Awaited,
 }
 
 impl Packed {
     /// The smaller it is, the longer it is worth its room.
     pub fn renew_credit(&mut self) {
-        let looks = usize::from(STORAGE_PASSES) * PAGE_SIZE / self.chain.size() / PACKED_STRIDE;
+        let passes = if self.reason == Reason::Awaited { WRITTEN_PASSES } else { STORAGE_PASSES };
+        let looks = usize::from(passes) * PAGE_SIZE / self.chain.size() / PACKED_STRIDE;
         self.credit = looks.try_into().unwrap_or(u8::MAX);
     }
 }
@@ -50,8 +62,12 @@ impl Cache {
         let header = [frame.reshaped.0, frame.undo.0].map(u64::to_le_bytes);
         let chain = self.chunks.write(id, &[header.as_flattened(), page]);
         let (page_end, lsn) = (chain.len() as u16, frame.page.lsn());
-        let is_on_probation = frame.usage.class == Class::Probation;
-        let mut packed = Packed { chain, lsn, page_end, credit: 0, is_on_probation };
+        let reason = match frame.usage.class {
+            Class::Probation if frame.usage.is_held_for_applier() => Reason::Awaited,
+            Class::Probation => Reason::MayReturn,
+            Class::Proven | Class::Dense | Class::Inner => Reason::Proven,
+        };
+        let mut packed = Packed { chain, lsn, page_end, credit: 0, reason };
         packed.renew_credit();
         packed
     }
@@ -62,7 +78,7 @@ impl Cache {
         let frame = self.frame_of(packed)?;
         self.chunks.free(&packed.chain);
         self.count_frame(id);
-        if packed.is_on_probation {
+        if packed.reason == Reason::MayReturn {
             self.admission.count_return();
         }
         Ok(frame)
@@ -74,11 +90,13 @@ impl Cache {
             let [reshaped, undo] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
             let page = Page::unpack(&bytes[HEADER_BYTES..])?;
             let mut lsn = page.lsn();
-            let mut frame = Frame {
-                reshaped: Lsn(reshaped),
-                undo: Link(undo),
-                ..Frame::new(page, Class::Proven)
-            };
+            let class =
+                if packed.reason == Reason::Awaited { Class::Probation } else { Class::Proven };
+            let mut frame =
+                Frame { reshaped: Lsn(reshaped), undo: Link(undo), ..Frame::new(page, class) };
+            if packed.reason == Reason::Awaited {
+                frame.usage.hold_for_applier();
+            }
             while !waiting.is_empty() {
                 lsn.0 += varint::take(&mut waiting)?;
                 self.catch_up(&mut frame, lsn, varint::take_bytes(&mut waiting)?)?;
@@ -111,7 +129,7 @@ impl Cache {
         self.apply_to(&mut frame, (lsn, self.undo.take_turn()), change)?;
         self.chunks.free(&packed.chain);
         let new = frame.page.pack(|page| self.keep(id, &frame, page));
-        *packed = Packed { credit: packed.credit, is_on_probation: packed.is_on_probation, ..new };
+        *packed = Packed { credit: packed.credit, reason: packed.reason, ..new };
         Ok(())
     }
 }

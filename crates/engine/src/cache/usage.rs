@@ -16,7 +16,7 @@ const HOT_USES: u8 = 2;
 const UNREAD_PASSES: u8 = 8;
 /// Passes for which a leaf waits for the applier. The bound frees the leaves of transactions that
 /// roll back.
-const WRITTEN_PASSES: u8 = 24;
+pub(super) const WRITTEN_PASSES: u8 = 24;
 
 /// The values of [`Usage::hold`].
 const NOT_HELD: u8 = 0;

@@ -12,6 +12,7 @@ use ledgerline_log::PageId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::packed::Reason;
 use super::{Cache, State};
 use crate::TreeId;
 use crate::tree::prefetch_inner_pages;
@@ -99,7 +100,7 @@ impl Cache {
             State::Ready(frame) => frame.usage.keep_warm(),
             State::Behind(behind) => behind.frame().usage.keep_warm(),
             State::Packed(packed) => {
-                packed.is_on_probation = false;
+                packed.reason = Reason::Proven;
                 packed.renew_credit();
             }
         }
