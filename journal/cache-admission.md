@@ -45,7 +45,10 @@ ends, and enough open transactions could then break the cache's bound. When the 
 packed rather than dropped.
 
 Holds cannot make room that is not there. With the UUID variant of the aged ledger (20,000 riders with 400 rides) in
-a cache of 16 MB, 128 clients missed 1.03 times a payment, and 1,024 clients 1.26 times.
+a cache of 16 MB, 128 clients missed 1.03 times a payment, and 1,024 clients 1.26 times. A leaf that was packed for
+its applier used to count as having come back when it was unpacked, and one that would not pack was kept long after its commit.
+Mending both made no clear difference: 1.21 misses became 1.13 with 700 clients, and 1.33 became 1.34 with 1,400.
+Running holds down faster while they crowd the cache made none either (1.23 and 1.34 against 1.30), and was not kept.
 
 **Wrong guess:** that one return proves a leaf. By arithmetic, about a tenth of evenly drawn leaves are missed again
 while their ghosts last, and each then stayed for dozens of passes. Now a leaf must come back twice while packing
