@@ -88,15 +88,16 @@ tests:
     promql_expr_test:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="ReplicaRefusing"}', value: 2 }] }
 
-  - name: the metadata store is missed once no node reaches it
+  - name: each node that does not reach the metadata store is reported
     interval: 1m
     input_series:
       - *writable
       - { series: 'ledgerline_metadata_reachable{instance="db-1"}', values: "0x9" }
       - { series: 'ledgerline_metadata_reachable{instance="db-2"}', values: "1x3 0x6" }
     promql_expr_test:
-      - { <<: *firing, exp_samples: [] }
-      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
+      - { <<: *firing, eval_time: 25s, exp_samples: [] }
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 2 }] }
 
   - name: lost commits are reported by the node that holds them, and by the writer once that is stopped
     interval: 1m
