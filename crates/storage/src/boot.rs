@@ -118,9 +118,10 @@ impl Process {
 
         let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
         let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
-        let known_loss = match last {
+        let known_loss = registered.as_ref().and_then(|it| it.lost_commits);
+        let suspected_loss = match last {
             Some((_, Ending::Contradicted(lost))) => Some(lost),
-            _ => registered.as_ref().and_then(|it| it.lost_commits),
+            _ => None,
         };
         let mut condemned = None;
         let mut sound = None;
@@ -133,7 +134,7 @@ impl Process {
             } else if let Some(lost) = known_loss.filter(|lost| lost.disk == id) {
                 Verdict::Contradicted(lost)
             } else {
-                self.examine(&key, &identity, volume.as_ref()).await?
+                self.examine(&key, &identity, volume.as_ref(), suspected_loss).await?
             };
             match judged {
                 Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
@@ -215,11 +216,15 @@ impl Process {
     }
 
     /// Holds the disk against the metadata. `key` is that of the node's registration.
+    ///
+    /// `suspected_loss` is what a message's history implied. A quarantine lasts until an operator ends
+    /// it, and a message may be wrong, so the loss counts only if the recorded history shows it too.
     async fn examine(
         &self,
         key: &str,
         identity: &Identity,
         volume: Option<&VolumeState>,
+        suspected_loss: Option<LostCommits>,
     ) -> Result<Verdict, StartError> {
         let history = volume.map(|it| it.history.clone()).unwrap_or_default();
         let loaded = match load(&*self.disk, identity, &history).await {
@@ -228,8 +233,14 @@ impl Process {
             Err(error) => return Err(error.into()),
         };
         let Some(volume) = volume else { return Ok(Verdict::Sound(loaded)) };
-        if let Some(lost) = loaded.lost_commits {
+        // The last boot may have been told a higher durable point than it had time to journal.
+        let durable = suspected_loss.map_or(loaded.told_durable, |it| it.durable);
+        let durable = durable.max(loaded.told_durable);
+        if let Some(lost) = LostCommits::find(identity.id, durable, &loaded.own_history, &history) {
             return Ok(Verdict::Contradicted(lost));
+        }
+        if let Some(lost) = suspected_loss {
+            tracing::error!("a message implied that {lost}, which the metadata does not confirm");
         }
         if let Some(old) = OldMetadata::find(loaded.orders.revision(), volume) {
             // `status` reads this, and could not otherwise tell why the node is down.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use ledgerline_host::Disk;
 use ledgerline_log::{BatchHeader, Lsn, Malformed};
-use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::{History, SegmentId};
 use rustc_hash::FxHashMap;
 
@@ -28,8 +27,10 @@ pub struct Loaded {
     pub headers: BTreeMap<Lsn, BatchHeader>,
     pub durable: Lsn,
     pub floor: Lsn,
-    /// If set, the given history contradicts the disk, and the rest must not be served from.
-    pub lost_commits: Option<LostCommits>,
+    /// The history as the disk has it, and the durable point that it was told under that history. If
+    /// the volume's history contradicts these, the rest must not be served from (R13).
+    pub own_history: History,
+    pub told_durable: Lsn,
 }
 
 /// Slices that the longer of `history` and the disk's own annuls are left out.
@@ -79,7 +80,6 @@ pub async fn load(
         return Err(LoadError::Damaged("the journal is newer than the files beside it".into()));
     }
     let told = manifest.durable.max(stamp.durable).max(own_history.last_cut());
-    let lost_commits = LostCommits::find(identity.id, told, &own_history, history);
     let durable = told.max(orders.history.last_cut());
     let floor = manifest.floor.max(stamp.floor);
     headers.retain(|&lsn, _| lsn > durable);
@@ -93,7 +93,8 @@ pub async fn load(
         headers,
         durable,
         floor,
-        lost_commits,
+        own_history,
+        told_durable: told,
     })
 }
 

@@ -43,7 +43,8 @@ const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
 pub enum Ending {
     /// The epoch's holder remembers more of the disk than it has (R9).
     Condemned,
-    /// The volume has gone on without some of the disk's durable log (R13).
+    /// By a message's history, the volume has gone on without some of the disk's durable log (R13).
+    /// The next boot checks that against the metadata store.
     Contradicted(LostCommits),
 }
 

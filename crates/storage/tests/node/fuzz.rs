@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_log::PageId;
-use ledgerline_protocol::codec;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::message::{Answer, Ask, Fence};
+use ledgerline_protocol::{History, codec};
 use ledgerline_simhost::{Fate, Rng};
 use parking_lot::Mutex;
 
@@ -72,6 +73,25 @@ fn a_node_outlives_any_corruption_of_the_frames_that_it_is_sent() {
             fleet.call(0, describe, |it| matches!(it, Answer::Description(_)).then_some(())).await;
         });
     }
+}
+
+#[test]
+fn a_history_that_was_never_recorded_does_not_put_a_node_in_quarantine() {
+    simulate(0, 1, async |fleet| {
+        fleet.churn(50, &[0]).await;
+        let (disk, head) = (fleet.id(0), fleet.durable);
+        let mut history = History::default();
+        history.push(Cut { nonce: 1, ..fleet.history.cuts()[0] });
+        fleet.send(0, Ask::Fence(Fence { attempt: 0, history, layout_version: 0 }));
+        let describe = fleet.request(0, Ask::Describe);
+        fleet.sim.sleep(TICK).await;
+        fleet.call(0, describe, |it| matches!(it, Answer::Description(_)).then_some(())).await;
+
+        fleet.meet_again(0).await;
+        assert_eq!((fleet.id(0), fleet.registration(0).await.lost_commits), (disk, None));
+        fleet.assign(0).await;
+        fleet.check_pages(0, head).await;
+    });
 }
 
 #[test]
