@@ -86,6 +86,18 @@ async fn a_journal_corrupt_in_the_middle_is_not_taken_for_a_torn_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_scrubber_mends_a_bit_that_flips_under_a_running_node() {
+    damage_is_repaired_under_a_running_node(&[0], "block was mended").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_layer_that_parity_cannot_mend_is_replaced_under_a_running_node() {
+    // Parity rebuilds one bad block in each column of a stripe, and these are in the same column.
+    const ROW: u64 = 64 << 10;
+    damage_is_repaired_under_a_running_node(&[0, ROW, 2 * ROW], "has been replaced").await;
+}
+
+/// Flips a bit at each of `distances` before the middle of the victim's largest layer file.
+async fn damage_is_repaired_under_a_running_node(distances: &[u64], logged_repair: &str) {
     let cluster = Cluster::up(&format!("{SIX_NODES} --journal-mb 8")).await;
     let mut psql = cluster.psql();
     let cold =
@@ -95,10 +107,11 @@ async fn the_scrubber_mends_a_bit_that_flips_under_a_running_node() {
     until("the table is in layers", flushed).await;
     let layers = cluster.files(VICTIM, "layers");
     let file = layers.iter().max_by_key(|file| file.metadata().map_or(0, |it| it.len())).unwrap();
-    flip_bit(file, file.metadata().unwrap().len() / 2);
+    let middle = file.metadata().unwrap().len() / 2;
+    distances.iter().for_each(|distance| flip_bit(file, middle - distance));
     let load = cluster.pay("--rate 200").await;
 
-    until("the block is mended", async || cluster.log(VICTIM).find("block was mended")).await;
+    until("the damage is repaired", async || cluster.log(VICTIM).find(logged_repair)).await;
     assert_eq!(victims(&cluster, "storage_condemned_total").await, 0.0);
     commits_can_rest_on_the_victim(&cluster, load).await;
     cluster.kill(&[VICTIM]).await;

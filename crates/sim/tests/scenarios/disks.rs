@@ -119,6 +119,23 @@ fn a_journal_damaged_in_the_middle_is_not_taken_for_a_torn_one() {
 }
 
 #[test]
+fn damage_that_parity_cannot_mend_is_repaired_from_a_peer_at_no_cost_of_a_vote() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let (disk, drive) = (stage.disk_of(&node), node.drive());
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        stage.referee().damaged.insert(node.id());
+        for (name, size) in drive.files().into_iter().filter(|(name, _)| name.contains("layers")) {
+            (0..size).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 3));
+        }
+        stage.until("the scrubber finds it", || stage.counter("storage_bad_layers") > 0).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.disk_of(&node), disk);
+    });
+}
+
+#[test]
 fn the_scrubber_mends_a_flipped_bit_at_no_cost_of_a_vote() {
     play(six_nodes, async |stage| {
         let node = stage.named("a1");

@@ -151,10 +151,10 @@ fn a_full_disk_is_reported_and_acknowledges_nothing_until_there_is_room() {
             if reported || fleet.has(0, fleet.model.head()) {
                 // A refused write may lengthen the journal, and the frame may then fit in that.
                 assert!(!copy_on_write);
-                let synced = drive.image().read(&fleet.files(0, "journal")[0]).unwrap();
-                assert!(synced.iter().any(|&byte| byte != 0));
-                let disk = fleet.machines[0].process().unwrap().disk();
-                let segments = inspect(&*disk, false).await.unwrap().segments;
+                // It must then be in what a power cut would leave, and not only in the cache.
+                let survivor = fleet.sim.machine("after-power-cut");
+                survivor.drive().restore(&drive.image());
+                let segments = inspect(&*survivor.start().disk(), false).await.unwrap().segments;
                 assert_eq!(segments[0].complete, fleet.model.head());
             }
             drive.change_conditions(|disk| disk.full = false);
