@@ -260,6 +260,11 @@ impl Binder<'_> {
         }
     }
 
+    fn is_cursor(&self, variable: &Expr) -> bool {
+        let Kind::Param(slot) = variable.kind else { return false };
+        self.variables.is_some_and(|variables| variables.is_cursor(slot))
+    }
+
     pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
         self.resolve_column(reference).inspect(|found| self.note_references([found]))
     }
@@ -276,6 +281,9 @@ impl Binder<'_> {
         match (self.find_column(qualifier, name)?, self.find_variable(&parts)) {
             (Some(_), Some(_)) if !yields => Err(ambiguous(&parts.join("."))
                 .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            (None, Some(variable)) if self.is_cursor(&variable) => {
+                Err(SqlError::unsupported("reading a cursor variable in an expression"))
+            }
             (Some(found), _) | (None, Some(found)) => Ok(found),
             (None, None) => Err(self.unknown_column(qualifier, name)),
         }

@@ -8,6 +8,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
+use super::program::Iteration;
 use crate::bind::Binder;
 use crate::catalog::Oid;
 use crate::panics::Mutex;
@@ -31,6 +32,15 @@ pub struct Variable {
     pub not_null: bool,
 }
 
+/// A cursor's variable. It hides outer names as any other does, but cannot be read or assigned to.
+pub struct CursorVariable {
+    /// For a `refcursor`, holds the name that it was declared with, if any.
+    pub slot: Slot,
+    pub iteration: Iteration,
+    /// A bound cursor is named after its variable.
+    pub is_bound: bool,
+}
+
 /// Who wins when a name is both a variable and a column.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Conflict {
@@ -45,6 +55,7 @@ pub struct Namespace {
     /// What an unquoted body named when it was created. Other bodies look names up as they run.
     pub bound_uses: Option<Vec<Oid>>,
     pub variables: Vec<Variable>,
+    pub cursors: Vec<CursorVariable>,
     /// How many of them can be written as `$n`.
     pub parameters: usize,
     /// A tree of scopes: each name points to the one that was innermost before it.
@@ -112,6 +123,10 @@ impl Namespace {
         let slot = self.add(variable);
         self.name(label, name, slot);
         slot
+    }
+
+    pub fn is_cursor(&self, slot: Slot) -> bool {
+        self.cursors.iter().any(|cursor| cursor.slot == slot)
     }
 
     fn chain(&self, visible: Option<usize>) -> impl Iterator<Item = (usize, &Name)> {
@@ -310,6 +325,10 @@ impl Variables for View<'_> {
             self.shapes.lock().push((slot, ty.clone()));
         }
         Some(crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
+    }
+
+    fn is_cursor(&self, slot: Slot) -> bool {
+        self.names.is_cursor(slot)
     }
 
     fn yields_to_columns(&self) -> bool {

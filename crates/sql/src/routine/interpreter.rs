@@ -248,7 +248,7 @@ impl<'a> Frame<'a> {
                 self.row_count = found.into();
                 self.set_found(found);
             }
-            Op::Close(iteration) => drop(self.take_open(*iteration)?),
+            Op::Close(iteration) => drop(self.take_open(cx, *iteration)?),
             Op::ReturnNext(None) => self.return_next(self.outputs())?,
             Op::ReturnNext(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
@@ -456,7 +456,7 @@ impl<'a> Frame<'a> {
         targets: &[Target],
         fetch: bool,
     ) -> Result<bool> {
-        let mut iterating = self.take_open(at)?;
+        let mut iterating = self.take_open(cx, at)?;
         let found = match &mut iterating.items {
             Items::Range { next, last, step } => {
                 let found = if *step > 0 { next <= last } else { next >= last };
@@ -557,11 +557,36 @@ impl<'a> Frame<'a> {
         cx.refresh_catalog().await
     }
 
-    fn take_open(&mut self, at: Iteration) -> Result<Iterating> {
-        match self.iterations[at].take() {
-            Some(iterating) => Ok(iterating),
-            None if self.named.contains(&at) => bail!(INVALID_CURSOR_NAME, "cursor does not exist"),
-            None => bail!(NULL_VALUE_NOT_ALLOWED, "cursor variable is null"),
+    fn take_open(&mut self, cx: &Context, at: Iteration) -> Result<Iterating> {
+        self.iterations[at].take().ok_or_else(|| self.not_open(cx, at))
+    }
+
+    /// The error for using a cursor variable that is not open. PostgreSQL would look its name up among
+    /// all of the session's cursors.
+    #[cold]
+    fn not_open(&self, cx: &Context, at: Iteration) -> SqlError {
+        let namespace = &self.routine.program.namespace;
+        let cursor = namespace.cursors.iter().find(|cursor| cursor.iteration == at);
+        let name = cursor.and_then(|cursor| match cursor.is_bound {
+            true => Some(namespace.variables[cursor.slot].name.as_str()),
+            false => self.values[cursor.slot].as_str(),
+        });
+        let was_opened = self.named.contains(&at);
+        let Some(name) = name else {
+            return match was_opened {
+                true => error!(INVALID_CURSOR_NAME, "cursor does not exist"),
+                false => error!(NULL_VALUE_NOT_ALLOWED, "cursor variable is null"),
+            };
+        };
+        // The cursors of calling routines are in their frames, which cannot be seen from here.
+        let may_be_a_callers = cx.session.call_depth > 1 && !was_opened;
+        let mut open = self.iterations.iter().flatten();
+        if may_be_a_callers
+            || cx.has_cursor(name)
+            || open.any(|other| other.portal.as_deref() == Some(name))
+        {
+            return SqlError::unsupported("using a cursor that this variable did not open");
         }
+        error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist")
     }
 }

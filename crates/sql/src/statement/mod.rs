@@ -27,6 +27,10 @@ pub trait Variables: Sync {
     /// `label` is the block or function name that qualified it, if any. A name that is both a
     /// variable and a column is ambiguous, unless [`Variables::yields_to_columns`].
     fn find(&self, label: Option<&str>, name: &str) -> Option<Variable>;
+    /// Whether the variable in this slot is a cursor's, which no expression can read.
+    fn is_cursor(&self, _slot: usize) -> bool {
+        false
+    }
     /// True for SQL functions, and under `#variable_conflict use_column`.
     fn yields_to_columns(&self) -> bool {
         false

@@ -4,7 +4,7 @@ use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error}
 
 use super::tokens::Tokens;
 use crate::Context;
-use crate::routine::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
+use crate::routine::fragment::{Conflict, CursorVariable, Fragment, Namespace, Slot, Variable};
 use crate::routine::program::{
     Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target,
 };
@@ -259,9 +259,9 @@ impl Compiler<'_> {
             let slot = self.target()?.slot;
             self.program.namespace.name(label, &name, slot);
         } else if self.tokens.take("refcursor") {
-            self.unbound_cursor(name)?;
+            self.unbound_cursor(label, name)?;
         } else if self.tokens.take("cursor") || self.tokens.take("no scroll cursor") {
-            self.bound_cursor(name)?;
+            self.bound_cursor(label, name)?;
         } else if self.tokens.is("scroll") {
             return Err(SqlError::unsupported("a SCROLL cursor in PL/pgSQL"));
         } else {
@@ -290,18 +290,26 @@ impl Compiler<'_> {
         has_value.then(|| self.expression(&[";"])).transpose()
     }
 
-    fn unbound_cursor(&mut self, name: String) -> Result<()> {
-        let mut portal = None;
-        if let Some(value) = self.initial_value()? {
-            let slot = *portal.insert(self.hidden(Type::Text));
-            self.emit(Op::Assign(Target::whole(slot), Some(value)));
-        }
+    fn declare_cursor(&mut self, label: &str, name: &str, is_bound: bool) -> (Slot, Iteration) {
         let iteration = self.new_iteration();
+        let namespace = &mut self.program.namespace;
+        let slot = namespace.declare(label, name, Variable::new(name, Type::Text));
+        namespace.cursors.push(CursorVariable { slot, iteration, is_bound });
+        (slot, iteration)
+    }
+
+    fn unbound_cursor(&mut self, label: &str, name: String) -> Result<()> {
+        let value = self.initial_value()?;
+        let (slot, iteration) = self.declare_cursor(label, &name, false);
+        let portal = value.is_some().then_some(slot);
+        if value.is_some() {
+            self.emit(Op::Assign(Target::whole(slot), value));
+        }
         self.cursors.push(Cursor { name, iteration, portal, parameters: Vec::new(), query: None });
         Ok(())
     }
 
-    fn bound_cursor(&mut self, name: String) -> Result<()> {
+    fn bound_cursor(&mut self, label: &str, name: String) -> Result<()> {
         let outer = self.program.namespace.visible;
         let mut parameters = Vec::new();
         if self.tokens.take("(") {
@@ -318,7 +326,7 @@ impl Compiler<'_> {
         }
         let query = (self.tokens.text_until(&[";"])?.to_owned(), self.program.namespace.visible);
         self.program.namespace.visible = outer;
-        let iteration = self.new_iteration();
+        let (_, iteration) = self.declare_cursor(label, &name, true);
         self.cursors.push(Cursor { name, iteration, portal: None, parameters, query: Some(query) });
         Ok(())
     }
@@ -332,6 +340,9 @@ impl Compiler<'_> {
         if self.tokens.take("% type") {
             let namespace = &self.program.namespace;
             return match namespace.find(namespace.visible, &names) {
+                Some((slot, _)) if namespace.is_cursor(slot) => {
+                    Err(SqlError::unsupported("the type of a cursor variable"))
+                }
                 Some((slot, used)) if used == names.len() => {
                     let variable = &namespace.variables[slot];
                     Ok((variable.ty.clone(), variable.typmod))

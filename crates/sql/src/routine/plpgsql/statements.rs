@@ -39,11 +39,11 @@ impl Compiler<'_> {
         let mut names = self.tokens.dotted_name()?;
         let namespace = &self.program.namespace;
         match namespace.find(namespace.visible, &names) {
+            Some((slot, _)) if namespace.is_cursor(slot) => {
+                Err(SqlError::unsupported("assigning to a cursor variable"))
+            }
             Some((slot, used)) if names.len() <= used + 1 => {
                 Ok(Target { field: names.drain(used..).next(), ..Target::whole(slot) })
-            }
-            _ if self.cursors.iter().any(|cursor| cursor.name == names[0]) => {
-                Err(SqlError::unsupported("assigning to a cursor variable"))
             }
             _ => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", names.join(".")),
         }
