@@ -131,7 +131,6 @@ fn allowance(
         ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
         ("increments that commute", they_say("40001") && increments),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
-        ("rights checked when preparing", we_say("42501") && sql.starts_with("prepare ")),
         ("an index that is not built", we_say("23505") && build_unfinished),
         ("a foreign key that is not valid", they_say("23503") && has_old_orphans),
         ("PostgreSQL's outdated catalog", met_old_catalog),

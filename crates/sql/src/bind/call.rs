@@ -391,7 +391,9 @@ impl Binder<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
         }
         if self.checks_execute {
-            self.cx.catalog.require(self.cx.path.role, &**function, Privileges::EXECUTE)?;
+            let role = self.cx.path.role;
+            let allowed = self.cx.catalog.require(role, &**function, Privileges::EXECUTE);
+            allowed.or_else(|denial| self.deny(denial))?;
         }
         self.note_use(function.oid);
         self.found.calls_routines = true;

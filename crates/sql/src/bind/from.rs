@@ -154,7 +154,7 @@ impl Binder<'_> {
                 )
             }
             RelationKind::Table(_) => {
-                if self.found.references.is_none() {
+                if self.found.references.is_none() && self.found.denial.is_none() {
                     relation.require_populated()?;
                 }
                 let mode = if lock.is_some() { LockMode::RowShare } else { LockMode::AccessShare };

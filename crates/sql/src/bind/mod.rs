@@ -55,6 +55,8 @@ pub struct Binder<'a> {
     reader: Option<Oid>,
     /// Whether the current role needs `EXECUTE` on the functions that are being bound.
     checks_execute: bool,
+    /// Whether a missing privilege is left in [`Found::denial`], and does not end the binding.
+    defers_denials: bool,
     variables: Option<&'a dyn Variables>,
     /// The enclosing queries, the innermost last.
     levels: Vec<Level>,
@@ -108,6 +110,8 @@ pub struct Found {
     pub needs_plan: bool,
     /// What every run must fail with, whatever the rows.
     pub failure: Option<SqlError>,
+    /// The first privilege that was missing. Only set by [`Binder::deferring_denials`].
+    pub denial: Option<SqlError>,
 }
 
 /// A literal whose meaning depends on the time zone or the clock.
@@ -158,6 +162,7 @@ impl<'a> Binder<'a> {
             path: cx.path.clone(),
             reader: Some(cx.path.role),
             checks_execute: true,
+            defers_denials: false,
             variables,
             levels: Vec::new(),
             forbids_subqueries: None,
@@ -192,6 +197,13 @@ impl<'a> Binder<'a> {
     /// path plays no part, or its owner could put a function of their own in a built-in's place.
     pub fn for_stored_sql(mut self, uses: &[Oid]) -> Binder<'a> {
         (self.path, self.stored_uses) = (stored::path(), Some(uses.to_vec()));
+        self
+    }
+
+    /// For a statement that may be prepared now and run later. As in PostgreSQL, a privilege that it
+    /// lacks on a table or a function fails its runs, and not its preparation.
+    pub fn deferring_denials(mut self) -> Binder<'a> {
+        self.defers_denials = true;
         self
     }
 
@@ -234,9 +246,19 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn require(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+    fn deny(&mut self, denial: SqlError) -> Result<()> {
+        if !self.defers_denials {
+            return Err(denial);
+        }
+        self.found.denial.get_or_insert(denial);
+        Ok(())
+    }
+
+    fn require(&mut self, relation: &Relation, needed: Privileges) -> Result<()> {
         let Some(role) = self.reader else { return Ok(()) };
-        self.cx.catalog.require(role, relation, needed)?;
+        if let Err(denial) = self.cx.catalog.require(role, relation, needed) {
+            return self.deny(denial);
+        }
         if needed.contains(Privileges::SELECT) {
             self.cx.catalog.confirm_rights_apply(role, relation)?;
         }

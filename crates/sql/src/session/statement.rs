@@ -13,7 +13,8 @@ use super::Scope;
 use super::generations::Generations;
 use crate::parse::parse;
 use crate::routine::ProcedureCall;
-use crate::{Context, Plan, ResultColumn, compile};
+use crate::statement::compile_prepared;
+use crate::{Context, Plan, ResultColumn};
 
 pub(super) const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
 const SIGHTINGS: usize = 1024;
@@ -71,7 +72,7 @@ impl Statement {
         node: Option<Arc<NodeEnum>>,
         declared: &[Option<Type>],
     ) -> Result<Statement> {
-        let plan = |node| compile(cx, node, declared, None).map(Arc::new);
+        let plan = |node| compile_prepared(cx, node, declared).map(Arc::new);
         let kind = match node.as_deref() {
             None => Kind::Empty,
             Some(node) if Plan::accepts(node) => Kind::Plan(plan(node)?),

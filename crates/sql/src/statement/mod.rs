@@ -92,7 +92,7 @@ pub struct Plan {
     needs_snapshot: bool,
     /// See [`Found::reads_views`].
     reads_views: bool,
-    /// See [`Found::failure`].
+    /// See [`Found::denial`] and [`Found::failure`].
     failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
     modifies: Option<&'static str>,
@@ -155,7 +155,19 @@ pub fn compile(
     params: &[Option<Type>],
     variables: Option<&dyn Variables>,
 ) -> Result<Plan> {
-    let binder = Binder::new(cx, params, variables);
+    compile_statement(cx, Binder::new(cx, params, variables), node)
+}
+
+/// For a client's statement: see [`Binder::deferring_denials`].
+pub(crate) fn compile_prepared(
+    cx: &Context,
+    node: &NodeEnum,
+    params: &[Option<Type>],
+) -> Result<Plan> {
+    compile_statement(cx, Binder::new(cx, params, None).deferring_denials(), node)
+}
+
+fn compile_statement(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<Plan> {
     match node {
         NodeEnum::ExplainStmt(statement) => explain::compile(cx, binder, statement),
         node => Ok(compile_with(cx, binder, node)?.0),
@@ -271,7 +283,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
-        failure: found.failure.take(),
+        failure: found.denial.take().or(found.failure.take()),
         modifies: found.modifies,
         recipes: foresight::recipes(&writes, &body),
         writes,
