@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, rewrite, sequence, target};
+use super::{extension, rewrite, sequence, target, view_rows};
 use crate::catalog::{Column, Oid, Privileges, Relation};
 use crate::session::Severity;
 use crate::{Command, Context, EngineResult, routine};
@@ -147,6 +147,13 @@ fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
 pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -> Result<()> {
     let mut doomed = targets.clone();
     let cascaded = add_dependents(&edges(&cx.catalog), &mut doomed);
+    for edge in &cascaded {
+        if let (Item::Relation(view), Item::Column(table, _)) = (edge.dependent, edge.on)
+            && !doomed.contains(&Item::Relation(table))
+        {
+            view_rows::confirm_dependent(&cx.catalog, view, table, &doomed)?;
+        }
+    }
     if !cascaded.is_empty() {
         report(cx, &targets, &cascaded, cascade)?;
     }

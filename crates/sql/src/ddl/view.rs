@@ -221,7 +221,7 @@ fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<
 
 /// Whether any column reference could reach a column of this name in `source`. It goes by
 /// spelling alone, and so errs towards yes.
-fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> bool {
+pub(super) fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> bool {
     let Kind::Relation { alias, renames_columns } = &source.kind else { return false };
     let alias = alias.as_deref().unwrap_or(source.name());
     let is_other_table = |qualifier: &str| {

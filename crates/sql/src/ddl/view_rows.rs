@@ -8,10 +8,12 @@ use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 
+use super::dependency::Item;
 use super::syntax::required;
+use super::view::may_read;
 use crate::bind::References;
 use crate::catalog::mentions::{self, Kind, Mention};
-use crate::catalog::{Catalog, Relation, View, ViewSource};
+use crate::catalog::{Catalog, Oid, Relation, View, ViewSource};
 use crate::parse::{Mode, parse};
 
 /// What each relation looks like now whose row type the query takes fields from.
@@ -46,6 +48,40 @@ pub(super) fn whole_rows<'m>(
         _ => mention.is_whole_row && mention.qualifier() == name,
     };
     mentions.iter().filter(|it| reads_all && it.kind == Kind::Column).filter(is_whole_row).collect()
+}
+
+/// A view that takes a table's whole rows, or renames its columns by position, depends on all of them.
+/// In PostgreSQL it depends only on those that it names, and outlives the others. So it may stop
+/// a drop, or go with it, only if it names one of the `doomed` columns.
+pub(super) fn confirm_dependent(
+    catalog: &Catalog,
+    view: Oid,
+    table: Oid,
+    doomed: &[Item],
+) -> Result<()> {
+    let Some(view) = catalog.relation(view).and_then(|it| it.definition()) else { return Ok(()) };
+    let Some(source) = view.sources.iter().find(|it| it.relation == table) else { return Ok(()) };
+    let mentions = mentions::find(&view.original, Mode::Statements)?;
+    let doomed_columns =
+        || source.columns.iter().filter(|(id, _)| doomed.contains(&Item::Column(table, *id)));
+    let mut depends_on_all = false;
+    for mention in &mentions {
+        let Kind::Relation { alias, renames_columns } = &mention.kind else { continue };
+        if mention.qualifier() != source.schema || mention.name() != source.name {
+            continue;
+        }
+        if !renames_columns && doomed_columns().any(|(_, name)| may_read(&mentions, mention, name))
+        {
+            return Ok(());
+        }
+        let known_as = alias.as_deref().unwrap_or(&source.name);
+        depends_on_all |=
+            *renames_columns || !whole_rows(&mentions, &view.sources, source, known_as).is_empty();
+    }
+    match catalog.relation(table) {
+        Some(table) if depends_on_all => Err(refusal(table)),
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn refusal(relation: &Relation) -> SqlError {
