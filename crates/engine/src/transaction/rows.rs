@@ -221,6 +221,12 @@ impl Transaction {
         self.with_own_increments(row, value, u32::MAX)
     }
 
+    /// The newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that lock gives
+    /// the snapshot's value, and only the caller can tell whether the two have the same unique keys.
+    pub async fn newest_of_locked(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
+        Ok(self.read_newest(RowKey::new(tree, key), Need::Value).await?.value)
+    }
+
     /// Whether this transaction wrote the key after `snapshot` was taken.
     #[inline]
     pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> bool {

@@ -144,6 +144,18 @@ impl IndexKey {
 }
 
 impl Index {
+    /// Its columns, if a foreign key could refer to them.
+    pub fn candidate_key(&self) -> Option<Vec<ColumnId>> {
+        if !self.unique || self.predicate.is_some() {
+            return None;
+        }
+        let column = |key: &IndexKey| match key.source {
+            KeySource::Column(id) => Some(id),
+            _ => None,
+        };
+        self.keys.iter().map(column).collect()
+    }
+
     /// The key's columns, unless some part of it is an expression.
     pub fn key_columns(&self) -> Option<Vec<ColumnId>> {
         self.keys.iter().map(IndexKey::column).collect()

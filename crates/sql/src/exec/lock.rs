@@ -3,7 +3,7 @@
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
 //! in its newest version, if that still satisfies the query's conditions.
 
-use ledgerline_engine::{Error, Followed, Wait};
+use ledgerline_engine::{Error, Followed, Isolation, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
@@ -62,6 +62,11 @@ impl Locker<'_> {
             let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
+            if !target.unique_columns.is_empty()
+                && run.cx.txn.isolation() != Isolation::ReadCommitted
+            {
+                Box::pin(confirm_same_keys(run, target, key, newest)).await?;
+            }
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &newest[column]) {
                     row[at] = run.cx.env.holdings.admit(newest[column].clone())?;
@@ -71,6 +76,24 @@ impl Locker<'_> {
         }
         run.passes(self.recheck.filter(|_| changed), row).await
     }
+}
+
+/// Above READ COMMITTED, `FOR KEY SHARE` gives the snapshot's row, `seen`. It promises that the row's
+/// unique values are current, so it fails if one has changed since the snapshot.
+async fn confirm_same_keys(
+    run: &mut Run<'_>,
+    target: &RowLocks,
+    key: &[u8],
+    seen: &[Value],
+) -> Result<()> {
+    let value = run.cx.txn.newest_of_locked(target.layout.tree, key).await.sql()?;
+    let value = value.ok_or(Error::ConcurrentUpdate).sql()?;
+    let mut newest = vec![Value::Null; target.layout.width];
+    target.layout.decode(key, &value, &mut newest)?;
+    if target.unique_columns.iter().all(|&column| identical(&seen[column], &newest[column])) {
+        return Ok(());
+    }
+    Err(Error::ConcurrentUpdate).sql()
 }
 
 impl Operator for Locking<'_> {

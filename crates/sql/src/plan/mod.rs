@@ -26,6 +26,7 @@ use std::sync::atomic::Ordering;
 pub use explain::{Explain, Step, Subject};
 pub use implication::implies;
 pub use increments::{Bound, Increments, Sum};
+use ledgerline_engine::RowLock;
 use ledgerline_value::{Result, Value, bail};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
@@ -461,7 +462,15 @@ impl<'c> Planner<'c> {
         let locks = targets.iter().map(|LockTarget { table, mode, when_busy }| {
             let slot = |id: &ColId| node.layout.iter().position(|other| other == id);
             let columns = table.columns.iter().enumerate();
+            let unique_columns = match (mode, table.relation.table()) {
+                (RowLock::KeyShare, Some(stored)) => {
+                    let keys = stored.indexes.iter().filter_map(|index| index.candidate_key());
+                    keys.flatten().collect()
+                }
+                _ => Vec::new(),
+            };
             Ok(RowLocks {
+                unique_columns,
                 table: table.relation.name.clone(),
                 layout: Layout::of(&table.relation)?,
                 mode: *mode,

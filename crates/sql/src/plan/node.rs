@@ -209,6 +209,8 @@ pub struct RowLocks {
     pub key: usize,
     /// Each of the table's columns that is in the row, and where.
     pub columns: Vec<(crate::catalog::ColumnId, usize)>,
+    /// For `FOR KEY SHARE`, the columns of the table's other candidate keys than its primary key.
+    pub unique_columns: Vec<crate::catalog::ColumnId>,
 }
 
 /// A CTE that is run once and stored, or once for each outer row that gives `params` their values.

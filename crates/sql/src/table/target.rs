@@ -8,7 +8,7 @@ use ledgerline_value::{Result, Type, Volatility};
 
 use super::Layout;
 use crate::bind::{bind_index, bind_stored, bind_trigger_condition};
-use crate::catalog::{ColumnId, ForeignKey, Index, KeySource, Relation, StoredSql, Trigger};
+use crate::catalog::{ColumnId, ForeignKey, Index, Relation, StoredSql, Trigger};
 use crate::expr::Expr;
 use crate::plan::lower_over_table;
 use crate::{Command, Context};
@@ -190,14 +190,12 @@ impl IndexRule {
     pub fn compile(cx: &Context, relation: &Relation, index: &Index) -> Result<IndexRule> {
         let bound = bind_index(cx, relation, index)?;
         let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(cx, key), *order));
-        let has_only_columns =
-            index.keys.iter().all(|key| matches!(key.source, KeySource::Column(_)));
         Ok(IndexRule {
             name: bound.name,
             tree: bound.tree,
             unique: bound.unique,
             nulls_not_distinct: bound.nulls_not_distinct,
-            is_candidate_key: index.unique && index.predicate.is_none() && has_only_columns,
+            is_candidate_key: index.candidate_key().is_some(),
             complete: index.valid,
             keys: keys.collect(),
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(cx, &all)),
