@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use ledgerline_sql::STACK_BYTES;
@@ -24,6 +24,7 @@ use parking_lot::{Condvar, Mutex};
 use slab::Slab;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
 use crate::watchdog::Alarm;
 
@@ -60,6 +61,7 @@ pub struct EventLoop {
     /// A waker for each task that has not ended, by which closing reaches them all.
     tasks: Mutex<Slab<Option<Waker>>>,
     alarm: Arc<Alarm>,
+    pub cpu: CpuMeter,
     pub naps: Naps,
 }
 
@@ -104,6 +106,7 @@ impl EventLoop {
             overrunning: AtomicUsize::new(0),
             tasks: Mutex::default(),
             alarm,
+            cpu: CpuMeter::default(),
             naps: Naps::default(),
         });
         event_loop.add_spare(&mut event_loop.spares.lock())?;
@@ -212,6 +215,7 @@ impl EventLoop {
         let thread = std::thread::Builder::new().name(self.name.into()).stack_size(STACK_BYTES);
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
+            event_loop.cpu.add_this_thread();
             while event_loop.wait_for_vacancy() {
                 event_loop.run();
                 event_loop.spares.lock().count += 1;
@@ -237,14 +241,19 @@ impl EventLoop {
 
     /// Returns when the loop is closed, or has been given to another thread.
     fn run(&self) {
-        self.naps.adopt_thread();
         while self.wait_for_events() {
+            let woke = Instant::now();
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
                 let Some(task) = self.queue.lock().ready.pop_front() else { break };
                 if !self.poll(task, &mut jumps) {
                     return;
                 }
+            }
+            let awake = woke.elapsed();
+            self.cpu.note_awake(awake);
+            if self.queue.lock().is_idle() {
+                self.naps.take(awake);
             }
         }
     }
@@ -267,10 +276,8 @@ impl EventLoop {
     /// Lets sockets and timers wake their tasks, and sleeps while there is none to run. False once
     /// the loop is closed.
     fn wait_for_events(&self) -> bool {
-        let is_idle = self.queue.lock().is_idle();
-        self.naps.end_round(is_idle);
         let mut has_looked = false;
-        let is_open = self.reactor().block_on(poll_fn(|task| {
+        self.reactor().block_on(poll_fn(|task| {
             let mut queue = self.queue.lock();
             let Queue { ready, yielded, is_closed, .. } = &mut *queue;
             if std::mem::replace(&mut has_looked, true) {
@@ -286,9 +293,7 @@ impl EventLoop {
                 task.waker().wake_by_ref();
             }
             Poll::Pending
-        }));
-        self.naps.wake();
-        is_open
+        }))
     }
 
     /// Dropping a task may wake others, so the queue is not locked meanwhile.

@@ -5,6 +5,7 @@
 mod client;
 mod config;
 mod connection;
+mod cpu_time;
 mod event_loop;
 mod gate;
 mod listener;

@@ -4,13 +4,10 @@
 //! request's tail is the sum of such waits. So a loop that finds itself waiting for a core wakes less
 //! often, as a network card coalesces its interrupts, but only as far as its clients hardly notice.
 
-use std::cell::Cell;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use crate::cpu_time::CpuTime;
 
 const LONGEST: Duration = Duration::from_micros(600);
 /// A sleep is no more exact than this.
@@ -24,19 +21,11 @@ const ROOMY: f64 = 0.04;
 const GROWTH: Duration = Duration::from_micros(100);
 const DECAY: Duration = Duration::from_micros(20);
 
-thread_local! {
-    static WOKE: Cell<Instant> = Cell::new(Instant::now());
-}
-
-/// One loop's.
+/// Delays one event loop's wake-ups, so that it serves several requests each time.
 #[derive(Default)]
 pub struct Naps {
     /// From one wake-up to the next, at least.
     micros: AtomicU32,
-    /// `None` where the kernel keeps no account of a thread's time.
-    thread: Mutex<Option<ThreadAccount>>,
-    /// The time that the loop has been awake, which stands in for that account.
-    awake_micros: AtomicU64,
     /// Since the last review: the connections that ran, and their requests.
     visitors: AtomicU32,
     requests: AtomicU32,
@@ -44,43 +33,11 @@ pub struct Naps {
     left_transaction_open: AtomicBool,
 }
 
-/// A thread's time on a core, and in the queue for one.
-#[derive(Clone, Copy, Default)]
-pub struct Account {
-    pub ran: Duration,
-    pub waited: Duration,
-}
-
-/// The kernel's account of the thread that now runs a loop.
-struct ThreadAccount {
-    file: File,
-    /// What the file said when it was last read.
-    last: Account,
-    /// The loop's time on all the threads that it has had.
-    total: Account,
-}
-
 impl Naps {
-    /// Call on a thread as it takes the loop over. The next two are called on that thread too.
-    pub fn adopt_thread(&self) {
-        WOKE.set(Instant::now());
-        let Ok(file) = File::open("/proc/thread-self/schedstat") else { return };
-        let mut thread = self.thread.lock();
-        let total = thread.as_ref().map(|thread| thread.total).unwrap_or_default();
-        *thread = read_account(&file).map(|last| ThreadAccount { file, last, total });
-    }
-
-    pub fn wake(&self) {
-        WOKE.set(Instant::now());
-    }
-
-    /// Call after each round of polls. Only a loop with nothing left to run takes a nap.
-    pub fn end_round(&self, is_idle: bool) {
-        let awake = WOKE.get().elapsed();
-        self.awake_micros.fetch_add(awake.as_micros() as u64, Relaxed);
+    /// Call when the loop has nothing left to run, with the time since it woke.
+    pub fn take(&self, awake: Duration) {
         let period = Duration::from_micros(self.micros.load(Relaxed).into());
-        if is_idle
-            && period > SHORTEST
+        if period > SHORTEST
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {
             std::thread::sleep(left);
@@ -101,20 +58,6 @@ impl Naps {
         }
     }
 
-    pub fn account(&self) -> Account {
-        let mut thread = self.thread.lock();
-        let Some(ThreadAccount { file, last, total }) = &mut *thread else {
-            let ran = Duration::from_micros(self.awake_micros.load(Relaxed));
-            return Account { ran, ..Account::default() };
-        };
-        if let Some(now) = read_account(file) {
-            total.ran += now.ran.saturating_sub(last.ran);
-            total.waited += now.waited.saturating_sub(last.waited);
-            *last = now;
-        }
-        *total
-    }
-
     /// Grants as much of `wanted` as the clients of the last `interval` can bear.
     pub fn review(&self, wanted: Duration, interval: Duration) {
         let (visitors, requests) = (self.visitors.swap(0, Relaxed), self.requests.swap(0, Relaxed));
@@ -126,16 +69,8 @@ impl Naps {
     }
 }
 
-fn read_account(file: &File) -> Option<Account> {
-    let mut text = [0; 64];
-    let length = file.read_at(&mut text, 0).ok()?;
-    let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(str::parse);
-    let mut next = || times.next()?.ok().map(Duration::from_nanos);
-    Some(Account { ran: next()?, waited: next()? })
-}
-
 /// How long naps should be next, given what the loops have just had of the machine.
-pub fn adjust(wanted: Duration, Account { ran, waited }: Account) -> Duration {
+pub fn adjust(wanted: Duration, CpuTime { ran, waited }: CpuTime) -> Duration {
     match waited.div_duration_f64(ran) {
         ratio if ratio > CROWDED => LONGEST.min(wanted + GROWTH),
         ratio if ratio > ROOMY => wanted,
@@ -167,7 +102,7 @@ mod tests {
     #[test]
     fn naps_come_with_a_crowded_machine_and_go_with_it() {
         let after = |wanted, waited_ms| {
-            let account = Account { ran: INTERVAL, waited: Duration::from_millis(waited_ms) };
+            let account = CpuTime { ran: INTERVAL, waited: Duration::from_millis(waited_ms) };
             (0..50).fold(wanted, |wanted, _| adjust(wanted, account))
         };
         assert_eq!(after(Duration::ZERO, 0), Duration::ZERO);

@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::cpu_time::CpuTime;
 use crate::loops::Loop;
-use crate::naps::{self, Account};
+use crate::naps;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// More loops are used once those in use run for this much of the time, on average.
@@ -76,16 +77,14 @@ impl Seating {
         let (mut governor, mut nap) = (Governor::new(self.loops.len()), Duration::ZERO);
         loop {
             let in_use = &self.loops[..self.width()];
-            let (started, before) = (Instant::now(), account_of(in_use));
+            let (started, before) = (Instant::now(), cpu_time_of(in_use));
             tokio::time::sleep(REVIEW_EVERY).await;
-            let (interval, after) = (started.elapsed(), account_of(in_use));
-            let (ran, waited) =
-                (after.ran.saturating_sub(before.ran), after.waited.saturating_sub(before.waited));
+            let (interval, used) = (started.elapsed(), cpu_time_of(in_use) - before);
 
-            nap = naps::adjust(nap, Account { ran, waited });
+            nap = naps::adjust(nap, used);
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
             self.review.fetch_add(1, Relaxed);
-            let [ran, waited] = [ran, waited].map(|time| time.div_duration_f64(interval));
+            let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             let width = governor.review(ran, waited);
             if self.width.swap(width, Relaxed) != width {
                 self.plan.fetch_add(1, Relaxed);
@@ -94,11 +93,8 @@ impl Seating {
     }
 }
 
-fn account_of(loops: &[Loop]) -> Account {
-    loops.iter().fold(Account::default(), |sum, it| {
-        let own = it.events.naps.account();
-        Account { ran: sum.ran + own.ran, waited: sum.waited + own.waited }
-    })
+fn cpu_time_of(loops: &[Loop]) -> CpuTime {
+    loops.iter().fold(CpuTime::default(), |sum, it| sum + it.events.cpu.read())
 }
 
 struct Governor {
