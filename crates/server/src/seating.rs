@@ -221,7 +221,11 @@ impl AsyncWrite for SeatedStream {
         task: &mut Context,
         parts: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(task, parts)
+        match parts {
+            // TLS writes even one record this way, and `send` is cheaper than `writev`.
+            [only] => self.stream()?.poll_write(task, only),
+            _ => self.stream()?.poll_write_vectored(task, parts),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
