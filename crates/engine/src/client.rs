@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::{Account, Charge};
 use parking_lot::Mutex;
 
 use crate::commit::{Handle, Seen};
 use crate::lock::{NAMED_LOCK_BYTES, Owner};
 use crate::transaction::Seniority;
-use crate::view::{Local, STRIPES, State, View};
+use crate::view::{Local, State, View};
 use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
 
 /// One connection, with one transaction at a time. Dropping the last clone frees its session locks.
@@ -132,7 +133,7 @@ impl Client {
 
     #[inline]
     pub(crate) fn view(&self) -> Arc<Local> {
-        self.engine().views.local(self.stripe())
+        self.engine().views.local()
     }
 
     pub(crate) fn take_seniority(&self) -> Option<Seniority> {
@@ -153,9 +154,15 @@ impl Client {
         Some(handle.get_or_insert_with(new).clone())
     }
 
+    /// Spreads clients over the lists in which they wait for their commits.
     #[inline]
     fn stripe(&self) -> usize {
-        self.0.owner.id as usize % STRIPES
+        self.0.owner.id as usize
+    }
+
+    pub(crate) fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add_arc(&self.0);
+        self.owner().add_working_set(set);
     }
 }
 

@@ -1,8 +1,8 @@
 //! The newest state of the database, and snapshots of it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
@@ -10,8 +10,15 @@ use crate::Padded;
 use crate::cache::Base;
 use crate::commit::{Chunk, Overlay, RowKey, Unsettled, Writer, Written};
 
-/// Clients are spread over this many reference counts.
-pub(crate) const STRIPES: usize = 32;
+/// Threads are spread over this many reference counts. Every statement takes and drops a reference
+/// to the view, and a count that two threads share moves between their cores each time.
+const STRIPES: usize = 32;
+
+static NEXT_STRIPE: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static STRIPE: usize = NEXT_STRIPE.fetch_add(1, Relaxed) % STRIPES;
+}
 
 #[derive(Clone)]
 pub(crate) enum State {
@@ -120,8 +127,9 @@ impl Views {
         local.serial == self.serial.load(Acquire)
     }
 
-    pub fn local(&self, stripe: usize) -> Arc<Local> {
-        let mut stripe = self.stripes[stripe].lock();
+    /// The current view, by this thread's reference.
+    pub fn local(&self) -> Arc<Local> {
+        let mut stripe = self.stripes[STRIPE.with(|stripe| *stripe)].lock();
         if let Some(local) = stripe.as_ref().filter(|local| self.is_current(local)) {
             return local.clone();
         }

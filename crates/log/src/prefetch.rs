@@ -2,6 +2,9 @@
 //! for memory, and these let the waits overlap (`journal/engine-memory-latency.md`).
 #![allow(unsafe_code)]
 
+use std::ops::Range;
+use std::sync::Arc;
+
 const LINE_BYTES: usize = 64;
 
 #[inline(always)]
@@ -74,6 +77,60 @@ impl Wishes {
     #[inline]
     pub fn ask(&mut self) {
         self.0.drain(..).for_each(at_address);
+    }
+}
+
+/// The memory that a task touches each time it runs.
+///
+/// A connection's state is a few dozen small allocations, which leave the processor's caches between
+/// its requests. Finding each through the last costs one wait for memory after another, whereas
+/// addresses that were noted earlier can all be prefetched at once. They are never dereferenced, so
+/// one that has gone stale does no harm.
+#[derive(Default)]
+pub struct WorkingSet(Vec<Range<usize>>);
+
+impl WorkingSet {
+    /// A short request uses no more than the start of each buffer.
+    const BUFFER_BYTES: usize = 3 * LINE_BYTES;
+    /// An `Arc` keeps its two counts just before its value.
+    const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Only for what other threads seldom read, since it is taken from their caches.
+    pub fn add<T: ?Sized>(&mut self, value: &T) {
+        self.add_bytes(std::ptr::from_ref(value).addr(), size_of_val(value));
+    }
+
+    /// The value and its reference counts.
+    pub fn add_arc<T>(&mut self, value: &Arc<T>) {
+        let counts = Arc::as_ptr(value).addr() - Self::COUNTS_BYTES;
+        self.add_bytes(counts, Self::COUNTS_BYTES + size_of::<T>());
+    }
+
+    /// The reference counts alone, of a value that other threads read.
+    pub fn add_counts<T>(&mut self, value: &Arc<T>) {
+        self.add_bytes(Arc::as_ptr(value).addr() - Self::COUNTS_BYTES, Self::COUNTS_BYTES);
+    }
+
+    /// The start of a buffer that has room for `capacity` items, however many it holds.
+    pub fn add_buffer<T>(&mut self, items: &[T], capacity: usize) {
+        self.add_bytes(items.as_ptr().addr(), Self::BUFFER_BYTES.min(capacity * size_of::<T>()));
+    }
+
+    fn add_bytes(&mut self, start: usize, length: usize) {
+        if length > 0 {
+            self.0.push(start - start % LINE_BYTES..start + length);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        for range in &self.0 {
+            range.clone().step_by(LINE_BYTES).for_each(at_address);
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::{Account, Charge};
 use ledgerline_sql::ResultColumn;
 use ledgerline_sql::session::{Clearance, Formats, Notice, Output, Tag};
@@ -150,6 +151,19 @@ impl<'a> Client<'a> {
             self.replies.0.shrink_to_fit();
             exhausted.into()
         })
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add(self);
+        self.socket.lock().add_working_set(set);
+        set.add_buffer(&self.input, self.input.capacity());
+        set.add_buffer(&self.replies.0, self.replies.0.capacity());
+    }
+
+    /// Whether the oldest reply in the outbox has yet to become durable.
+    #[inline]
+    pub fn has_held_reply(&self) -> bool {
+        self.socket.lock().outbox.is_blocked()
     }
 
     pub fn awaits_reply(&self) -> bool {

@@ -24,6 +24,7 @@ use crate::client::Client;
 use crate::login::{self, Visitor};
 use crate::loops::{Odometer, Sitter};
 use crate::outbox::Outbox;
+use crate::prefetch::Prefetcher;
 use crate::requests::{Fields, Frame, Target};
 use crate::seating::Seat;
 use crate::socket::Socket;
@@ -41,6 +42,7 @@ struct Connection<'a> {
     client: Client<'a>,
     home: &'a Seat,
     odometer: &'a Odometer,
+    prefetcher: Prefetcher,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
 }
@@ -88,6 +90,7 @@ async fn converse(
             client,
             home: &home,
             odometer: &odometer,
+            prefetcher: Prefetcher::default(),
             is_skipping: false,
         };
         let mut requests = pin!(connection.run());
@@ -164,6 +167,7 @@ impl Connection<'_> {
         let (idle_limit, mut idle) = (self.session.idle_limit(), None);
         let in_transaction = self.session.in_transaction();
         poll_fn(|task| {
+            self.prefetcher.after_wait();
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;
@@ -173,6 +177,9 @@ impl Connection<'_> {
                 return Poll::Pending;
             }
             let polled = self.client.poll_frame(task);
+            if polled.is_pending() {
+                self.prefetcher.before_wait(&self.session, &self.client);
+            }
             // A client that waits for a reply is not idle.
             if let (Poll::Pending, Some(limit)) = (&polled, idle_limit) {
                 let timer = idle.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit)));

@@ -14,6 +14,7 @@ mod loops;
 mod naps;
 mod outbox;
 mod overload;
+mod prefetch;
 mod replies;
 mod requests;
 mod seating;

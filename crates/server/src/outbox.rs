@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_engine::Error;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::engine_error;
 use ledgerline_sql::session::{Backend, Clearance, Interrupt};
 use ledgerline_value::{Result, SqlError, error};
@@ -110,6 +111,18 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
+    }
+
+    /// Whether the first of the held replies must go on waiting.
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        self.holds.front().is_some_and(|hold| hold.clearance.ticket.check().is_none())
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add_buffer(&self.bytes, self.bytes.capacity());
+        set.add_buffer(self.holds.as_slices().0, self.holds.capacity());
+        set.add_arc(&self.home);
     }
 
     /// The bytes that may be sent now. The task is woken when there may be more.

@@ -5,6 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use bytes::{BufMut, BytesMut};
+use ledgerline_log::prefetch::WorkingSet;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::outbox::Outbox;
@@ -84,6 +85,12 @@ impl Socket {
             self.wants_room = false;
             task.waker().wake_by_ref();
         }
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add(self);
+        set.add(&*self.stream);
+        self.outbox.add_working_set(set);
     }
 
     pub fn is_drained(&self) -> bool {

@@ -1,5 +1,6 @@
 //! A batch of rows.
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::Value;
 
 /// Rows of one width, end to end in one buffer. Reusing it makes small results free of allocation.
@@ -28,6 +29,10 @@ impl Rows {
     pub fn clear(&mut self) {
         self.values.clear();
         (self.len, self.heap_bytes) = (0, 0);
+    }
+
+    pub(crate) fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add_buffer(&self.values, self.values.capacity().min(1));
     }
 
     /// About how much memory the rows take.

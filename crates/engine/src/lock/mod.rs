@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_host::Host;
+use ledgerline_log::prefetch::WorkingSet;
 pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
 use reservation::ReservedRanges;
@@ -66,6 +67,14 @@ pub(crate) struct Owner {
     /// When its reservations lapse, by the host's clock.
     lease_end: AtomicU64,
     state: Mutex<OwnerState>,
+}
+
+impl Owner {
+    pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
+        set.add_arc(self);
+        let named = &self.state.lock().named;
+        set.add_buffer(named, named.capacity());
+    }
 }
 
 #[derive(Default)]

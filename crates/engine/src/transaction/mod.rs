@@ -21,6 +21,7 @@ pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
 pub use follow::Followed;
 pub use increments::Increments;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 pub(crate) use rows::Source;
 pub(crate) use seniority::Seniority;
@@ -145,6 +146,15 @@ impl Transaction {
     #[inline]
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// Adds what each of this client's transactions touches, beyond this struct.
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        self.client.add_working_set(set);
+        set.add_counts(&self.blank);
+        if let Some(writer) = &self.writer {
+            set.add_arc(writer);
+        }
     }
 
     pub fn isolation(&self) -> Isolation {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state};
 
@@ -20,6 +21,13 @@ use crate::session::{Savepoint, Stream};
 pub struct Buffers {
     values: Vec<Value>,
     stream: Stream,
+}
+
+impl Buffers {
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add_buffer(&self.values, self.values.capacity());
+        self.stream.add_working_set(set);
+    }
 }
 
 pub struct Frame<'a> {

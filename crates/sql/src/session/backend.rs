@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use futures::task::AtomicWaker;
 use ledgerline_engine::{Client, Engine};
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::interrupt::Watch;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
@@ -154,6 +155,12 @@ impl Backend {
         self.client.cancel();
         self.interrupt.fetch_max(why as u8, Ordering::SeqCst);
         self.waker.wake();
+    }
+
+    /// Adds what every poll of the session touches, even one that only sends a reply.
+    pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
+        set.add_arc(self);
+        set.add_arc(&self.interrupt);
     }
 
     pub(super) fn time_out_if_due(&self, now: Instant) {

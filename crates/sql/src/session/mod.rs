@@ -32,6 +32,7 @@ use std::time::Duration;
 pub use backend::{Backend, Interrupt, Node};
 use clearance::Reveals;
 pub(crate) use functions::functions;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::{SqlError, datetime, state as code};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
@@ -50,6 +51,9 @@ use crate::panics::Panic;
 
 /// How much of its last statement an idle connection keeps, for `pg_stat_activity`.
 const MAX_IDLE_TEXT_BYTES: usize = 1024;
+
+/// A session that has more prepared statements than this is too unlikely to use any one next.
+const MAX_PREFETCHED_STATEMENTS: usize = 4;
 
 pub struct Session {
     pub(crate) cx: Context,
@@ -110,6 +114,26 @@ impl Session {
     pub fn rest(&mut self) {
         if self.cx.session.backend.take_old_transaction() && self.cx.session.in_transaction {
             self.cx.txn.release_old_view();
+        }
+    }
+
+    /// Adds what a short request touches, beyond the [`Backend`].
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        let state = &self.cx.session;
+        set.add(self);
+        self.cx.txn.add_working_set(set);
+        set.add_arc(&self.cx.env.holdings);
+        state.settings.add_working_set(set);
+        state.portals.add_working_set(set);
+        if let Some(buffers) = &state.spare_buffers {
+            buffers.add_working_set(set);
+        }
+        if state.prepared.len() <= MAX_PREFETCHED_STATEMENTS {
+            for (name, prepared) in &state.prepared {
+                set.add(name);
+                set.add(name.as_str());
+                set.add_counts(&prepared.statement);
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
@@ -86,6 +87,14 @@ impl Portal {
 }
 
 impl Portals {
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        if let Some(portal) = self.unnamed.as_deref() {
+            set.add(portal);
+            set.add_buffer(&portal.params, portal.params.capacity());
+            portal.stream.add_working_set(set);
+        }
+    }
+
     pub fn next_number(&self) -> u64 {
         self.opened
     }

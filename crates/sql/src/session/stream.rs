@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::{Result, Value, error};
 
 use crate::table::InUse;
@@ -64,6 +65,10 @@ impl Stream {
     /// For a statement that gave no rows, but stored `count`.
     pub fn stored(count: u64) -> Stream {
         Stream { count, ..Stream::default() }
+    }
+
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        self.rows.add_working_set(set);
     }
 
     pub fn close(&mut self) {

@@ -9,6 +9,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, TimeZone, bail};
 
@@ -154,6 +155,10 @@ impl Modes {
 }
 
 impl Settings {
+    pub fn add_working_set(&self, set: &mut WorkingSet) {
+        set.add::<Values>(self);
+    }
+
     pub(super) fn new(memory: Charge) -> Settings {
         let values = Arc::new(Values {
             text: BTreeMap::new(),
