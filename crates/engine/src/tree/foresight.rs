@@ -10,6 +10,7 @@ use ledgerline_log::{Lsn, Page, PageId};
 use smallvec::SmallVec;
 
 use super::lookup::{Found, Need};
+use super::summary::Summary;
 use super::{HEADROOM, Hint, MAX_KEY_BYTES, TreeId, child};
 use crate::Blob;
 use crate::cache::{Base, Latched};
@@ -26,10 +27,24 @@ pub struct Foresight {
     as_of: Lsn,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Read,
+    Insert,
+    UncheckedWrite,
+}
+
+impl Purpose {
+    #[inline]
+    fn need(self) -> Need {
+        if self == Self::UncheckedWrite { Need::Hint } else { Need::Value }
+    }
+}
+
 struct Descent {
     tree: TreeId,
     key: Range<usize>,
-    need: Need,
+    purpose: Purpose,
     /// `None` once it has ended, at a leaf or short of one.
     next: Option<PageId>,
     above: Option<u8>,
@@ -57,22 +72,27 @@ impl Held<'_> {
 impl Foresight {
     /// Ignores a key that is already there, or for which there is no room.
     pub fn add(&mut self, tree: TreeId, key: &[u8]) {
-        self.add_for(Need::Value, tree, key);
+        self.add_for(Purpose::Read, tree, key);
+    }
+
+    /// The same, for a key that will be given to [`crate::Transaction::insert`].
+    pub fn add_new(&mut self, tree: TreeId, key: &[u8]) {
+        self.add_for(Purpose::Insert, tree, key);
     }
 
     /// The same, for a key that will be written by [`crate::Transaction::write_unlocked`].
     pub fn add_unchecked(&mut self, tree: TreeId, key: &[u8]) {
-        self.add_for(Need::Hint, tree, key);
+        self.add_for(Purpose::UncheckedWrite, tree, key);
     }
 
-    fn add_for(&mut self, need: Need, tree: TreeId, key: &[u8]) {
+    fn add_for(&mut self, purpose: Purpose, tree: TreeId, key: &[u8]) {
         if self.is_full() || key.len() > MAX_KEY_BYTES || self.descent(tree, key).is_some() {
             return;
         }
         let start = self.bytes.len();
         self.bytes.extend_from_slice(key);
         let (key, next, hint) = (start..self.bytes.len(), Some(tree.root()), Hint::default());
-        self.descents.push(Descent { tree, key, need, next, above: None, lsn: Lsn::ZERO, hint });
+        self.descents.push(Descent { tree, key, purpose, next, above: None, lsn: Lsn::ZERO, hint });
     }
 
     pub fn len(&self) -> usize {
@@ -160,11 +180,11 @@ impl Foresight {
         tree: TreeId,
         key: &[u8],
     ) -> Option<Found> {
-        let Descent { hint, lsn, need: met, .. } = *self.descent(tree, key)?;
+        let Descent { hint, lsn, purpose, .. } = *self.descent(tree, key)?;
         let leaf = hint.leaf()?;
         if hint.is_blind() {
             // A later batch may have inserted the key, and taken that commit out of the overlay.
-            let holds = need == Need::Hint || need == met && base.lsn() == self.as_of;
+            let holds = need == Need::Hint || need == purpose.need() && base.lsn() == self.as_of;
             return holds.then_some(Found { value: None, hint, lsn });
         }
         base.cache.peek(leaf, |frame| {
@@ -199,11 +219,21 @@ impl Descent {
         let Ok(next) = child(page, slot) else { return };
         base.cache.expect(next);
         self.next = Some(next);
-        if page.level() == 1
-            && let Ok(Some(hint)) =
-                self.need.met_by_summary((page, slot), key, base.cache.first_column)
-        {
-            self.hint = hint;
+        if page.level() > 1 {
+            return;
+        }
+        match self.purpose.need().met_by_summary((page, slot), key, base.cache.first_column) {
+            Ok(Some(hint)) => self.hint = hint,
+            // An insert that repeats a recent one belongs to a client's retry, which most often stops at an
+            // earlier statement. Its leaf would be read for nothing.
+            Ok(None) if self.purpose == Purpose::Insert && was_added_lately(page, slot, key) => {
+                self.next = None;
+            }
+            _ => {}
         }
     }
+}
+
+fn was_added_lately(parent: &Page, slot: usize, key: &[u8]) -> bool {
+    matches!(Summary::decode(parent.cell(slot).value), Ok(Some(summary)) if summary.remembers(key))
 }

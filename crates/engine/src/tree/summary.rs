@@ -182,6 +182,12 @@ impl<'a> Summary<'a> {
             })
     }
 
+    /// Whether the key is probably one of the last few that the leaf gained.
+    pub fn remembers(&self, key: &[u8]) -> bool {
+        let window = self.ceiling.as_ref().and_then(|ceiling| ceiling.window.as_ref());
+        window.is_some_and(|window| window.has(fingerprint(key)))
+    }
+
     /// Keeps the summary true of a leaf that gains this key. The caller accounts for its size.
     #[inline]
     pub fn add_key(&mut self, key: &'a [u8], columns: FirstColumn) {

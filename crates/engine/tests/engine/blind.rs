@@ -117,6 +117,21 @@ async fn a_key_that_was_inserted_blind_is_a_duplicate_ever_after() {
 }
 
 #[tokio::test]
+async fn announcing_an_insert_that_repeats_a_recent_one_reads_no_leaf() {
+    let mut ledger = Ledger::load(8).await;
+    ledger.reads_for(1000..1200, 1).await;
+    ledger.insert(key(7, 2000)).await;
+    let before = ledger.writer.stats().cache_misses;
+    let (mut retry, mut keys) =
+        (begin(&ledger.writer), Box::<ledgerline_engine::Foresight>::default());
+    keys.add_new(ledger.tree, &key(7, 2000));
+    retry.expect(keys);
+    ledger.insert(key(9, 2001)).await;
+    assert_eq!(ledger.writer.stats().cache_misses, before);
+    assert!(retry.insert(ledger.tree, &key(7, 2000), b"").await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn a_leaf_that_is_read_has_the_blind_writes_that_are_not_durable_yet() {
     let mut ledger = Ledger::load(4).await;
     ledger.reads_for(1000..1100, 1).await;

@@ -144,7 +144,7 @@ impl Entries {
         if session.rng.chance(0.5) {
             let mut foresight = Box::<Foresight>::default();
             for key in names.iter().map(|&name| key(name)) {
-                foresight.add(trees[0], &key);
+                foresight.add_new(trees[0], &key);
                 foresight.add_unchecked(trees[1], &key);
             }
             transaction.expect(foresight);

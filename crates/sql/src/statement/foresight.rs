@@ -25,8 +25,8 @@ pub(super) struct Recipe {
     tree: TreeId,
     columns: Vec<(Expr, Order)>,
     is_whole: bool,
-    /// The key is an entry of a non-unique index, so nobody will ask whether it is there.
-    is_unchecked: bool,
+    /// Tells the engine of the key, and of what will be done with it.
+    add: fn(&mut Foresight, TreeId, &[u8]),
 }
 
 /// Gathers keys from one or more plans.
@@ -41,10 +41,7 @@ impl Expectations {
         let scope = Scope { params, ..Scope::empty(&cx.env) };
         for recipe in &plan.recipes {
             if recipe.encode(&scope, &mut self.buffer).is_some() {
-                match recipe.is_unchecked {
-                    true => self.keys.add_unchecked(recipe.tree, &self.buffer),
-                    false => self.keys.add(recipe.tree, &self.buffer),
-                }
+                (recipe.add)(&mut self.keys, recipe.tree, &self.buffer);
             }
         }
     }
@@ -74,7 +71,7 @@ impl Recipe {
             tree,
             columns: leading,
             is_whole,
-            is_unchecked: false,
+            add: Foresight::add,
         })
     }
 
@@ -127,7 +124,8 @@ fn of_write(write: &WritePlan, recipes: &mut Vec<Recipe>) {
         WriteAction::Insert(insert) if insert.source.is_none() => {
             for row in insert.rows.iter().take(MAX_RECIPES) {
                 let row_key = || layout.key.iter().map(|&id| (row.get(id), Order::ASC));
-                recipes.extend(Recipe::new(layout.tree, row_key(), true));
+                let recipe = Recipe::new(layout.tree, row_key(), true);
+                recipes.extend(recipe.map(|it| Recipe { add: Foresight::add_new, ..it }));
                 for index in indexes.iter().filter(|index| index.predicate.is_none()) {
                     let own = index.keys.iter().map(|(key, order)| match key.kind {
                         Kind::Slot(id) => (row.get(id), *order),
@@ -136,7 +134,9 @@ fn of_write(write: &WritePlan, recipes: &mut Vec<Recipe>) {
                     let columns = own.chain(row_key().filter(|_| !index.unique));
                     let is_whole = index.unique || !layout.key.is_empty();
                     let recipe = Recipe::new(index.tree, columns, is_whole);
-                    recipes.extend(recipe.map(|it| Recipe { is_unchecked: !index.unique, ..it }));
+                    let add =
+                        if index.unique { Foresight::add_new } else { Foresight::add_unchecked };
+                    recipes.extend(recipe.map(|it| Recipe { add, ..it }));
                 }
             }
         }
