@@ -37,12 +37,11 @@ impl Need {
         columns: FirstColumn,
     ) -> Result<Option<Hint>> {
         let Some(summary) = Summary::decode(parent.cell(slot).value)? else { return Ok(None) };
-        let is_met = super::WRITES_BLIND
-            && match self {
-                Self::Leaf => false,
-                Self::Value => summary.proves_absent(key, columns),
-                Self::Hint => true,
-            };
+        let is_met = match self {
+            Self::Leaf => false,
+            Self::Value => summary.proves_absent(key, columns),
+            Self::Hint => true,
+        };
         Ok(if is_met { Some(Hint::blind(child(parent, slot)?, &summary)) } else { None })
     }
 }

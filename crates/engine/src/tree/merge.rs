@@ -199,7 +199,7 @@ impl<'a> Merger<'a> {
     /// Plans the leaves and their parents. Returns what those parents ask of the pages above them too.
     pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<(Plan, Lifts)> {
         let Work { mut rows, grafts, staged, discarded, large_values, has_blind_hints } = work;
-        if super::WRITES_BLIND && (has_blind_hints || !self.cache.has_room()) {
+        if has_blind_hints || !self.cache.has_room() {
             self.log_blind(&mut rows).await?;
             self.cache.counters.blind_writes.inc_by(self.blind_rows);
         }

@@ -65,9 +65,6 @@ const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 const NO_TREE: u64 = 0;
 
-/// Off, to measure what cheaper misses achieve by themselves.
-const WRITES_BLIND: bool = false;
-
 const BAD_TREE: Malformed = Malformed("tree");
 
 /// Names a tree: its root page, under a serial number that keeps the id from being used twice.

@@ -103,8 +103,7 @@ impl Merger<'_> {
     #[inline]
     pub(super) fn is_cold(&self, id: PageId, leaf: &Page) -> bool {
         self.notes.note_leaf(id);
-        super::WRITES_BLIND
-            && self.notes.highest_leaf.load(Relaxed) as usize > self.cache.capacity_in_pages()
+        self.notes.highest_leaf.load(Relaxed) as usize > self.cache.capacity_in_pages()
             && leaf.lsn().0 + HOT_BATCHES <= self.last_batch.0
     }
 
