@@ -63,14 +63,21 @@ async fn checks_run_as_the_tables_owner_when_another_role_rewrites_or_validates_
         END$$;
         ALTER TABLE t ADD CHECK (promote()), ADD CONSTRAINT later CHECK (promote()) NOT VALID";
     run(&mallory, trap).await;
-    for change in [
-        "VALIDATE CONSTRAINT later",
-        "DROP CONSTRAINT t_pkey",
-        "ALTER a TYPE text",
-        "ADD b int GENERATED ALWAYS AS (a) STORED",
-    ] {
+    for change in ["VALIDATE CONSTRAINT later", "ALTER a TYPE text"] {
         assert_denied(&admin, &format!("ALTER TABLE mallory.t {change}")).await;
     }
+
+    // A rewrite that only copies the rows runs no old check, but computes index keys again.
+    run(&admin, "ALTER TABLE mallory.t ADD b int GENERATED ALWAYS AS (a) STORED").await;
+    run(&admin, "ALTER TABLE mallory.t DROP CONSTRAINT t_pkey").await;
+    let trap = "CREATE FUNCTION key(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN mallory.promote(); END';
+        CREATE INDEX ON t (key(a))";
+    run(&mallory, trap).await;
+    assert_denied(&admin, "ALTER TABLE mallory.t ADD PRIMARY KEY (id)").await;
+    assert_denied(&admin, "ALTER TABLE mallory.t ADD c int GENERATED ALWAYS AS (a) STORED").await;
+    let is_superuser = "(SELECT rolsuper::text FROM pg_roles WHERE rolname = 'mallory')";
+    assert_eq!(text(&admin, is_superuser).await, "false");
 }
 
 #[tokio::test]
