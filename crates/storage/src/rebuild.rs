@@ -66,6 +66,10 @@ pub async fn rebuild<'a>(
     wanted: Key,
     known: Option<Version>,
 ) -> Result<Rebuilt<'a>, Unreadable> {
+    // The cached delta may go beyond these layers. A merge makes an image of the result, and readers
+    // rely on no image being later than its layer's end.
+    let end = layers.last().map_or(Lsn::ZERO, |top| top.info.upto.min(wanted.lsn));
+    let wanted = Key { lsn: end, ..wanted };
     let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
     let delta = access.cache.delta(wanted.page);
     let mut sources =
@@ -76,7 +80,6 @@ pub async fn rebuild<'a>(
         [only] => only.fetch(access).await?,
         _ => _ = try_join_all(unread.into_iter().map(|source| source.fetch(access))).await?,
     }
-    let end = layers.last().map_or(Lsn::ZERO, |top| top.info.upto.min(wanted.lsn));
     let is_news = |after| delta.is_none_or(|old| after != old.after || old.upto() < end);
     let new_delta = complete_after(&sources)
         .filter(|&after| known.is_none() && after <= end && is_news(after))

@@ -78,6 +78,33 @@ fn cached_records_stay_right_through_flushes_and_merges_and_for_old_snapshots() 
     }
 }
 
+/// Flushes extend a page's cached records while a merge runs. If the merge took those into an image,
+/// its layer would have a base from after its own end, which no snapshot in between could start from.
+#[test]
+fn a_merge_takes_no_cached_record_that_is_later_than_its_layers() {
+    const SNAPSHOTS_PER_ROUND: usize = 8;
+    for (seed, fold_bytes, layers) in (0..4).flat_map(|seed| [(seed, 32, 3), (seed, 16, 6)]) {
+        simulate(seed, 1, async |fleet| {
+            // Flushes are frequent, merges are slow, and a few records earn a page an image.
+            (fleet.limits.flush_bytes, fleet.limits.step_bytes) = (2 << 10, 64);
+            (fleet.limits.fold_bytes, fleet.limits.layers) = (fold_bytes, layers);
+            fill_and_restart(fleet).await;
+            let latency = Duration::from_millis(2);
+            fleet.machines[0].drive().change_conditions(|disk| disk.latency = latency..2 * latency);
+            for _ in 0..20 {
+                let mut snapshots = Vec::new();
+                for _ in 0..SNAPSHOTS_PER_ROUND {
+                    fleet.commit(10, &[0]).await;
+                    snapshots.push(fleet.durable);
+                }
+                for snapshot in snapshots.into_iter().rev() {
+                    fleet.check_pages(0, snapshot).await;
+                }
+            }
+        });
+    }
+}
+
 #[test]
 fn reads_wait_for_the_disk_side_by_side_and_those_that_have_waited_too_long_are_refused() {
     simulate(2, 1, async |fleet| {
