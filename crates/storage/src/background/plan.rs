@@ -220,8 +220,10 @@ mod tests {
                 paid.splice(from.., [0]);
             }
             // A read that needs two layers is charged to the lower.
-            paid.iter_mut().rev().skip(1).for_each(|paid| *paid += PAID_PER_FLUSH);
-            all_paid += PAID_PER_FLUSH * paid.len() as u64;
+            for paid in paid.iter_mut().rev().skip(1) {
+                *paid += PAID_PER_FLUSH;
+                all_paid += PAID_PER_FLUSH;
+            }
             depths += sizes.len();
         }
         assert!(depths <= 5 * 1000 && written <= all_paid, "{depths} {written} {all_paid}");
