@@ -178,6 +178,11 @@ impl Shipping {
         (parcels, again)
     }
 
+    /// How long recent batches took to become durable.
+    pub fn mean_wait(&self) -> Duration {
+        self.mean_wait
+    }
+
     /// How long an answer may take before something is taken to be wrong with its route.
     pub fn patience(&self) -> Duration {
         (self.mean_wait * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)

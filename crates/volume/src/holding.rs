@@ -379,6 +379,7 @@ impl Holding<'_> {
             }
         };
         if let Some(point) = durable {
+            *self.pace.lock() = self.holder.pace();
             self.replica.compute.durable(point);
         }
         self.time_shipping();

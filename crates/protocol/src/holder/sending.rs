@@ -21,12 +21,26 @@ const FENCE_AGAIN: Duration = Duration::from_millis(100);
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
 /// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
 const PACE_PER_NODE: Duration = Duration::from_micros(120);
-const SLOWEST_PACE: Duration = Duration::from_millis(5);
+/// A fleet's size alone justifies no more than this.
+const SLOWEST_PACE_BY_SIZE: Duration = Duration::from_millis(5);
+/// Relays that are sent batches faster than they can pass them on queue them, and every commit waits
+/// in that queue. Keeping about this many in flight makes batches fewer and larger instead.
+const RELAYED_BATCHES_IN_FLIGHT: u32 = 2;
+/// Bounds what the memory of a stall can add to the commits that follow it.
+const SLOWEST_PACE: Duration = Duration::from_millis(50);
 
 impl Holder {
     /// The shortest interval between batches that this fleet takes well under sustained load.
+    /// It may change whenever a batch becomes durable.
     pub fn pace(&self) -> Duration {
-        SLOWEST_PACE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32)
+        let by_size =
+            SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32);
+        match &self.phase {
+            Phase::Open(shipping) if self.relays.is_some() => {
+                (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
+            }
+            _ => by_size,
+        }
     }
 
     pub(super) fn ship_new(&mut self, now: Instant) {
