@@ -177,6 +177,10 @@ impl Transaction {
             return Ok(Incremented::NeedsLock);
         }
         let known = self.increments.find(row).map(|row| row.last_step);
+        // The outcome rests on the earlier amounts, which may come from any earlier read (R2).
+        if known.is_some() {
+            self.recall_deferred_reads();
+        }
         let Some(wanted) = escrow::extended(self.increments.reservations(known), request.columns)
         else {
             return Ok(Incremented::NeedsLock);

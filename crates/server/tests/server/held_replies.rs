@@ -1,7 +1,7 @@
 //! Rule R2: nothing reaches a client before all that it depends on is durable.
 
 use crate::node::{Node, until};
-use crate::raw::{Raw, message, query, run, sync};
+use crate::raw::{Raw, execute, message, query, run, sync};
 
 /// A writer whose storage has stopped, with one commit ordered and not durable: row 1 has become
 /// 11, row 2 is gone, and row 3 is new.
@@ -288,6 +288,28 @@ async fn rows_wait_for_a_commit_that_reaches_them_through_an_earlier_write() {
         client.query("UPDATE t SET n = 0 WHERE id = 6").await;
         stalled.expect_held(0, &query(read)).await;
     }
+}
+
+#[tokio::test]
+async fn a_cursor_that_a_write_left_open_waits_for_what_the_write_read() {
+    let opener = "CREATE FUNCTION leave_open(n int) RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n; RETURN 0; END $$";
+    let mut stalled = Stalled::after(opener, 1).await;
+    let write = "BEGIN; UPDATE t SET n = leave_open(n) WHERE id = 1";
+    assert_eq!(stalled.clients[0].query(write).await, "BEGIN, UPDATE 1, ready T");
+    stalled.expect_held(0, &[execute("c", 0), sync()].concat()).await;
+}
+
+#[tokio::test]
+async fn a_debit_that_an_own_increment_made_possible_waits_for_what_that_read() {
+    let debit = "ALTER TABLE purse ADD CHECK (n >= 0);
+        CREATE FUNCTION debit() RETURNS bool LANGUAGE plpgsql AS $$
+        BEGIN UPDATE purse SET n = n - 11 WHERE id = 1; RETURN true;
+        EXCEPTION WHEN check_violation THEN RETURN false; END $$";
+    let mut stalled = Stalled::after(&format!("{COLD}; {debit}"), 1).await;
+    let credit = "BEGIN; UPDATE purse SET n = n + (SELECT n FROM t WHERE id = 1) WHERE id = 1";
+    assert_eq!(stalled.clients[0].query(credit).await, "BEGIN, UPDATE 1, ready T");
+    stalled.expect_held(0, &query("SELECT debit()")).await;
 }
 
 #[tokio::test]

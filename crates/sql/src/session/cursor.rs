@@ -157,6 +157,8 @@ impl Context {
         if name.is_empty() {
             return Err(SqlError::unsupported("a cursor with an empty name"));
         }
+        // Its parameters and its rows outlast the statement, and may come from any of its reads.
+        self.note_side_effect();
         let statement = Statement::compile(self, "".into(), false, None, &[])?;
         let mut portal = self.session.portals.open(name, statement.into())?;
         portal.columns = stream.columns().map(<[_]>::to_vec);
