@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::cycles::{Dependency, Graph};
-use super::{Anomaly, Verdict, check_outcome};
+use super::{Anomaly, Verdict, check_outcome, may_have_committed};
 use crate::history::{Level, ListTransaction, Outcome, Step};
 
 type Lists = BTreeMap<u64, Vec<u64>>;
@@ -44,7 +44,12 @@ pub(super) fn check(transactions: &[&ListTransaction], lists: &Lists, verdict: &
         let committed = !kept.is_empty() || matches!(outcome, Outcome::Committed);
         for Read { key, seen, is_locked } in reads_of_others(transaction, verdict) {
             // An early result binds nobody until its transaction has committed, or its end is answered.
-            if is_locked && transaction.unconfirmed && !committed {
+            // Even so, it may show only appends whose commits were asked for and not refused.
+            let was_ordered = |item: &u64| {
+                let author = authors.get(&(key, *item));
+                author.is_some_and(|&author| may_have_committed(&transactions[author].outcome))
+            };
+            if is_locked && transaction.unconfirmed && !committed && seen.iter().all(was_ordered) {
                 continue;
             }
             let list = lists.get(&key).map_or(&[][..], Vec::as_slice);

@@ -91,11 +91,17 @@ fn check_outcome(call: Call, outcome: &Outcome, took_effect: bool, verdict: &mut
         Outcome::Committed if !took_effect => {
             verdict.report(Anomaly::LostCommit, format_args!("{call} was acknowledged"));
         }
-        Outcome::Committed | Outcome::Silence => {}
-        Outcome::Error(error) if OUTCOME_UNKNOWN.contains(&&*error.code) => {}
-        _ if took_effect => {
+        _ if took_effect && !may_have_committed(outcome) => {
             verdict.report(Anomaly::RefusedButCommitted, format_args!("{call}: {outcome:?}"));
         }
         _ => {}
+    }
+}
+
+fn may_have_committed(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Committed | Outcome::Silence => true,
+        Outcome::Error(error) => OUTCOME_UNKNOWN.contains(&&*error.code),
+        Outcome::Abandoned | Outcome::Duplicate => false,
     }
 }

@@ -231,6 +231,8 @@ fn an_early_result_may_be_lost_only_with_its_transaction() {
     assert_eq!(early(locked(), Silence, true, vec![2]), [ShownThenLost]);
     assert_eq!(early(locked(), Abandoned, false, vec![]), [ShownThenLost]);
     assert_eq!(early(vec![read(X, &[1])], Silence, true, vec![]), [ShownThenLost]);
+    let never_sent = vec![append(X, 2), read(X, &[9, 2])];
+    assert_eq!(early(never_sent, Silence, true, vec![]), [ShownThenLost]);
 }
 
 #[test]

@@ -47,8 +47,9 @@ pub async fn transact(shared: Arc<Shared>, level: Level) {
         if !committed {
             link.roll_back().await;
         }
-        // A connection that is still there has had its ROLLBACK acknowledged.
-        let is_ended = committed || matches!(outcome, Outcome::Abandoned) && link.is_connected();
+        // A connection that is still there has had its ROLLBACK acknowledged. An error before that
+        // excuses nothing, since it too waits for all that the transaction saw.
+        let is_ended = committed || link.is_connected();
         let unconfirmed = early_results && !is_ended;
         shared.tape.write(Event::Lists(ListTransaction {
             call,
