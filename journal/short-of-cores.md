@@ -38,7 +38,7 @@ time is the firmer figure. *Hard* is 80,000 payments and 130,000 look-ups a seco
   was also the one in which the host withheld most.
 - That naps do nothing ([commit-path.md](commit-path.md)). That trial had no idle core to wake.
 
-**Not tried:** profile-guided builds, which suit so flat a profile but need a profile kept in step
+**Not tried then:** [profile-guided builds](cpu-per-payment.md), which suit so flat a profile but need a profile kept in step
 with the code.
 
 **Outcome.** Ten minutes had a p99 of 11.9 ms on the faster machine and 21.9 on a rented one
