@@ -5,6 +5,7 @@
 mod backoff;
 mod bad_frames;
 mod disk;
+pub mod knob;
 mod metrics;
 mod net;
 pub mod real;

@@ -60,7 +60,7 @@ pub struct Shipping {
     oversize_since: Option<Instant>,
     durable: Tails,
     highest_page: PageId,
-    mean_wait: Duration,
+    pub mean_wait: Duration,
     longest_wait: Duration,
 }
 
@@ -176,11 +176,6 @@ impl Shipping {
             });
         }
         (parcels, again)
-    }
-
-    /// How long recent batches took to become durable.
-    pub fn mean_wait(&self) -> Duration {
-        self.mean_wait
     }
 
     /// How long an answer may take before something is taken to be wrong with its route.
