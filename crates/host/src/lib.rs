@@ -5,7 +5,6 @@
 mod backoff;
 mod bad_frames;
 mod disk;
-pub mod knob;
 mod metrics;
 mod net;
 pub mod real;

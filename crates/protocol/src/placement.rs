@@ -71,19 +71,7 @@ pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bo
         return false;
     }
     let zones: Vec<String> = placer.zones.keys().cloned().collect();
-    for group in 0..layout.geometry.stripe_groups {
-        if ledgerline_host::knob::get("copysets") == Some(1) {
-            let mut seats = Vec::new();
-            for zone in &zones {
-                for lane in 0..2 {
-                    let nodes: Vec<_> = placer.zones[zone].iter().filter(|it| it.1 == lane).collect();
-                    let sets = placer.zones[zone].len() / 2;
-                    seats.push(Seat { voter: layout.new_segment(nodes[group as usize % sets].0), newcomer: None });
-                }
-            }
-            layout.groups.push(seats.try_into().expect("six"));
-            continue;
-        }
+    for _ in 0..layout.geometry.stripe_groups {
         let mut seats: Vec<Seat> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
             let node = placer.best(layout, zone, None, &seats).expect("each zone has two nodes");

@@ -17,8 +17,11 @@ use crate::{Layout, NodeId, View, codec};
 
 /// The largest fleet that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
 const DIRECT_UP_TO_NODES: usize = 24;
-/// A lane with more nodes than this gets a second level of relays.
+/// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
+/// share that is still larger gets a second level of them.
 const FLAT_UP_TO_NODES: usize = 20;
+/// With this many, a batch costs the writer no more messages than a fleet that it sends to directly.
+const MAX_RELAYS_PER_LANE: usize = 3;
 /// The duty passes round this many nodes of a branch, so that their connections stay warm.
 const CANDIDATES: usize = 3;
 /// A node that its relays have brought nothing from for this long is tried directly as well.
@@ -55,7 +58,6 @@ struct Tree {
 #[derive(Clone, Debug, Default)]
 pub struct Relays {
     trees: Vec<Tree>,
-    pub split: u64,
     /// The smallest tree that holds each node, and when the node last answered through it.
     leaves: FxHashMap<NodeId, (usize, Instant)>,
 }
@@ -65,7 +67,7 @@ impl Relays {
     pub fn plan(now: Instant, fan_out: FanOut, layout: &Layout) -> Option<Self> {
         match fan_out {
             FanOut::Direct => return None,
-            FanOut::Auto if layout.nodes.len() <= DIRECT_UP_TO_NODES / 4 => return None,
+            FanOut::Auto if layout.nodes.len() <= DIRECT_UP_TO_NODES => return None,
             FanOut::Auto | FanOut::Relays => {}
         }
         let mut lanes: BTreeMap<(&str, u8), Vec<NodeId>> = BTreeMap::new();
@@ -73,10 +75,7 @@ impl Relays {
             lanes.entry((&node.zone, node.lane)).or_default().push(id);
         }
         let mut relays = Self::default();
-        relays.split = ledgerline_host::knob::get("split").unwrap_or(1);
-        let split = relays.split as usize;
-        let shares = lanes.values().flat_map(|nodes| (0..split).map(move |it| &nodes[it * nodes.len() / split..(it + 1) * nodes.len() / split])).filter(|it| !it.is_empty());
-        for nodes in shares {
+        for nodes in lanes.values().flat_map(|lane| shares(lane)) {
             let root = relays.add(now, nodes, None);
             if nodes.len() > FLAT_UP_TO_NODES {
                 // Reversed, so that the lane's relay is not also a branch's.
@@ -147,8 +146,8 @@ impl Relays {
             && scramble(node, 0) % turns == turn % turns
     }
 
-    /// Packs one frame for each of many nodes into one for each lane. `expecting` is when they were
-    /// sent, if they will be answered.
+    /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
+    /// were sent, if they will be answered.
     pub fn route(
         &mut self,
         layout: &Layout,
@@ -182,10 +181,6 @@ impl Relays {
         }
         let tree = &mut self.trees[index];
         tree.waiting_since = tree.waiting_since.or(expecting);
-        if ledgerline_host::knob::get("rotate") == Some(1) {
-            tree.turn += 1;
-            tree.relay = tree.nodes[tree.turn % tree.nodes.len()];
-        }
         let branch = |(node, frame): (NodeId, Bytes)| Branch {
             address: layout.nodes[&node].address.clone(),
             frame,
@@ -193,4 +188,10 @@ impl Relays {
         let body = Ask::Relay(parts.into_iter().map(branch).collect());
         Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
     }
+}
+
+/// The parts of a lane, each of which the writer reaches with one message.
+fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
+    let relays = lane.len().div_ceil(FLAT_UP_TO_NODES).min(MAX_RELAYS_PER_LANE);
+    lane.chunks(lane.len().div_ceil(relays))
 }

@@ -60,7 +60,7 @@ pub struct Shipping {
     oversize_since: Option<Instant>,
     durable: Tails,
     highest_page: PageId,
-    pub mean_wait: Duration,
+    mean_wait: Duration,
     longest_wait: Duration,
 }
 
@@ -176,6 +176,11 @@ impl Shipping {
             });
         }
         (parcels, again)
+    }
+
+    /// How long recent batches took to become durable.
+    pub fn mean_wait(&self) -> Duration {
+        self.mean_wait
     }
 
     /// How long an answer may take before something is taken to be wrong with its route.

@@ -187,7 +187,7 @@ impl Route for Upstream {
             self.close_window(window);
         } else if first && let Some(this) = self.this.upgrade() {
             self.host.spawn(async move {
-                this.host.sleep(ledgerline_host::knob::us("window", WINDOW)).await;
+                this.host.sleep(WINDOW).await;
                 this.close_window(window);
             });
         }

@@ -113,7 +113,7 @@ impl Task {
                 self.review(now);
             }
             if self.publish() {
-                host.runtime.sleep_until(now + ledgerline_host::knob::us("feed", PUBLISH_EVERY)).await;
+                host.runtime.sleep_until(now + PUBLISH_EVERY).await;
             }
         }
     }

@@ -115,12 +115,12 @@ impl Applier {
         let Writer { host, progress, .. } = &*self.writer;
         let waiting = self.writer.last_commit() - progress.durable_commit();
         let earliest =
-            self.last_close + ledgerline_host::knob::us("linger", LINGER_PER_COMMIT) * waiting.min(MAX_LINGERING_COMMITS) as u32;
+            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
         while earliest > host.now() && !self.writer.has_full_batch() {
             host.timeout(earliest.since(host.now()), self.writer.work.notified()).await;
         }
         let caught_up = || progress.durable_lsn() >= self.point.lsn();
-        let wait = (self.last_close + ledgerline_host::knob::us("pace", self.log.pace())).since(host.now());
+        let wait = (self.last_close + self.log.pace()).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
         }

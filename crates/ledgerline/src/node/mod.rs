@@ -46,7 +46,6 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         Role::Storage => (cores / 2).clamp(1, 2),
         Role::Meta => 1,
     };
-    ledgerline_host::knob::start();
     block_on(threads, serve(cluster, node))
 }
 

@@ -21,15 +21,25 @@ const FENCE_AGAIN: Duration = Duration::from_millis(100);
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
 /// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
 const PACE_PER_NODE: Duration = Duration::from_micros(120);
-const SLOWEST_PACE: Duration = Duration::from_millis(5);
+/// A fleet's size alone justifies no more than this.
+const SLOWEST_PACE_BY_SIZE: Duration = Duration::from_millis(5);
+/// Relays that are sent batches faster than they can pass them on queue them, and every commit waits
+/// in that queue. Keeping about this many in flight makes batches fewer and larger instead.
+const RELAYED_BATCHES_IN_FLIGHT: u32 = 2;
+/// Bounds what the memory of a stall can add to the commits that follow it.
+const SLOWEST_PACE: Duration = Duration::from_millis(50);
 
 impl Holder {
     /// The shortest interval between batches that this fleet takes well under sustained load.
+    /// It may change whenever a batch becomes durable.
     pub fn pace(&self) -> Duration {
-        let base = SLOWEST_PACE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32);
-        match (&self.phase, ledgerline_host::knob::get("flight")) {
-            (Phase::Open(shipping), Some(n)) => base.max(shipping.mean_wait / n as u32).min(Duration::from_millis(50)),
-            _ => base,
+        let by_size =
+            SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32);
+        match &self.phase {
+            Phase::Open(shipping) if self.relays.is_some() => {
+                (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
+            }
+            _ => by_size,
         }
     }
 
@@ -44,9 +54,6 @@ impl Holder {
     }
 
     pub(super) fn send_periodic(&mut self, now: Instant) {
-        if self.relays.as_ref().is_some_and(|it| it.split != ledgerline_host::knob::get("split").unwrap_or(1)) {
-            self.relays = crate::relay::Relays::plan(now, self.fan_out, &self.state.layout);
-        }
         if let Some(relays) = &mut self.relays {
             let patience = match &self.phase {
                 Phase::Open(shipping) => shipping.patience(),
@@ -98,7 +105,6 @@ impl Holder {
         if let Some(relays) = &self.relays {
             let unreached =
                 frames.iter().filter(|(node, _)| full && relays.should_bypass(now, **node));
-            let unreached = unreached.filter(|_| ledgerline_host::knob::get("relays").map_or(self.state.layout.nodes.len() > 24, |it| it == 1));
             self.actions
                 .extend(unreached.map(|(&to, frame)| Action::Send { to, frame: frame.clone() }));
             frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
@@ -163,7 +169,7 @@ impl Holder {
 
     fn send_by_relays(&mut self, frames: Frames, expecting: Option<Instant>) {
         match &mut self.relays {
-            Some(relays) if !frames.is_empty() && (ledgerline_host::knob::get("relays").map_or(self.state.layout.nodes.len() > 24, |it| it == 1)) => {
+            Some(relays) if !frames.is_empty() => {
                 let packed = relays.route(&self.state.layout, frames, expecting);
                 self.send_frames(packed);
             }
