@@ -11,6 +11,6 @@ went wrong. [`docs/performance.md`](../docs/performance.md) has the current figu
 | The engine | [Old snapshots](old-snapshots.md), [ending them](snapshot-horizon.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [staging their leaves](staging-leaves.md), [loading](loading.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md), [following rows](following-rows.md), [increments that do not queue](escrow.md), [what the cache keeps](cache-admission.md), [taking over warm](warm-takeover.md), [early results](early-results.md), [seniority for retries](seniority.md), [large updates](large-updates.md) |
 | SQL and connections | [Plans without statistics](plans-without-statistics.md), [running ahead](running-ahead.md), [literals](literals.md), [other workloads](other-workloads.md), [stored SQL](stored-sql.md), [bounded statements](bounded-statements.md), [panics](statement-panics.md), [stale catalogs](stale-catalogs.md), [temporary tables](temporary-tables.md), [concurrent DDL](concurrent-ddl.md), [the memory budget](client-memory.md), [large loads](large-loads.md), [whose rights code runs with](owners-code.md), [decimals](numeric.md), [enum ranks](enum-ranks.md), [event loops](connection-threads.md), [stuck event loops](stuck-event-loops.md), [TLS](tls-cost.md) |
 | Running it | [Trying the doors and the guide from outside](strangers.md), [pinning the formats](formats.md), [checking tables online](verify.md), [health as a client sees it](health.md) |
-| The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
+| The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
 | The ledger beyond memory | [Blind writes](blind-writes.md) |
 | Evidence | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md) |
