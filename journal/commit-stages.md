@@ -18,8 +18,7 @@ million riders, and 60,000 payments a second were offered. Every acknowledged pa
 
 The variants of a run took turns every 3 to 6 s, so that they shared its noise, and each had 4 to 18 s in all. A turn
 inherits the backlog of the one before, so *typical* is given too: the median of its seconds' p99s. *Stolen* is how
-many of the writer's cores its host withheld. The build was `b6db190` with switches, which are kept in the commit
-"Add switches for racing ways to ship a batch".
+many of the writer's cores its host withheld. The build was `b6db190` with switches, which are kept in `ef75678`.
 The two changes were measured through those switches, and not again as they were committed.
 
 ## The stages
