@@ -60,3 +60,30 @@ applier, which everyone waits for, reads a leaf only when concurrent writes toge
 
 ## Evidence
 The simulator has a workload of an old ledger, which retries old keys and compares each summary with its leaf.
+Five planted bugs are each caught within 81 seeds: a blind key left out of the summary, no room taken, a miss
+without the records in flight, a proof that is used after later batches, and a cached leaf's summary left as it
+was. A test on real processes covers five key types, a cache of 1 MB and a failover.
+
+## What the first measurements showed
+All of these are single runs of `scripts/benchmark.py --rides 600` on a quiet machine with 32 cores: 200,000
+riders, caches of 150 MB, and layer files dropped from the kernel's cache each second.
+
+| Commit | Offered 60,000 a second | Flat out | Misses a payment |
+|---|---|---|---|
+| 0aef496: blind writes, and storage's new read path | Fell behind, at 51,481 a second | 68,025 with 600 clients | 0.074 |
+| 5f6b171: one tree is shared among the applier's lanes | Held for 180 s, with a p99 of 23.0 ms | 115,173 with 1,500 clients | 0.083 |
+
+**Wrong guess: that with the reads gone, the rate would be a new ledger's.** The writer fell behind with 19
+cores idle. The applier gave each tree to one lane, nearly all the new work is in the entries' tree, and that one
+thread needed about 17 µs a payment. Lanes now take ranges of keys that end between two parents of leaves, and
+the applier does the few changes above those itself (fda3fef).
+
+**Wrong guess: that the remaining misses were late keys.** Counting them by cause showed that over half were
+for leaves that nobody then used. A routine prefetches the leaves of all its keys when it is called, and one call
+in fifty is a retry that stops at its first statement. Its entries were in the ring, so they had no proof, and
+both their leaves were read. An announced insert whose fingerprint is in the ring now prefetches nothing
+(ae853d3). On a ledger a fifth of the size, misses then about equalled splits: 10,119 against 9,760 new pages.
+
+**A freshly loaded ledger splits in one wave.** The load leaves every leaf 90% full, so all 200,000 riders' leaves
+run out of room between about 80 and 140 s into a run. The p99 of each 10 s was 11 to 15 ms before that, and 19
+to 75 ms from then on.
