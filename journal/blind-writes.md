@@ -64,6 +64,26 @@ Five planted bugs are each caught within 81 seeds: a blind key left out of the s
 without the records in flight, a proof that is used after later batches, and a cached leaf's summary left as it
 was. A test on real processes covers five key types, a cache of 1 MB and a failover.
 
+## The race against cheaper misses
+The best rival is to read every leaf, and make that cheap. We built that anyway, since random keys need it:
+[one disk read a page](one-read-a-page.md), [bounded and batched requests](scheduling-reads.md), and
+[a cache that drops leaves which are used once](cache-admission.md). Commit c4ef4d0 has all of that with blind writes
+turned off, and bcf59ae turns them on again. The two took turns on copies of one ledger of 200,000 riders and 600
+rides, with caches of 150 MB, flat out with 1,000 clients for 10 s. No cores were stolen, but a build was running
+during the later turns.
+
+| | Payments a second | p99, ms | Misses a payment | Writer's CPU, µs | Storage's CPU, µs |
+|---|---|---|---|---|---|
+| Cheaper misses alone | 40,362; 37,475; 46,274 | 38; 46; 37 | 1.2 to 1.5 | 142 to 174 | 165 to 196 |
+| With blind writes | 123,503; 106,745; 107,186 | 17; 20; 20 | 0.004 to 0.021 | 70 to 75 | 37 to 38 |
+
+Cheaper misses alone are over ten times the old rate, and still short of 60,000. These runs were too short to
+reach the wave of splits that is described below, which flatters blind writes.
+
+The other rival was a small cached tree of recent inserts, swept into the large one in key order. It was not built. It
+needs the same proof that a key is new, every read would have to consult both trees, and each sweep reads every leaf
+that it touches.
+
 ## What the first measurements showed
 All of these are single runs of `scripts/benchmark.py --rides 600` on a quiet machine with 32 cores: 200,000
 riders, caches of 150 MB, and layer files dropped from the kernel's cache each second.
