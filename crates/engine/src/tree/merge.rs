@@ -400,10 +400,12 @@ impl<'a> Merger<'a> {
                 return Next::Nothing;
             }
             let has_parent_cell = page.level() == 0 && !is_root;
+            let is_cold = has_parent_cell && self.is_cold(place.id, page);
             let effect = Effect {
                 used_after: used_after(page, edits),
                 changes_keys: changes_keys(edits),
-                is_cold: has_parent_cell && self.is_cold(place.id, page),
+                is_cold,
+                will_be_evicted: is_cold && self.exceeds_cache(),
                 is_checked,
             };
             if !in_place || !(1..=effect.most_bytes()).contains(&effect.used_after) {

@@ -22,7 +22,7 @@ pub(super) type Child = (Key, ChildValue);
 /// How the pages that come out of a split are summarized.
 #[derive(Clone, Copy)]
 enum Summaries<'k> {
-    /// They are inner pages.
+    /// They are inner pages, or leaves that will stay cached.
     None,
     /// The leaf that gets the key `latest` is where the next writes are expected. It has the detail
     /// that the old leaf had, and the others have no window.
@@ -70,7 +70,8 @@ impl Merger<'_> {
         Ok(())
     }
 
-    /// A cold leaf hands its window on to the part of it that has the last new key.
+    /// A cold leaf hands its summary on, and its window to the part of it that has the last new key. Other
+    /// leaves are summarized if the volume is larger than the cache, or if they come from a bulk load.
     async fn summaries_after_split<'e>(
         &mut self,
         open: Open<'_>,
@@ -78,13 +79,17 @@ impl Merger<'_> {
         effect: Effect,
     ) -> Result<Summaries<'e>> {
         let mut detail = Detail::without_window(effect.is_checked);
-        if effect.is_cold && effect.is_checked {
+        let mut is_wanted = self.exceeds_cache() || effect.used_after > 2 * CAPACITY;
+        if effect.is_cold {
             let edge = self.edge_to(open.place, open.key).await?;
-            if let Some(old @ Detail::Ceiling { .. }) =
-                Summary::decode(&edge.value)?.map(|it| it.detail())
-            {
+            let old = Summary::decode(&edge.value)?.map(|summary| summary.detail());
+            is_wanted |= old.is_some();
+            if let Some(old @ Detail::Ceiling { .. }) = old.filter(|_| effect.is_checked) {
                 detail = old;
             }
+        }
+        if !is_wanted {
+            return Ok(Summaries::None);
         }
         let inserted = |edit: &Edit<'e>| match edit.action {
             Action::Insert(cell) => Some(cell.key),

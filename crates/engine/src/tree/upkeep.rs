@@ -1,7 +1,8 @@
 //! Keeping the summaries of cached leaves true as those leaves change (R14).
 //!
-//! Revising a summary costs a record for the parent, which is worth it only for a leaf that will be
-//! evicted before its next write. Any other leaf loses its summary once, and then costs nothing more.
+//! Revising a summary costs a record for the parent, which is worth it only for a leaf that may be evicted
+//! before its next write. So a hot leaf loses its summary, and while the whole volume fits the cache no leaf
+//! gains one but by a bulk load. A cold leaf that has one keeps it, since the next writer's cache may be smaller.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,8 +79,10 @@ pub(super) struct Effect {
     pub used_after: usize,
     /// Cells come or go.
     pub changes_keys: bool,
-    /// The leaf is likely to leave the cache before it is written to again.
+    /// The leaf has not changed in the last few batches, and is not a root.
     pub is_cold: bool,
+    /// It is cold, and the volume is larger than the cache.
+    pub will_be_evicted: bool,
     /// Some row's writer asked whether its key was there.
     pub is_checked: bool,
 }
@@ -94,24 +97,27 @@ impl Effect {
     /// The most that the leaf may hold without being split.
     #[inline]
     pub fn most_bytes(self) -> usize {
-        if self.is_cold && self.changes_keys { CAPACITY - HEADROOM } else { CAPACITY }
+        if self.will_be_evicted && self.changes_keys { CAPACITY - HEADROOM } else { CAPACITY }
     }
 }
 
 impl Merger<'_> {
-    /// Only a volume that is larger than the cache is worth the records that keep summaries up to date.
     #[inline]
     pub(super) fn is_cold(&self, id: PageId, leaf: &Page) -> bool {
         self.notes.note_leaf(id);
+        leaf.lsn().0 + HOT_BATCHES <= self.last_batch.0
+    }
+
+    #[inline]
+    pub(super) fn exceeds_cache(&self) -> bool {
         self.notes.highest_leaf.load(Relaxed) as usize > self.cache.capacity_in_pages()
-            && leaf.lsn().0 + HOT_BATCHES <= self.last_batch.0
     }
 
     /// Whether a leaf that is changed in place needs [`Self::maintain_summary`].
     #[inline]
     pub(super) fn must_visit_parent(&self, id: PageId, leaf: &Page, effect: Effect) -> bool {
         effect.outdates_summary(leaf)
-            && (effect.is_cold && effect.changes_keys || !self.notes.is_unsummarized(id))
+            && (effect.will_be_evicted && effect.changes_keys || !self.notes.is_unsummarized(id))
     }
 
     /// Brings the summary of a leaf that is changed in place up to date if the leaf is cold, and
@@ -126,7 +132,7 @@ impl Merger<'_> {
         let (edge, columns) = (self.edge_to(place, key).await?, self.columns);
         let old = Summary::decode(&edge.value)?;
         let mut summary = Encoded::new();
-        if effect.is_cold && (effect.changes_keys || old.is_some()) {
+        if effect.is_cold && old.is_some() || effect.will_be_evicted && effect.changes_keys {
             let revise = |leaf: &Page| revised(old.clone(), leaf, edits, effect, columns);
             summary = read_pinned(self.cache, place.id, revise).await?;
         }

@@ -206,7 +206,20 @@ async fn the_applier_reads_a_leaf_that_concurrent_blind_writes_would_overfill_or
     ledger.check().await;
 }
 
-/// The writer in the middle keeps no summaries up to date, since all fits its cache.
+#[tokio::test]
+async fn a_writer_that_caches_everything_leaves_its_successor_the_summaries() {
+    let mut ledger = Ledger::load(9).await;
+    ledger.writer = ledger.volume.replica_with(Config { cache_bytes: 256 << 20, ..CONFIG });
+    ledger.volume.promote(&ledger.writer);
+    all_rows(&mut begin(&ledger.writer), ledger.tree).await.unwrap();
+    ledger.reads_for(1000..2000, 1).await;
+    ledger.writer = new_writer(&ledger.volume);
+    let reads = ledger.reads_for(2000..3000, 1).await;
+    assert!(reads < 30, "{reads} reads");
+    ledger.check().await;
+}
+
+/// The writer with the large cache gives no leaf a new summary.
 #[tokio::test]
 async fn summaries_stay_true_when_writers_with_large_and_small_caches_take_turns() {
     let mut ledger = Ledger::load(7).await;
