@@ -6,6 +6,10 @@ flight, in place of closing one every 5 ms (`d85e35e`), and a lane of more than 
 second's p99 from 265 to 104, which is still short of the target of 100. **At 18 and 75
 machines nothing that we tried won, and the targets there are missed**, but for pipelining clients at 18.
 
+**The three relays were taken out again.** With `57f30f2`, the simulator's fleets of 1,000 nodes never made a first commit
+(seeds 69999 and 109999), and without it they do. The cause has not been found. So the figures below for three relays
+are not those of the present code, which has only the pacing.
+
 **Problem.** At 75 storage machines the p99 was 34 to 42 ms with the writer half idle, and at 975 nodes it fell
 behind. We had a commit's whole wait and a batch's, and nothing in between.
 

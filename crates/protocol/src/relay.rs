@@ -17,11 +17,8 @@ use crate::{Layout, NodeId, View, codec};
 
 /// The largest fleet that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
 const DIRECT_UP_TO_NODES: usize = 24;
-/// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
-/// share that is still larger gets a second level of them.
+/// A lane with more nodes than this gets a second level of relays.
 const FLAT_UP_TO_NODES: usize = 20;
-/// With this many, a batch costs the writer no more messages than a fleet that it sends to directly.
-const MAX_RELAYS_PER_LANE: usize = 3;
 /// The duty passes round this many nodes of a branch, so that their connections stay warm.
 const CANDIDATES: usize = 3;
 /// A node that its relays have brought nothing from for this long is tried directly as well.
@@ -75,7 +72,7 @@ impl Relays {
             lanes.entry((&node.zone, node.lane)).or_default().push(id);
         }
         let mut relays = Self::default();
-        for nodes in lanes.values().flat_map(|lane| shares(lane)) {
+        for nodes in lanes.values() {
             let root = relays.add(now, nodes, None);
             if nodes.len() > FLAT_UP_TO_NODES {
                 // Reversed, so that the lane's relay is not also a branch's.
@@ -146,8 +143,8 @@ impl Relays {
             && scramble(node, 0) % turns == turn % turns
     }
 
-    /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
-    /// were sent, if they will be answered.
+    /// Packs one frame for each of many nodes into one for each lane. `expecting` is when they were
+    /// sent, if they will be answered.
     pub fn route(
         &mut self,
         layout: &Layout,
@@ -188,10 +185,4 @@ impl Relays {
         let body = Ask::Relay(parts.into_iter().map(branch).collect());
         Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
     }
-}
-
-/// The parts of a lane, each of which the writer reaches with one message.
-fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
-    let relays = lane.len().div_ceil(FLAT_UP_TO_NODES).min(MAX_RELAYS_PER_LANE);
-    lane.chunks(lane.len().div_ceil(relays))
 }
