@@ -23,6 +23,7 @@ mod restore;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::port::{Compute, Pages};
@@ -63,6 +64,11 @@ pub struct Creation {
     /// Waits until this many storage nodes have registered, so that the first layout uses them all.
     pub storage_nodes: usize,
 }
+
+/// A replica whose link to the writer has just broken still counts as healthy for a second (P4), and
+/// is redialling meanwhile. A hand-over to it waits this long for it to be back.
+const REJOIN_WAIT: Duration = Duration::from_secs(2);
+const REJOIN_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandOverError {
@@ -125,6 +131,14 @@ impl Volume {
     /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one
     /// furthest along, to take over. Returns its name, without waiting for it to open.
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
-        self.0.hand_over(to).await
+        let (host, began) = (&self.0.host, self.0.host.now());
+        loop {
+            match self.0.hand_over(to.clone()).await {
+                Err(HandOverError::NotFollowing(_)) if host.now().since(began) < REJOIN_WAIT => {
+                    host.sleep(REJOIN_POLL).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }
