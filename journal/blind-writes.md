@@ -20,9 +20,9 @@ A record that names the key removes the first need. The rest of this entry is ab
 | **In the parent page, changed in the leaf's batch** | It is true at every read point, on replicas and after any cut, with no code for any of those. | A second record for each insert, and parents about twice as large. |
 | In the parent, but reserved ahead as sequences are | Fewer records | Room can be reserved, but the highest key of the future cannot. |
 
-The second record is paid only where it can help. A leaf keeps its summary up to date if the volume is larger
-than the cache and the leaf did not change in the last two batches. Any other leaf loses its summary at its
-first change, and the applier then remembers not to visit its parent again.
+The second record is paid only where it can help. A leaf gains a summary by a bulk load, or while the volume is
+larger than the cache. It loses it if it changes in consecutive batches, and the applier then remembers not to visit
+its parent again.
 
 ## Proving that a key is new
 The first design kept only the highest payment id in the leaf. **That was a wrong guess, caught by reading the
@@ -107,3 +107,32 @@ both their leaves were read. An announced insert whose fingerprint is in the rin
 **A freshly loaded ledger splits in one wave.** The load leaves every leaf 90% full, so all 200,000 riders' leaves
 run out of room between about 80 and 140 s into a run. The p99 of each 10 s was 11 to 15 ms before that, and 19
 to 75 ms from then on.
+
+**Wrong guess: that a writer with a large cache may drop summaries.** At first it removed that of every leaf it changed. A run with
+a small cache that followed one with everything cached then missed 0.3 to 0.7 times a payment, and kept 8% and 25% of the
+rate. A cold leaf now keeps its summary (51b1e22). That has been measured only once, on a ledger that a ten-minute run had
+left slow already: 67,347 a second before the cached run and 64,047 after it.
+
+## What is not solved: ten minutes
+Both runs of ten minutes at 60,000 a second fell behind after about 270 s. They were on a Xeon, and the first began on a ledger
+that had already taken the race's 4 million payments. This is the second, at 51b1e22:
+
+| Seconds into the run | Misses a payment | Each 10 s's p99, ms |
+|---|---|---|
+| 0 to 90 | 0.02 to 0.04 | 9 to 29 |
+| 90 to 180, the wave of splits | 0.09 to 0.14 | 18 to 1,106 |
+| 180 to 210 | 0.24 | 16 to 28 |
+| 210 to 240 | 0.59 | 77 to 313 |
+| From 240 | 0.71 to 1.0 | 130, rising to 48,000 |
+
+The misses rise before the backlog does, so they are its cause. At 45,000 reads a second the one disk is saturated, and the
+journals' fsyncs take 16 to 25 ms at the 99th percentile. Why the misses rise has not been established. There are two suspects.
+
+- **The clients' counters drift apart without bound.** A client whose keys come too late for the ring waits for a read on each
+  payment, and so falls further behind. Its keys then go to a driver's previous leaf, which is full and has no ring.
+- **The parents outgrow the cache.** The splits add half as many leaves again, each larger ring is up to 512 bytes, and a split parent
+  is half empty.
+
+A new run on the same ledger, whose counters start level, missed 0.19 times a payment. That is far below 0.8 and far above 0.02, so both
+may play a part. The next step is to count misses by level and by the reason that the proof failed. If it is drift, the rejected filter of
+the tree's recent keys is the thing to build. If it is the parents, dead leaves should have no summary, and rings should shrink again.
