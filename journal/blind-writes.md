@@ -119,10 +119,10 @@ that had already taken the race's 4 million payments. This is the second, at 51b
 
 | Seconds into the run | Misses a payment | Each 10 s's p99, ms |
 |---|---|---|
-| 0 to 90 | 0.02 to 0.04 | 9 to 29 |
+| 0 to 90 | 0.01 to 0.04 | 9 to 29 |
 | 90 to 180, the wave of splits | 0.09 to 0.14 | 18 to 1,106 |
 | 180 to 210 | 0.24 | 16 to 28 |
-| 210 to 240 | 0.59 | 77 to 313 |
+| 210 to 240 | 0.60 | 77 to 313 |
 | From 240 | 0.71 to 1.0 | 130, rising to 48,000 |
 
 The misses rise before the backlog does, so they are its cause. At 45,000 reads a second the one disk is saturated, and the
