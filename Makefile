@@ -2,7 +2,23 @@ DIR ?= data
 LEDGERLINE := target/release/ledgerline
 PROMTOOL := $(shell command -v promtool || echo target/promtool/usr/bin/promtool)
 
-.PHONY: run demo stop build test lint fuzz pin-formats
+# The pinned toolchain: lints and figures are of this version. It is not in a rust-toolchain.toml,
+# because with one rustup refuses to run cargo at all unless it has, or can download, a toolchain of
+# that very name, even where `stable` is the same compiler. The Dockerfile names it too.
+RUST := 1.95.0
+ifneq ($(word 2,$(shell rustc --version 2>/dev/null)),$(RUST))
+  ifneq ($(filter $(RUST)-%,$(shell rustup toolchain list 2>/dev/null)),)
+    export RUSTUP_TOOLCHAIN := $(RUST)
+  else
+    $(warning The pinned Rust is not installed, so lints may differ: rustup toolchain install $(RUST))
+  endif
+endif
+
+# The integration tests that need no cluster of processes, no etcd and no PostgreSQL server.
+# `check` also skips the very long statements, which take a hundred seconds by themselves.
+LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
+
+.PHONY: run demo stop build build-pgo check test test-spilled lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -13,23 +29,61 @@ demo: build ## A cluster under load, with the console, to break and watch heal
 stop: ## Stop the cluster, and keep its data
 	$(LEDGERLINE) down --dir $(DIR)
 
-build:
+build: ## Build target/release/ledgerline
 	@scripts/setup.sh run
 	cargo build --release --locked -p ledgerline
 
-test: ## Every test, optimised because many run whole clusters
+build-pgo: ## Build target/pgo/ledgerline, which is profile-guided and needs less CPU. Twice as slow to build
+	@scripts/setup.sh pgo
+	scripts/build-pgo.sh
+
+check: static-checks ## The lints and the light tests, in a few minutes. Installs nothing
+	cargo test --workspace --locked --profile quick --no-fail-fast \
+		--lib $(addprefix --test ,$(LIGHT_TESTS)) -- --skip long_lists::
+
+test: ## Every test, with real clusters, PostgreSQL and stock clients, which it installs first
 	@scripts/setup.sh test
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
 
-fuzz: ## Ten minutes of bad bytes at every door
+test-spilled: export LEDGERLINE_SPILL_BYTES = 0
+test-spilled: ## The SQL suites, generated schedules and the simulator, with every transaction on disk
+	@scripts/setup.sh test
+	cargo test --locked --profile quick -p ledgerline-engine --test engine -- \
+		isolation:: locks:: seniority::
+	cargo test --locked --profile quick -p ledgerline-server --test server -- \
+		--skip held_ --skip memory:: --skip large:: --skip long_lists::
+	cargo test --locked --profile quick -p ledgerline --test cluster -- differential:: schema_changes::
+	cargo run --locked --profile quick -p ledgerline-sim -- run --seeds 300
+
+fuzz: ## Ten minutes of bad bytes for every parser and port
 	@scripts/setup.sh test
 	fuzz/run
 
 pin-formats: ## Add the missing samples of messages and stored data (docs/formats.md)
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
+	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
 
-lint:
+lint: ## Formatting, clippy, rustdoc, and the documents' links. Installs what the tests need
 	@scripts/setup.sh test
+	@$(MAKE) --no-print-directory static-checks
+
+static-checks: doc
+	scripts/check_documents.py
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+doc: ## Each crate's README and items, in target/doc
+	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --locked --no-deps --document-private-items
+
+deny: ## Check the dependencies' licences, sources and advisories. Needs cargo-deny; CHECKS=... picks some
+	cargo deny --locked check --hide-inclusion-graph $(CHECKS)
+
+bench: ## Time the engine, log shipping and a storage node, each alone (docs/performance.md has whole clusters)
+	cargo bench --locked -p ledgerline-engine --bench transfers
+	cargo bench --locked -p ledgerline-protocol --bench shipping_cost
+	rm -rf target/page-reads
+	cargo bench --locked -p ledgerline-storage --bench page_reads -- --dir $(CURDIR)/target/page-reads --direct
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)

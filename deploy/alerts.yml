@@ -50,16 +50,35 @@ groups:
         # A trend counts only after an hour, since a new node's first files look like a steep one.
         expr: >
           ledgerline_storage_disk_full == 1
+          or ledgerline_disk_free_bytes < ledgerline_storage_reserve_bytes
           or (predict_linear(ledgerline_disk_free_bytes[1h], 4 * 3600) < 0 and ledgerline_disk_free_bytes offset 1h)
         for: 30s
         labels: { severity: ticket }
-        annotations: { summary: "The disk of {{ $labels.instance }} is full, or will be within four hours" }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full or nearly so, or will be within four hours" }
 
       - alert: OldSnapshot
         expr: ledgerline_oldest_snapshot_log_bytes > ledgerline_snapshot_log_limit_bytes / 4
         for: 30s
         labels: { severity: ticket }
         annotations: { summary: "An old snapshot keeps storage from folding {{ $value | humanize1024 }}B of log" }
+
+      - alert: ArchiveBehind
+        expr: ledgerline_archive_lag_milliseconds / 1000 > 5
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The backup is {{ $value | humanizeDuration }} behind" }
+
+      - alert: ArchiveGap
+        expr: ledgerline_archive_open_gap == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The latest commits cannot be restored until the archive has new bases" }
+
+      - alert: ArchiveUpkeepFailing
+        expr: increase(ledgerline_archive_failed_upkeep_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot merge or collect the archive's objects" }
 
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1

@@ -48,6 +48,14 @@ def sql():
                 save("sql", with_definitions(statement, each[:index]).encode())
 
 
+def long_sql():
+    """The long lists that the server's tests try, each after the tables that it needs."""
+    source = (HERE.parent / "crates/server/tests/server/long_lists.rs").read_text()
+    schema = re.search(r'const SCHEMA: &str = "(.*?)";', source, re.S)[1].strip()
+    for template in re.findall(r'"([^"\n]*«[^"\n]+»[^"\n]*)"', source):
+        save("sql", f"{schema}\n\n{template}".encode())
+
+
 def client():
     def conversation(mode, *messages):
         save("client", bytes([mode]) + b"\x1e".join(messages))
@@ -103,5 +111,6 @@ def edits():
 
 
 sql()
+long_sql()
 client()
 edits()

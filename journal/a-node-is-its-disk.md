@@ -1,5 +1,8 @@
 # A storage node is named by its disk
 
+**Decision.** A storage node's identity is a random id that its disk draws when it is formatted. A wiped or
+condemned disk is therefore a new node that belongs to no group, and no quorum can count it.
+
 **Problem.** R9 says that an empty, old or damaged disk does not vote. If nodes are known by name or
 address, that needs a check on every path that counts something, and a verdict that must be recorded
 before the node says anything.
@@ -13,10 +16,10 @@ Three things followed that the design had left open.
   a fleet started once with its data volumes not mounted would then have lost every vote for ever.
   Here the old id is only superseded; if its disk is put back before its seats have been given away,
   it is held against its mark like any other.
-- *A boot may not write until the holder has admitted it.* Otherwise a rolled-back node can fill its
+- *A boot may not write until the leader has admitted it.* Otherwise a rolled-back node can fill its
   holes, restart again unseen, and show a position above the one that it lost.
-- *A newcomer is nothing special to a storage node.* It is a segment whose hole starts at the
-  beginning. Only the holder knows who votes.
+- *A learner is nothing special to a storage node.* It is a segment whose hole starts at the
+  beginning. Only the leader knows who votes.
 
-Newcomers are recorded in the metadata before they start copying. That costs a write, and gives
+Learners are recorded in the metadata before they start copying. That costs a write, and gives
 segment ids that are never reused and repair that resumes across a failover.

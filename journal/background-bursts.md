@@ -1,5 +1,8 @@
 # Keeping merges out of the journal's way
 
+**Decision.** Flushes and merges write at a rate that follows the rate of the log, and the limit is lifted only when
+they fall behind. That bursts of merges caused the stalls described here is likely, and not proven.
+
 **Problem.** In a ten-minute run at 60,000 payments a second, three windows had a p99 over 300 ms that the
 look-ups did not share. In the worst second 8,948 payments were done, the longest gap between two was
 68 ms, and the look-ups' p99 was 1 ms. So nothing had stopped, and the processors were idle: every batch
@@ -22,7 +25,7 @@ core, made no such burst, before the change or after. A second ten-minute run, b
 
 | Option | Against |
 |---|---|
-| Remove files in steps | Unlinking delayed nothing. |
+| Remove files in steps | Unlinking delayed nothing. [That was wrong](freeing-files.md). |
 | A fixed rate | Too slow for a bulk load, or too fast for a shared disk. |
 | **A rate that follows the log** (d40f6d3) | A bulk load still makes bursts, in proportion to itself. |
 

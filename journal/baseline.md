@@ -1,8 +1,10 @@
 # The baseline
 
+**Decision.** Speed is compared with one fixed commit, the first that does the main job.
+
 **`af5ceec`** ("Run SET CONSTRAINTS, and keep a connection's future sendable") is the first commit
 that does the main job: `up`, Farepath's five files through `psql` and `pgbench`, and a ledger that
-checks. All later speed work is measured against it; `docs/performance.md` has both side by side.
+checks. All later speed work is measured against it; [the measurements](measurements-new-ledger.md) have both side by side.
 
 **First run on separate machines** (2027-01-01, commit `1d97201`, a few commits later and with no
 speed work between). An 8-core writer, two 2-core replicas, twelve 1-core storage nodes, etcd, TLS
@@ -28,5 +30,5 @@ machine: `scripts/benchmark.py --seconds 10 pgbench`, then the same with `--peer
 | Ledgerline, two replicas | 600 | 21 s | 142,666 | 4.1 ms |
 | PostgreSQL 15, five standbys, `ANY 3 (*)` | 64 | 96 s | 2,184 | 28.8 ms |
 
-On other machines of the same kind we made 95,000 to 107,000 (`docs/performance.md`), so do not
+On other machines of the same kind we made 95,000 to 107,000 ([the runs](measurements-new-ledger.md)), so do not
 take this one run for a gain.

@@ -113,7 +113,7 @@ a small cache that followed one with everything cached then missed 0.3 to 0.7 ti
 rate. A cold leaf now keeps its summary (51b1e22). That has been measured only once, on a ledger that a ten-minute run had
 left slow already: 67,347 a second before the cached run and 64,047 after it.
 
-## What is not solved: ten minutes
+## What this did not solve: ten minutes
 Both runs of ten minutes at 60,000 a second fell behind after about 270 s. They were on a Xeon, and the first began on a ledger
 that had already taken the race's 4 million payments. This is the second, at 51b1e22:
 
@@ -126,13 +126,5 @@ that had already taken the race's 4 million payments. This is the second, at 51b
 | From 240 | 0.71 to 1.0 | 130, rising to 48,000 |
 
 The misses rise before the backlog does, so they are its cause. At 45,000 reads a second the one disk is saturated, and the
-journals' fsyncs take 16 to 25 ms at the 99th percentile. Why the misses rise has not been established. There are two suspects.
-
-- **The clients' counters drift apart without bound.** A client whose keys come too late for the ring waits for a read on each
-  payment, and so falls further behind. Its keys then go to a driver's previous leaf, which is full and has no ring.
-- **The parents outgrow the cache.** The splits add half as many leaves again, each larger ring is up to 512 bytes, and a split parent
-  is half empty.
-
-A new run on the same ledger, whose counters start level, missed 0.19 times a payment. That is far below 0.8 and far above 0.02, so both
-may play a part. The next step is to count misses by level and by the reason that the proof failed. If it is drift, the rejected filter of
-the tree's recent keys is the thing to build. If it is the parents, dead leaves should have no summary, and rings should shrink again.
+journals' fsyncs take 16 to 25 ms at the 99th percentile. The cause was found later: the clients' counters drift apart, and the parents
+then outgrow the cache. [Filters of evicted leaves](key-filters.md) has the counts and the cure, which also bounds the rings at 16 keys a generation.

@@ -39,7 +39,6 @@ A bound on depth is only safe with room for it. Recursion used to keep 384 KB fr
 routines, whatever the tree that would be evaluated or dropped there. It now keeps 4 KB for each level of
 the deepest tree. That is address space, which costs nothing until it is touched.
 
-## What is not bounded
-The bounds are for one statement. Statements that are alive together, as prepared statements or as nested
-`EXECUTE`s, can each take up to the bound, and nothing adds them up. Compiling cannot be cancelled either: a
-`MERGE` of 100,000 clauses took 20 s.
+## What this does not bound
+The bounds are for one statement. Statements that are alive together, in many sessions, as prepared statements or as
+nested `EXECUTE`s, are added up by [the node's budget](metered-compilation.md).

@@ -1,7 +1,7 @@
 # One budget for the memory that clients cause
 
-Whatever grows at a client's bidding keeps a charge on its connection's account, and all accounts draw on one
-budget for the node. The statement that would exceed it fails with 53200.
+**Decision.** Whatever grows at a client's bidding keeps a charge on its connection's account, and all accounts draw
+on one budget for the node. The statement that would exceed it fails with 53200.
 
 **Problem.** With a cache of 128 MB, one `DO` took 8.4 GB through the details of its notices, `set_config` took
 3 GB in 2 s, advisory locks 2.2 GB, one `RAISE` 3.2 GB, and a bulk insert under an `AFTER` trigger 2.8 GB. Queries
@@ -18,7 +18,7 @@ and values had a bound each for the process, and buffered writes had one only fo
 3. *Explicit charges on one budget,* each given back when it is dropped.
 
 **Choice: 3.** Its weakness is that a new kind of growth is uncounted until someone charges it, and that the sizes
-are estimates. The catalog and a statement while it is compiled are not charged yet.
+are estimates. Compiling was too varied to estimate, and is [measured instead](metered-compilation.md).
 
 The first megabyte of an account is free, so that whoever fills the budget cannot make a payment fail. Operators
 that can spill use only half of the budget, or a few sorts would starve the transactions, which cannot.

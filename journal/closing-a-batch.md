@@ -1,5 +1,8 @@
 # When a batch closes
 
+**Decision.** Group commit adapts to the load. A batch closes at once on an idle writer, and otherwise stays open
+longer the more commits are waiting for storage, for up to 2 ms or until it has 700 rows.
+
 **Problem.** A batch touches nearly every storage node, and costs each two or three wake-ups and an
 fsync. With one client that came to 1.5 ms of processor time in storage and 0.76 ms in the writer for
 each batch. Fewer batches save that, and every commit waits longer.
@@ -46,7 +49,7 @@ median of eight seconds' p99s, which ranged from 20 to 54 ms.
 |---|---|---|---|
 | 37 ms | 33 ms | 34 ms | 35 ms |
 
-**The guess was wrong:** it was the writer's host ([performance](../docs/performance.md#separate-machines)).
+**The guess was wrong:** it was the writer's host ([the runs](measurements-new-ledger.md#separate-machines)).
 
 ## A full batch does not linger
 

@@ -1,5 +1,9 @@
 # Where a payment's time goes in the writer
 
+**Decision.** Of eight changes to the writer's commit path we kept two: the allocator keeps freed memory, and the
+applier's workers take turns at the undo rings. The rate was bound by each commit's wait for storage, and not by any
+one stage.
+
 **Method** (2027-01-01). Each thread's running time, time waiting for a core and context switches, from
 `/proc/PID/task/*/schedstat`, and `perf`. Unless it says otherwise a figure is one 3 s run on a quiet
 32-core virtual machine, with 10 million riders and a release build without LTO. Like runs differed by

@@ -6,9 +6,9 @@ flight, in place of closing one every 5 ms (`d85e35e`), and a lane of more than 
 second's p99 from 265 to 104, which is still short of the target of 100. **At 18 and 75
 machines nothing that we tried won, and the targets there are missed**, but for pipelining clients at 18.
 
-**The three relays were taken out again.** With `57f30f2`, the simulator's fleets of 1,000 nodes never made a first commit
-(seeds 69999 and 109999), and without it they do. The cause has not been found. So the figures below for three relays
-are not those of the present code, which has only the pacing.
+**The three relays were taken out for a time.** With `57f30f2`, the simulator's fleets of 1,000 nodes never made a first commit
+(seeds 69999 and 109999), and without it they do. The cause was [found later](slow-leader.md). So the figures below for three relays
+are those of a design that was out for a while, and [is back](relay-designs.md).
 
 **Problem.** At 75 storage machines the p99 was 34 to 42 ms with the writer half idle, and at 975 nodes it fell
 behind. We had a commit's whole wait and a batch's, and nothing in between.
@@ -130,8 +130,8 @@ We measured nothing in between. **Fixed sets of six** did not shorten the quorum
 - Look-ups met their 10 ms in no run. At 30,000 a second their p99 was 11 to 37 ms. At 100,000 it was 72 ms at best,
   and the one-core replicas fell seconds behind. Lag's p99 was 22 ms at best. 300,000 a second were not tried.
 - With one-core replicas under look-ups the writer sent 93 to 183 MB/s, in place of 85. A replica that is late is fed
-  directly, even if it is only short of processor. The feed should tell a late delivery from a slow reader.
+  directly, even if it is only short of processor. The feed [now tells](sharing-the-feed.md) a late delivery from a slow reader.
 - With 2,500 plain clients, a connection is silent for longer than TCP delays an acknowledgment. The writer then
   received 109,000 packets a second, against 71,000 with 1,600 clients.
-- Failover at 975 nodes and the rebuilding of a zone were not measured again. One frame for each lane was not built:
-  it could save only part of shipping, which is 5 ms of 72 at 975 nodes.
+- Failover at 975 nodes and the rebuilding of a zone were not measured again. One frame for each lane was
+  [built later](relay-designs.md).

@@ -1,7 +1,7 @@
 # DDL claims what it touches, and starts again after a conflict
 
-There is no lock on the whole catalog any more. A change claims its object, its names and all that it refers to.
-If a conflicting change has committed since its statement began, the statement is undone and run again.
+**Decision.** There is no lock on the whole catalog any more. A change claims its object, its names and all that it
+refers to. If a conflicting change has committed since its statement began, the statement is undone and run again.
 
 **Problem.** `BEGIN; DROP TABLE IF EXISTS nothing` by any role blocked all DDL, `ALTER ROLE … NOLOGIN` included. Each
 commit of DDL, a temporary table's too, had the whole catalog decoded again: at 3,000 tables the next point read
@@ -38,5 +38,5 @@ after DDL took 1.5 to 1.9 ms. 200 sessions that each made a temporary function a
 committed 3,570 a second, against 860 before the maps were persistent. Beside them, 20,000 payments a second had a p99
 of 21 ms; alone, in two runs, 15 and 82 ms. So the machine's noise hid any effect.
 
-**Not done.** Temporary objects are still rows of the shared catalog, and their commits still take turns at its
-header. DDL on a permanent object still makes every session plan again.
+**Since then** temporary objects have [left the shared catalog](temporary-overlays.md), and DDL
+[outdates only the plans that it affects](plan-dependencies.md).

@@ -1,5 +1,8 @@
 # One event loop a thread, or work stealing?
 
+**Decision.** Each thread runs its own event loop, and a connection is served by one loop at a time. A work-stealing
+runtime cost more CPU in every run of look-ups, so only long requests go to one.
+
 **Problem.** The writer must take 150,000 requests a second from up to 5,000 stock clients, and
 fifteen replicas must share one machine. The budget for the wire was about 10 µs a request.
 
@@ -25,7 +28,7 @@ threefold between like runs and only CPU time is given. Release build, 8 loops, 
 
 **Choice: 1.** Stealing cost more for every look-up run, and nothing separates the rest, so the
 simplest stays. Its weakness is that a long statement shares a thread with short ones; a request that
-has had 1 ms therefore finishes in a work-stealing slow lane. Fixed loops also let plans and compiled
+has had 1 ms therefore finishes in a work-stealing slow pool. Fixed loops also let plans and compiled
 functions be cached by thread, so their reference counts are not fought over.
 
 **Where the time goes** (the same machine, option 2 unless said).
@@ -41,7 +44,7 @@ functions be cached by thread, so their reference counts are not fought over.
 
 **Wrong guesses.** That waking every connection from one thread would show in that thread's time: it
 did not. That one long poll means a long statement: on a busy machine it often means preemption, and
-2% of the writer's samples were payments in the slow lane. It now takes several polls.
+2% of the writer's samples were payments in the slow pool. It now takes several polls.
 
 **Not measured:** any of this on a quiet machine, where options 2 and 3 might show in the tail. The
 simple protocol has since been [spared its parsing](literals.md).

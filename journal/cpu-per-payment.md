@@ -4,6 +4,7 @@
 that have lost it. Naps stay. A profile-guided build is offered by `scripts/build-pgo.sh`, and is not the
 default. **The target of 50 µs was not reached, and the plain build still needs 3 to 14% more of the
 writer's CPU than 68709a9 did.** The profile-guided one needs less than 68709a9.
+[A second look](cpu-second-look.md) has later figures and decisions for the build and for naps.
 
 **Problem.** Since 68709a9 the payment path had gained unwinding, checkpoints, a memory budget, a run queue
 with a watchdog, run locks and leaf summaries. None had been measured on a new ledger.
@@ -93,5 +94,5 @@ It is not the default because it needs a second build, a running cluster and a m
 nine and a half minutes here. No profile is kept in the repository, where it would go stale.
 
 Fat LTO with one codegen unit had not finished building after 11 minutes, when a plain build from nothing
-took 7, so it was dropped unmeasured. io_uring was not tried: a request already costs one read and one write,
+took 7, so it was dropped unmeasured. io_uring was not tried ([until later](round-trips.md#io_uring)): a request already costs one read and one write,
 and the kernel's samples were in TCP and in wake-ups rather than in entering it.

@@ -73,4 +73,4 @@ second run.
 - **A mark for each own write**, in place of one for all of them. It would cost memory in every write, and help
   only a transaction that reads back a cold row after updating a hot one.
 - **Dependence by column.** TPC-C's payment updates the warehouse's total and then reads its name, which no
-  commit has changed. That read still waits. Each write would have to say which columns it changed.
+  commit has changed. That read still waited. It was [built later](dependence-by-column.md).

@@ -1,6 +1,9 @@
 # The engine waits for memory, not for locks
 
-**Method** (2027-01-01). `crates/engine/examples/transfers.rs`: seven row writes a transaction, 1,024
+**Decision.** The engine's time goes on processor cache misses, so it reads the tops of trees from copies without a
+latch, and prefetches cells and rows. The applier shares a large round among three threads, by tree.
+
+**Method** (2027-01-01). `crates/engine/benches/transfers.rs`: seven row writes a transaction, 1,024
 clients, no SQL and no storage, under `perf`. The 32-core machine was busy with builds throughout (load
 average 25 to 100), so rates varied twofold between runs and are left out. Processor time for each
 transaction varied by about 15%. Each figure is one 8 s run with 10 million accounts unless it says

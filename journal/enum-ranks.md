@@ -1,6 +1,6 @@
 # An enum label's rank is a byte string
 
-Rows and keys store an enum value as its label's rank, a short byte string that never changes. Ranks
+**Decision.** Rows and keys store an enum value as its label's rank, a short byte string that never changes. Ranks
 compare as fractions, so there is always room for a new label between two others.
 
 ## The problem

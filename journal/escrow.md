@@ -99,5 +99,11 @@ operands, and demands the same values and SQLSTATEs. Two bugs were planted:
 | A commit leaves the account at its old value | `IncrementsAddUp`, 3 of 60 seeds | `IncrementsDisagree`, 1,483 of 1,488 reads | not run |
 
 Without them 1,000 seeds with 2,295 failovers, 8,000 schedules, and an audit with four kinds of failover passed. A commit
-that kept a lost increment would show as a purse that its receipts do not explain. No bug is planted for that, since
-accounts belong to the writer's term and no small change makes one outlive it.
+that kept a lost increment would show as a purse that its receipts do not explain.
+
+A third bug was planted later for "no commit rests on a lost one": a transaction whose writer was deposed may commit if the same
+node is the writer again. No client of either checker had stayed that long, so both gained some that do. They take an early result or
+make an increment, and commit only in the node's next term. The simulator then failed 6 of 1,387 seeds, two of them by
+`RestsOnLostCommit` (once for each feature) and the others by `IncrementsAddUp`. The audit's `outstay-failover` found
+`IncrementsDisagree` in both of two runs. Its first form caught nothing: it cut the writer off from the metadata store too, and
+such a writer closes its connections.

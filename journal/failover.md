@@ -1,5 +1,9 @@
 # Failover, measured
 
+**Decision.** A replica claims the epoch soon after it loses the writer, but asks the storage nodes first whether
+they still hear it. A writer that is cut off keeps its epoch and closes its connections. Replicas read the pages
+that the log changes, so that they take over with a warm cache.
+
 **Problem.** A client's next commit must come 1.5 s after the writer is killed and 3 s after it goes
 silent, and the rate must be back within 5 s.
 
@@ -49,7 +53,7 @@ The last row's pause was 0.21 s, and 0.25 s at worst. Volumes over 7 GB and ages
 **Lag.** With 15 replicas and 5,000 look-ups a second, a commit was visible 7.1 ms after its
 acknowledgment at p99 in the median of ten windows of 5 s, and 8.0 ms in the worst (target: 20 ms). No
 sample on any replica took over 13 ms. That is at c0c11ec with 4 million riders; for the main job's
-100,000 look-ups, see [performance](../docs/performance.md).
+100,000 look-ups, see [the measurements](measurements-new-ledger.md#the-main-job).
 
 ## Partitions
 The audit had reported up to 9 s without a commit under its proxy, and 8.2 s on separate machines.

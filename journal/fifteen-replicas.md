@@ -1,5 +1,8 @@
 # Fifteen replicas on one machine
 
+**Decision.** A node uses only as many event loops as its load needs, and moves connections between them. A replica
+keeps a page's newest records beside it, and applies them when the page is read or their space is full.
+
 **Problem.** On a quiet 32-core machine at 1aa0f06 the main job collapsed: 30,000 payments a second
 of the 60,000 offered, look-up p99 465 ms, and the replicas together used 11 cores.
 

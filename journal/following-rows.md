@@ -42,8 +42,14 @@ of the two.
 |---|---|
 | Show both rows, as PostgreSQL does | Every scan and every plan relies on a key's having one row |
 | Hide the old row's index entries too | A row would vanish from a repeatable read, with no error |
-| **Fail the insert with 40001** | PostgreSQL would not fail |
+| Fail the insert with 40001 | PostgreSQL would not fail, even if the transaction never looks at the key again |
+| **Let the insert succeed, and fail with 40001 what cannot tell the two rows apart** | Every way to read or lock a row needs the test |
 
 Two transactions have written one key, and the later one's snapshot is older than the other's commit.
-That is the conflict for which this level already gives 40001, and a retry succeeds. The check is in the
-engine's `insert`, so it covers primary keys and unique indexes alike.
+That is the conflict for which this level already gives 40001, and a retry succeeds. We first failed the
+insert itself, which was simplest, but most such transactions only go on to commit. The engine's `insert` now
+notes the key, for primary keys and unique indexes alike. A look-up, a scan or a lock that meets it fails. An
+entry of a secondary index is either the snapshot's or the transaction's own, so it leads to the right row.
+
+A review found one gap. A SERIALIZABLE transaction that rolled such an insert back to a savepoint had no writes, so it
+committed unchecked, though it had seen the key both taken and free. Its reads are now validated as a writer's are.

@@ -1,5 +1,9 @@
 # Fuzzing
 
+**Decision.** Coverage-guided fuzzers feed the client protocol, SQL text, the messages between nodes and the stored
+files. They edit the messages and files of a live simulated cluster, because free bytes seldom get past the first
+check.
+
 **Problem.** Release builds abort on a panic, and one bad record reaches six copies at once. The
 seeded tests of bad input mutate blindly. [`fuzz/`](../fuzz) adds libFuzzer's coverage guidance.
 
@@ -26,6 +30,23 @@ a floor.
 
 Mutated SQL of 3 KB found nothing. Some ninety statements written by hand to be large, deep or
 self-referring found five bugs, and suggested a sixth.
+
+### Long flat inputs
+Inputs of 3 KB cannot make a long list, so `sql` repeats a marked part to 300 KB or more. At first that would have
+tested little. No seed had a marked part, and every input was interrupted after 0.1 s, which is less than parsing one
+takes. So the long lists of the server's tests are now seeds, a marked input has 3 s, and the session is metered and
+interrupted as the server's are, with a budget of 1 GB.
+
+Both runs were on a busy machine, with a timeout of 30 s and a limit of 2,560 MB. They had
+[metered compilation](metered-compilation.md), but not the checkpoints that were added after it.
+
+| Seeds | Processes | Seconds | Executions | Crashes, timeouts or lack of memory |
+|---|---:|---:|---:|---:|
+| The 125 long lists | 4 | 902 | 11,874 | 0 |
+| All 2,754 | 1 | 902 | 12,342 | 0 |
+
+One input was reported as slow: a list of many thousands of distinct aggregates. These are few executions, and
+coverage was still rising. Statements written by hand again found more than the fuzzer did.
 
 ## Choices
 - **Edits to a live cluster, not free bytes.** A frame does nothing unless its addressee, view and

@@ -18,5 +18,15 @@ minutes, in case its successor keeps failing. An operator's `switchover` to a no
 
 **Growth.** Placing groups without the store would need a recovery to find groups that nobody recorded, which
 changes the protocol's core. Recording a whole spare stripe would double a new volume's 400 groups. Half a stripe
-is 2 TB at the default size. Any margin can be used up: then `status` says that commits wait for the store, and
-no longer blames storage. *All* commits still wait in that case, not only those that need new pages.
+is 2 TB at the default size.
+
+**When the margin is used up.** At first the next commit that needed a page simply waited, and since the log is
+ordered, so did every later commit, and every read of their rows. Now the writer treats it as it does a nearly full
+disk. If the headroom is gone and a write to the store has been outstanding for a second, inserts and updates are
+refused with a retryable error, before they have a place in the order. A further quarter of the margin, or 2 GB at
+most, is recorded as a reserve for those that were already admitted. With four groups of 4 MB and the store killed,
+the 42nd insert of 1.5 MB was refused, a `DELETE` then committed, and inserts resumed once the store was back.
+
+Refusing in the page allocator would be exact, and would spare updates that need no page. But small commits get their
+pages after they are ordered, when they can no longer fail. So one transaction that has buffered more than the reserve
+can still make all commits wait, and `status` then says that they wait for the store.

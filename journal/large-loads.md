@@ -1,7 +1,9 @@
 # A large COPY moves its table to new trees
 
-Once a `COPY` has buffered 256 MB, and that is more than its table holds, the table is rewritten into new trees and
-the rest of the load spills into those.
+**Decision.** Once a `COPY` has buffered 256 MB, and that is more than its table holds, the table is rewritten into
+new trees and the rest of the load spills into those.
+
+*This has been removed. [Any transaction now spills](spilling-transactions.md), which needs no lock on the table.*
 
 **Problem.** Rows can leave a transaction's buffer before the commit only for a tree that it made itself. A plain
 `pg_restore` makes its tables in one transaction and fills them in others, so it failed on any table over 1 GB.

@@ -1,8 +1,11 @@
 # A million rows in one transaction
 
+**Decision.** A large transaction logs its new pages ahead of the batch that links them, and packs runs of new keys
+into leaves before it is ordered. Other commits then wait only for the linking.
+
 **Problem.** Farepath loads one to four million rows a transaction into a table that has rows. That can
 exceed a batch, and as commits are applied in order, every other commit waits while it is merged. The
-applier took 2.0 to 2.9 s for ten such commits of a million rows (`examples/transfers.rs`, busy
+applier took 2.0 to 2.9 s for ten such commits of a million rows (`benches/transfers.rs`, busy
 machine), so each stopped the writer for about a quarter of a second.
 
 | Option | Against |

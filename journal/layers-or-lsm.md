@@ -1,5 +1,8 @@
 # Our layers, or an existing LSM store
 
+**Decision.** A storage node keeps records in immutable layers of our own, and not in an existing LSM store. RocksDB
+took about six times the CPU for the same records.
+
 **Problem.** A storage node gets records of some 20 bytes, scattered over all its pages, and may spend
 8 µs of CPU on a payment. Rewriting a page for each is out of the question. An LSM store exists to
 solve that, and would have spared us the journal, the layers and their merging.

@@ -1,5 +1,8 @@
 # Links between nodes
 
+**Decision.** A sender writes to the socket itself when nothing is queued. A dead link is noticed by the kernel's
+timeouts, and not by heartbeats of ours. Status and admin calls share the node's port.
+
 **Problem.** A commit crosses a link twice, a writer has up to two thousand of them, and the failover
 targets leave about a second for a link to notice that a partition has ended.
 

@@ -1,5 +1,8 @@
 # Statements that come with their values written in
 
+**Decision.** Statements that differ only in their literals share a plan. When a statement's shape comes again, the
+literals that have differed become parameters, wherever the binder finds that safe.
+
 **Problem.** psycopg 2, Django and pgbench's default mode send each statement as new text. Parsing,
 binding and planning a look-up took 17 µs, three times what running it took
 ([event loops](connection-threads.md)). psycopg 3 declares a parameter `smallint` or `bigint` by its

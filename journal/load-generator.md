@@ -1,5 +1,8 @@
 # How `bench` makes and times its load
 
+**Decision.** `ledgerline bench` has a small PostgreSQL client of its own. It offers load in an open loop, and
+counts each wait from when the request was due.
+
 **Problem.** The number that matters is a p99 of 20 ms at 60,000 payments a second, with the load
 generator on the same machine as everything else. It must cost little, and must not hide stalls.
 

@@ -54,11 +54,34 @@ copy@2 beside-load@30000`. "Before" is 8e5e6be, and "after" is that commit with 
 The payments' runs last only 3 s, so they show no more than that nothing became much worse. Payments beside a
 load of the very table that they write have not been measured.
 
+## A second attempt: one search for each gap
+A load's rows mostly fall between the same two old keys, or after the last. So the transaction now keeps that *gap*, with the
+batch as of which it was found, and a row inside it needs no search (`tree/gap.rs`). Such a row also goes from its expressions to
+the write buffer without a future for each step, as [large updates](large-updates.md) do. Its lock, and the look at the overlay and
+at its own writes, are as before. Tables with secondary indexes, foreign keys or triggers still take the general way.
+
+These are single runs of `quick` builds on a machine whose cores were all busy, so only the CPU is comparable:
+
+| The writer's CPU for a row, µs | Before | After |
+|---|---|---|
+| `copy@2` | 1.67 | 1.08 |
+| `history@60` | 1.42 | 1.04 |
+
 ## What is left
 The wrong guess was that removing the lock table and widening the steps would come near the target. The
 machine has only five cores busy during a load, and each client is bound by its one thread. Five million rows
-a second from four clients allows 0.8 µs a row. What remains has no single cause: copying, mostly of nested
-futures (13% of the profile), the kernel's clearing of new memory (5 to 12%), the search for each key in its
-tree (about 10%), and the operators that make the rows. Reaching the target would take an insert that
-handles a batch of rows at once, with one search for all that fall into one gap, or a statement whose
-`SELECT` runs on another thread. Meanwhile `bench --loaders N` loads on more connections.
+a second from four clients allows 0.8 µs a row. What remains after the second attempt has no single cause: splitting and
+parsing COPY's lines (about 20% of its profile), the operators that make rows (25% of theirs), the run's mutex and its look
+at the lock table (8%), and copying (7%). The next step would be to parse, or to run the `SELECT`, on another thread.
+Meanwhile `bench --loaders N` loads on more connections.
+
+## A third look
+A line of `COPY` with nothing to unescape is now split in one pass and in place, and its values are moved into the row (43bc694). In profiles of single runs on a very busy
+machine, splitting fell from 6.7% of the writer's time to 2.0%, and filling the row from 4.4% to 2.5%. A client's own thread then took 0.72 µs a row for `COPY` and 0.54 for
+`INSERT … SELECT`. By arithmetic that allows four clients over 5 million rows a second, if they never wait for storage. **The rate itself was not measured again.**
+
+Growing the write buffer fourfold (1bbc5ed) was a wrong guess, and was removed. The kernel's clearing of pages was a tenth of the profile, but only in a writer's first loads.
+
+We had supposed that relays slow a load because they keep two batches in flight. On one very busy machine with 18 storage nodes, four clients loaded 1.6 and 1.9 million rows a second
+through relays, and 1.5 and 1.6 directly. A step waited 8 ms for its batch in place of 3. So that does not explain the loss on [separate machines](measurements-100-gb.md), and the pace was left alone.
+A relay receives a whole copy of the log and sends most of it on, which may have been too much for two cores. That has not been shown.

@@ -4,6 +4,8 @@
 each: up to 2 GB, and of any size. Meanwhile the planner merges only above their inputs. A segment keeps
 16 to 24 layers, where it kept 8 to 12, unless reads pay for fewer.
 
+Which layers are merged [has since changed](merge-policy.md).
+
 **Problem.** There was one merger. By reading, a merge of 10 GB held up the node's 199 other segments, which
 each gained a layer at every flush. A damaged layer also stopped all merging of its segment.
 

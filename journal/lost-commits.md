@@ -1,9 +1,9 @@
 # Commits that a restore lost are reported by the node that still has them
 
-A storage node compares each longer history with the durable point that it was last told. If the history
-annuls that point, the node keeps its disk as it is, serves nothing, and reports the loss until an operator
-acknowledges it. Database nodes do not claim an epoch on metadata that is behind what storage nodes have seen.
-This is rule R13.
+**Decision.** A storage node compares each longer history with the durable point that it was last told. If the
+history annuls that point, the node keeps its disk as it is, serves nothing, and reports the loss until an operator
+acknowledges it. Database nodes do not claim an epoch on metadata that is behind what storage nodes have seen. This
+is rule R13.
 
 ## The problem
 The documents said that an old copy of the metadata is refused. A trial from outside showed otherwise. Zone

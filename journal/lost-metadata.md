@@ -21,12 +21,28 @@ new volume is made without it. If the writer dies in between, no storage node ca
 Trying the runbook on a real cluster showed that a writer which had once refused, because a new storage node had
 drawn another id, never tried again. It now does.
 
+## Versions that come again
+Both backends counted their versions, so an emptied or restored store came to the same numbers again. A deposed writer
+that had been paused could then wake while the key stood at the version that it remembered, and its compare-and-swap
+would replace its successor's epoch and history with its own. An idle volume stays at one version, so the window need
+not be short. A test with two new stores showed the stale write succeeding on both backends.
+
+The embedded store now raises a version by a random step. etcd's revisions are not ours to choose, so there a version
+also carries 24 bits of the value's checksum, and the transaction compares the value as well as the revision. That costs
+one more read and one more upload of the value for each write, which is about once a second. We also considered a random
+id for each life of the store, kept under a key of its own. It is cheaper, but a restored snapshot brings its id back with it.
+
 ## Rebuilding without some disks
 The rebuild refused because a missing disk might know of a later cut. But an epoch acknowledges nothing, and holds no
 lease, until four nodes of a group know its cut. With at most three of them lost, a cut that no remaining disk knows was
 never used. The lost disks keep their seats until repair, and are condemned, since their history may differ. The operator
 must name them: otherwise a forgotten file would erase a good disk. With only three disks of a group left there are no
 marks to check them against, so recovery also asks for `vouch` (R9).
+
+The rebuild still refuses when two disks are missing in every zone. P1 covers a zone and one node, which leaves one zone
+whole, so that loss is beyond it. The same count can arise within P1, from nodes that died at different times and were
+repaired in between, but the remaining disks cannot show that the volume never grew onto those nodes. Only the operator
+knows, and says so by deleting them from the configuration. We tried that with six of twelve nodes, and the volume opened.
 
 This argument is tested by scenarios. The model check does not cover rebuilding or restoring.
 
@@ -36,5 +52,5 @@ is cut at the same point too, the histories are equal, and a node that returns s
 
 A nonce in each cut is enough for a node that restarts, or is fenced. One that was only cut off gets neither a history nor
 a new assignment, since all its numbers match. So every message's view also carries 32 bits of the last cut's nonce, at a
-cost of up to five bytes. A node answers nothing for another lineage, the holder counts nothing from it and sends it the
+cost of up to five bytes. A node answers nothing for another lineage, the leader counts nothing from it and sends it the
 history, and the node then reports the loss as [any other](lost-commits.md).

@@ -1,5 +1,8 @@
 # An LSN names a batch, not a record
 
+**Decision.** A batch has one LSN, and holds one record for each page that it changes. Records carry no LSN of their
+own.
+
 **Problem.** With pages striped over 400 groups, a batch of a hundred payments has about one record
 in each slice. Whatever a record or a slice carries of its own is then paid about six times a
 payment, on six copies, against a budget of 350 bytes.

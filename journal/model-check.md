@@ -1,5 +1,8 @@
 # Model-checking the shipped state machines
 
+**Decision.** The model checker explores plain data, and rebuilds the shipped state machines from that data for each
+decision. So it checks the code's own answers without enumerating the code's state.
+
 **Problem.** A model of the protocol proves nothing about the code, but the code's own state (maps,
 timers, byte buffers) is far too rich to enumerate for six nodes.
 

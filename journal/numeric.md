@@ -1,5 +1,8 @@
 # Exact decimals: `pgnumeric`, or our own scales over `num-bigint`?
 
+**Decision.** `numeric` is `num-bigint` with PostgreSQL's rules for scale on top. We dropped `pgnumeric`, because
+any client could reach unsound code in it.
+
 **Problem.** `numeric` must give PostgreSQL's digits, including its choice of how many to show after
 a division, and must never stop the process. The design named `pgnumeric`, a port of PostgreSQL's code.
 

@@ -1,5 +1,8 @@
 # How a snapshot reads a page that has changed
 
+**Decision.** Pages change in place, and a ring keeps the reverse of each recent record. A slightly old snapshot
+undoes those records on a copy of the page, and an older one reads the page from storage.
+
 **Problem.** A payment changes four or five leaves. Readers on the writer and on fifteen replicas
 need those pages as they were a batch ago, and a report needs them as they were minutes ago.
 

@@ -1,5 +1,8 @@
 # Epoch, history, membership and marks are one value
 
+**Decision.** The epoch, the history, the membership and the marks are stored as one value, so a compare-and-swap of
+a single key covers them all.
+
 **Problem.** The design asks a claim to read history, membership and marks "in the same step", and
 every later write to be conditional on the epoch *and* on the version that it replaces. Two of the
 traps in `recovery-protocol.md` come from getting that slightly wrong.

@@ -10,7 +10,7 @@ and 73 to 118 KB from the disk, read one after another on one of four threads. A
 for every image into memory before it listened, which by arithmetic is 5.9 GB for 2 TB.
 
 All figures below are single runs of a `quick` build on a machine with a load of 30 to 100, so the counts
-can be trusted and the rates only roughly. They come from `crates/storage/examples/page_reads`, which
+can be trusted and the rates only roughly. They come from `crates/storage/benches/page_reads`, which
 checks every page that it reads.
 
 ## Finding the blocks

@@ -1,9 +1,13 @@
 # Workloads other than Farepath
 
+**Decision.** Four general changes came from running other workloads. A reply waits only for commits that wrote what
+it read, `OR` and `UNION ALL` use indexes, deadlocks are looked for at once after a recent one, and the victim is
+the transaction in the longest queue.
+
 **Problem.** All tuning had been on one procedure, and sysbench stood at 0.8× the peer. So some twenty
 other ways of making a payment were run and profiled, and the plans of 45 everyday queries were read.
 Six of the loads are kept in `workloads/assorted`; their rates are in
-[performance.md](../docs/performance.md). Figures here are single runs of 2027-01-01.
+[the measurements](measurements-new-ledger.md#other-workloads). Figures here are single runs of 2027-01-01.
 
 ## sysbench is bound by the kernel and by its client
 

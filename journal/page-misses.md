@@ -1,5 +1,9 @@
 # A writer whose cache is a quarter of the data
 
+**Decision.** The writer compresses a cold page in its cache before it drops it, and a storage node merges the
+layers that are being read. A small commit that has waiters does not read its evicted leaves back while it holds its
+locks.
+
 **Problem.** 41,000 payments a second on a quiet machine at 1aa0f06, with storage at 166 µs a payment.
 The figures below are single runs on a busy machine (load 45 to 90), with 4 million riders, a cache of
 32 MB and 600 clients.

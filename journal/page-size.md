@@ -1,5 +1,8 @@
 # Pages of 4, 8 or 16 KB
 
+**Decision.** Pages are 8 KB. Of the costs that we measured only that of a miss differs between the sizes, and 4 KB
+would refuse keys that PostgreSQL takes.
+
 **Problem.** The log carries changes and not pages, so a page's size should matter little while it is
 cached. It decides what a miss costs, how much a split logs, and the longest key.
 

@@ -1,13 +1,13 @@
 # Repair, measured
 
+**Decision.** Two speeds. A group that cannot commit gets a learner after 2 s and copies without
+limit. All else runs under a budget that rises by 2 MB/s each 100 ms, and falls by a quarter whenever
+the longest commit wait is half as long again as usual. A fixed budget was not built.
+
 The speeds of copies below are from before [they were rebuilt](copies.md).
 
 **Problem.** Losing a zone and a node stops commits until some groups have a fourth copy, so that
 copying must be fast. Rebuilding a zone moves far more, and commits should hardly notice.
-
-**Decision.** Two speeds. A group that cannot commit gets a newcomer after 2 s and copies without
-limit. All else runs under a budget that rises by 2 MB/s each 100 ms, and falls by a quarter whenever
-the longest commit wait is half as long again as usual. A fixed budget was not built.
 
 **Method.** Our first figures set one run against another, and the healthy runs came out worst. Against
 the best run, slow disks seemed to cost 1.8 to 2.4 times. The likely reason is that tails drift: just after
@@ -66,7 +66,7 @@ Killing processes keeps the kernel's cache. Real power cuts are in [the audit](.
   the recent mean. One rebuild has been timed since, which does not prove the cure.
 - **The budget counted only bytes.** Each copy also costs a file and several fsyncs, and each change of
   members has most nodes store new orders at once, up to ten times a second. Now a copy pays for 512 KiB
-  more, and newcomers are seated once a second unless commits wait. Tried together, alternately, on a
+  more, and learners are seated once a second unless commits wait. Tried together, alternately, on a
   160 MB volume at 30,000 a second on a shared machine: p99 10.2 and 10.4 ms before, 6.5 and 6.9 after,
   and the rebuild takes 11 s in place of 8.
 - **A small journal could stop commits for good,** by filling with batches that waited for an earlier
@@ -101,7 +101,7 @@ and 10 GB takes 25 s at that rate, after the 2 s of grace. What could be done:
 
 | Option | Gives | Why not |
 |---|---|---|
-| A newcomer acknowledges new slices before it has the old ones | Some 2 s on any fleet | It breaks **P2 itself**, not only R1 and R8: a commit needs "all earlier records" on 4 of 6 in its groups. It would be acknowledged on top of pages that have three copies. Sealing the group and starting a new one is the same under another name. |
+| A learner acknowledges new slices before it has the old ones | Some 2 s on any fleet | It breaks **P2 itself**, not only R1 and R8: a commit needs "all earlier records" on 4 of 6 in its groups. It would be acknowledged on top of pages that have three copies. Sealing the group and starting a new one is the same under another name. |
 | Hold back only transactions that touch a short group | Most commits go on, in a large fleet | A transaction's pages are known only once it is ordered, and batches already in flight block all later ones. A table's last leaf also passes through every group. |
 | Read one segment from its three survivors at once | Little | The one target's disk is the limit. |
 | Once a zone has been out for a while, copy a standby into each other zone | Some 2 s, if the node fails well after the zone | Within R8, since a standby has no vote. But it moves 8 TB, and does nothing when both fail together. Not built. |
@@ -110,3 +110,18 @@ and 10 GB takes 25 s at that rate, after the 2 s of grace. What could be done:
 
 So we found no cheap cure within the promises, and no rule has changed. On twelve nodes there can be
 none: 2 TB has to move. On a large fleet, use smaller groups.
+
+## A returning zone asks one peer at a time
+
+Copies of layers had a budget, but pulls of recent slices had none. A node that came back asked for all its groups at once, so each of
+25 nodes dialled dozens of peers, in the very moment at which every commit needs all of those. Now a node has only one peer
+working on pulls that no commit waits for. Urgent pulls are not limited.
+
+In the simulator, with 75 one-core nodes and a handshake priced at 2 ms, the longest commit was 5 ms while a zone was out. Over six
+timings of its return it was 11 to 50 ms with no limit, 11 to 14 with two peers at a time, and 10 to 12 with one. We took two at first,
+and its scenario failed as soon as the relays' timing changed. The simulator puts no price on
+bytes, so it shows only the handshakes' part. A budget in bytes was not built: one that fell below the rate of the log would keep a
+node behind for good.
+
+On the same simulated fleet, a zone that came back empty and was rebuilt raised the longest commit from about 6 ms to between 11 and 14, in three timings. Its segments
+were tiny, so that too shows only what connecting costs.

@@ -1,8 +1,8 @@
 # One row at a time, only where it can be told
 
-An operator gives one row at a time if it, or any operator beneath it, locks a row, writes one or calls
-a function that needs the session. All others keep their batches of 256. `WITH` queries, writes in
-`WITH`, cursors and SQL functions in a select list run only as far as they are read.
+**Decision.** An operator gives one row at a time if it, or any operator beneath it, locks a row, writes one or
+calls a function that needs the session. All others keep their batches of 256. `WITH` queries, writes in `WITH`,
+cursors and SQL functions in a select list run only as far as they are read.
 
 ## The problem
 

@@ -15,8 +15,8 @@ a reserve. A node that has answered nothing for three usual answer times is *sil
 it gets one read at a time until it answers. An overloaded node is never silent, because it keeps answering.
 
 A group's reads go to one copy in the reader's zone, since storage caches and merges for the groups that it is read for.
-They spill to the other near copy when that has 12 fewer outstanding, and to other zones at 40 fewer. These numbers and the
-bound of 64 come from arithmetic on round trips, and were not tuned. A window that adapts, as TCP's does, was not built.
+They spilled to the other near copy when that had 12 fewer outstanding, and to other zones at 40 fewer. These numbers and the
+bound of 64 came from arithmetic on round trips, and the first two [have since been changed](spilling-reads.md). A window that adapts, as TCP's does, was not built.
 
 One run on a quiet 32-core machine, with the UUID variant of the aged ledger (20,000 riders with 600 rides), caches of
 24 MB and direct reads:
@@ -54,6 +54,18 @@ lowered to 32 KB. On a busy machine this moved about a quarter of the thread's w
 
 A link is polled only while it owes four answers or more. A fleet of many nodes will seldom reach that, and pays for the
 wake-ups as before.
+
+**A later attempt gained little.** In a profile of the `misses` scenario, unpacking was a third of the sending thread, checking the
+page 9% and clearing its frame 4%. With the page in the processor's cache, though, unpacking takes only 2.4 to 3.3 µs, so much of that share is
+presumably the wait for a cold frame. A loop for short cells that kept their words in registers took 2.2, 3.9, 2.8 and 3.4 µs on four kinds of made-up leaf,
+against 2.4, 2.8, 2.4 and 3.3, and was dropped. A shortcut in the check was kept, and saves about 0.25 µs. What did help is to make
+fewer misses: a random key's insert now [probes](probes.md) instead.
+
+Returning only the row for a point read would spare the rest, and was rejected by argument. A client that reads a row and then
+updates it, or reads its neighbours, would pay for the leaf's disk read two or three times.
+
+Storage's profile for the same run was flat: 38% in the kernel, for 1.9 disk reads a page, 8% copying, 4% packing, and no other function
+of ours above 4%. It took 115 µs a page on a busy machine, just after a start.
 
 **Not built.** Reusing an evicted frame for the next page, and reads without a shared lock. Neither the allocator nor the lock
 came near unpacking in the profile.

@@ -1,5 +1,9 @@
 # The main job on a machine that is short of cores
 
+**Decision.** On a machine that is short of cores we do less work with fewer wake-ups: fewer and busier event loops,
+prefetched keys, and records that replicas apply lazily. Pinning threads and changing their priorities did not help,
+and were not kept.
+
 **Problem.** Ten minutes of the main job at 23f38ff had a p99 of 78 ms on a rented 32-core machine,
 and 15 s of the same on a faster one had 7.4. The difference was 25 busy cores against 21. Each thread's
 running time, wait for a core and context switches come from `/proc/PID/task/*/schedstat`:
@@ -24,7 +28,7 @@ time is the firmer figure. *Hard* is 80,000 payments and 130,000 look-ups a seco
 | A loop that waits for cores naps up to 0.6 ms between wake-ups (`server/src/naps.rs`) | With the row above, the waits of replicas' loops, the writer's and the generator's fell from 1.5, 1.0 and 2.3 cores to 0.6, 0.3 and 1.2. Look-ups' p50 rose from 0.23 to 0.56 ms. Hard, rented, look-up p99: 7.4, 9.4, 8.6 with; 14.1, 8.9, 7.5 without. So the gain shows only on the quieter machine. | Yes, while cores are short, and never with a transaction open |
 | The load generator has a thread for each 22,000 calls a second, not 16 threads | Hard: 5.7 cores and 6.2 waiting; 5.0 and 2.3. This is no gain of the database's. | Yes |
 | [Records wait on replicas](fifteen-replicas.md) | Hard: 3.0 cores; 2.2 | Yes |
-| [A call's keys are found side by side](looking-ahead.md) | Up to a tenth of the writer's loops | Yes |
+| [A call's keys are found side by side](prefetching-keys.md) | Up to a tenth of the writer's loops | Yes |
 | Each loop pinned to a core | 15 to 30% less time in the loops, since 45% of wake-ups had been on another core. But hard, look-up p99 was 98 ms against 15: a pinned loop cannot leave a busy core. | No |
 | Short time slices, or a higher priority, for the threads of the log | The journals' waits halved. Commits gained 0.3 ms, and look-up p99 doubled. | No |
 | `SCHED_IDLE` for merging | Nothing | No |
@@ -42,7 +46,7 @@ time is the firmer figure. *Hard* is 80,000 payments and 130,000 look-ups a seco
 with the code.
 
 **Outcome.** Ten minutes had a p99 of 11.9 ms on the faster machine and 21.9 on a rented one
-([all the runs](../docs/performance.md)). One more lesson came from the bad runs: 1,000 connections that
+([all the runs](measurements-new-ledger.md)). One more lesson came from the bad runs: 1,000 connections that
 each wait for their reply cannot carry 60,000 a second once a payment takes over 16 ms, so a slow spell
 becomes a backlog in the client. On a host that withheld cores, p99 was 107 to 725 ms with 1,000 and 33
 to 61 with 2,500.

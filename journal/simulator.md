@@ -1,5 +1,8 @@
 # The simulator: what it watches, and whether it can fail
 
+**Decision.** The simulator runs the shipped code from a seed, on an executor of our own. A referee checks each rule
+at the moment when it is applied, and planted bugs show that the checks can fail.
+
 **Problem.** A lost commit needs several rare things at once: a batch on too few copies, then the
 loss of just those copies and of the writer. Waiting for clients to notice finds few such bugs.
 
@@ -19,7 +22,7 @@ until three had failed; those already under way finished, hence counts above thr
 | 04-read-tails-before-fencing | 76 | CutKeepsCommits 4 |
 | 05-record-cut-before-copying | 28 | CopiedBeforeRecorded 6 |
 | 06-let-an-empty-disk-vote | 301 | SixCopies 4 |
-| 07-count-a-newcomer-early | 50 | NewcomerCaughtUp 6 |
+| 07-count-a-learner-early | 50 | LearnerCaughtUp 6 |
 | 08-reply-before-durability | 20 | Freshness 3, RepliesStayTrue 1, ReplicaFeed 1, Monotonic 1 |
 | 09-apply-half-a-batch | 11 | WholeTransactions 3, Freshness 2, PageBytes 1 |
 | 10-skip-staleness-check | 53 | Freshness 5 |

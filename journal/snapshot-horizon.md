@@ -1,6 +1,6 @@
 # The writer ends snapshots that hold back too much log
 
-A snapshot stops holding storage's floor once `snapshot_log_mb` of log has followed it. An idle READ
+**Decision.** A snapshot stops holding storage's floor once `snapshot_log_mb` of log has followed it. An idle READ
 COMMITTED transaction lets go of its view within two seconds.
 
 **Problem.** After `BEGIN; SELECT …` on a replica, a 3 MB table under updates grew from 76 MB a copy to

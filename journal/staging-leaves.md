@@ -40,6 +40,6 @@ as it tried only one key.
 The other failed on correct code whenever the commit became durable before the test could stall the volume.
 
 ## What is not solved
-- A transaction's rows are still held in memory, and so bounded.
+- A transaction's rows were still held in memory, and so bounded, until they came to [spill](spilling-transactions.md).
 - Leaves that others change meanwhile, and those that gain or lose an external value, are merged by the
-  applier as before. A bulk insert into the very leaves that payments are writing still stalls them.
+  applier as before. A commit that has many such rows now spills instead.

@@ -44,7 +44,7 @@ instead, because there it covers every statement that drops a tree, including on
 
 ## What else the search found
 
-Each of these has a schedule in `crates/server/tests/schedules` that failed before.
+Each of these has a schedule in `crates/sql/tests/schedules` that failed before.
 
 - A cascade that waited for its child table used the child's old name, and so deleted from another
   table that had taken that name.

@@ -1,5 +1,8 @@
 # How a storage node keeps its files
 
+**Decision.** A storage node has one journal, a ring that all its segments share, and keeps everything older in
+immutable layers, which hold records and page images in one format.
+
 **Problem.** A node holds up to 400 segments, most slices have one record, and nine nodes may share a
 disk. A file and an fsync for each segment would swamp the journal's own fsync.
 

@@ -1,5 +1,8 @@
 # How the catalog keeps views, defaults and checks
 
+**Decision.** The catalog keeps views, defaults and checks as SQL text. Names are qualified when the text is stored,
+and DDL rewrites it to keep its meaning.
+
 **Problem.** They must keep their meaning when a table, column, function or schema is renamed, when
 a column is added, and whatever the reader's `search_path` is; and `pg_dump` must get them back as
 SQL. This was decided by argument, before the binder existed. Nothing here was measured.
@@ -24,7 +27,7 @@ would have found nothing. A statement now uses the catalog that is in its snapsh
 
 **Later: checks and indexes are bound and written back.** `ALTER COLUMN … TYPE` had to be refused
 under most checks, `amount > 0` among them, because the text would have been read with other casts.
-A printer for the commonest kinds of bound expression (`bind/spelling.rs`) now writes the casts in at
+A printer for the commonest kinds of bound expression (`bind/deparse.rs`) now writes the casts in at
 that moment, and serves `pg_get_constraintdef` too. The disk format is still SQL. Text had one more
 hole: a new overload took over the calls of old views and checks. They now see only the functions
 that they named when they were stored.

@@ -1,8 +1,8 @@
 # An event loop is taken away from a statement that will not yield
 
-A watchdog gives an event loop to another thread when one poll lasts over 2 ms. To allow that, the
-server has its own run queue, and uses tokio only for sockets and timers. Cancels reach a computation
-through checkpoints that unwind.
+**Decision.** A watchdog gives an event loop to another thread when one poll lasts over 2 ms. To allow that, the
+server has its own run queue, and uses tokio only for sockets and timers. Cancels reach a computation through
+checkpoints that unwind.
 
 **Problem.** A request left its loop only when it yielded, yields were counted in rows, and a quiet
 server seats everyone on one loop. So `regexp_replace(repeat('a', 1000000), 'a.*b|a', 'x', 'g')` stopped

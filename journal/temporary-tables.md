@@ -1,5 +1,8 @@
 # Where temporary tables live
 
+**Decision.** Temporary tables are ordinary tables in a schema that only one session searches. Their definitions
+have since [left the shared catalog](temporary-overlays.md).
+
 **Problem.** Reconciliation jobs stage rows in temporary tables, and Sequelize makes a temporary
 function for each `findOrCreate`. Both were refused. This was decided by argument; nothing was measured.
 
@@ -20,4 +23,5 @@ each payment would serialise the payments; `docs/sql.md` says so.
 would then silently mean the permanent `t`. Such a session is ended when it sees a new catalog.
 
 **Since then** the catalog's lock has gone, and a task of its own drops abandoned schemas: see
-[concurrent DDL](concurrent-ddl.md).
+[concurrent DDL](concurrent-ddl.md). Later the definitions left the shared catalog altogether: see
+[temporary overlays](temporary-overlays.md).

@@ -1,5 +1,7 @@
 # What TLS costs the main job
 
+**Decision.** TLS is on by default, even on loopback. It adds 3 to 7% to the cluster's processor time.
+
 **Problem.** Should `up` turn TLS on by default, between nodes and for clients, when it listens only
 on loopback? Without it any user of the machine can read pages and raise epochs.
 

@@ -1,7 +1,7 @@
 # Tables are checked an entry at a time, in steps
 
-`ledgerline verify` looks each row up in each index, and each index entry up in the table. It does so in
-steps of about 20,000, and each step has a snapshot of its own.
+**Decision.** `ledgerline verify` looks each row up in each index, and each index entry up in the table. It does so
+in steps of about 20,000, and each step has a snapshot of its own.
 
 **Problem.** A bug in the SQL layer left a unique index with a duplicate, and rows that the index lacked.
 Every checksum was right, and nothing could have found the damage but a query that happened on it. The

@@ -41,5 +41,15 @@ payments that became due meanwhile. Those three were not timed apart.
 **Not measured.** The same runs without this change, and the gain from fetching inner pages side by side, which only a
 test shows to work.
 
+## After a cold start of every node
+When storage restarts as well, its indexes are cold too, since a start reads no layer. On the ledger of 40,000 riders, the writer read
+1,113 pages in the first half second of a load of 12,000 payments a second, and then fewer than 20 in each quarter. Storage made 7,168 disk
+reads in that half second, for those pages and a replica's. A segment's first read fetched each layer's directory and index page in turn.
+It now fetches them side by side.
+
+The p99 of the first two seconds was 37 and 130 ms before that change, and 30 and 83 ms after it, in alternating runs on a busy machine.
+That is too few and too noisy to prove a gain, and the full size was not measured. Reading all indexes in the background after a start
+was not built: five of a group's six copies would hold indexes that nobody uses.
+
 **Limits.** A replica does not learn of pages that the writer only reads. It fetches 1,600 pages a second at most, so one
 that has just started needs a few seconds for the benchmark's parents, and far longer for those of 4 TB.

@@ -7,6 +7,7 @@ one line for each. docs/performance.md was made with this.
     scripts/benchmark.py --replicas 15 --seconds 600 steady
     scripts/benchmark.py --clients 2000 small-cache@4
     scripts/benchmark.py --riders 200000 history@600 copy
+    scripts/benchmark.py --riders 200000 --cache-mb 256 neighbours
     scripts/benchmark.py --peer pgbench hot-one hot-none statements one-client
 
 With --rides the ledger is aged. It is loaded with large caches, and then runs with caches of 150 MB
@@ -15,8 +16,13 @@ and with its data files dropped from the kernel's cache each second. These defau
 
     scripts/benchmark.py --rides 600 --keep /var/tmp/aged --seconds 600 steady
     scripts/benchmark.py --rides 600 --keep /var/tmp/aged against-cached eightfold misses switchover kill
+    scripts/benchmark.py --rides 600 --seconds 60 archive restore
     scripts/benchmark.py --rides 600 --uuid-keys steady@40000
     scripts/benchmark.py --rides 600 --peer --clients 128 flat
+
+`aged` does the same with the other schemas in workloads/aged, and with stock pgbench.
+
+    scripts/benchmark.py --riders 1000 --cache-mb 150 --clients 256 aged
 
 After each rate come the costs. For each role: CPU and bytes written to disk for each payment, and
 the largest process. Then the writer's cache misses for each payment; what storage read for each page
@@ -39,7 +45,10 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmark_rig import ROOT, Ledgerline, Meter, Peer, describe_stages, disk_reads_per_second, output
+from benchmark_backup import run_archive, run_restore
+from benchmark_neighbours import NEIGHBOURS, run_neighbour
+from benchmark_rig import ROOT, Ledgerline, Meter, Peer, describe_stages, disk_reads_per_second, measure, output
+from benchmark_schemas import SCRIPTS, run_aged
 
 FAREPATH = ROOT / "workloads/farepath"
 WARMUP = 3
@@ -75,12 +84,14 @@ SCENARIOS = {
     "sysbench": None,
     "assorted": None,
     "assorted-early": None,
+    "aged": None,
     "tpcc": None,
     "tpcc-early": None,
     "small-cache": None,
     "beside-load": None,
     "beside-index": None,
     "beside-report": None,
+    "busy-cores": None,
     "disk": None,
     "history": None,
     "copy": None,
@@ -89,6 +100,9 @@ SCENARIOS = {
     "misses": None,
     "switchover": None,
     "kill": None,
+    "archive": None,
+    "restore": None,
+    **dict.fromkeys(NEIGHBOURS),
 }
 
 # What runs again and again beside the payments, after what prepares for it.
@@ -102,20 +116,6 @@ SIDE_JOBS = {
 }
 
 
-def measure(target, command, begins, seconds):
-    """Runs a load, and returns its output and what the cluster used from `begins` for `seconds`."""
-    nodes = target.nodes()
-    load = subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-    time.sleep(max(0, begins - time.time()))
-    meter = Meter(target, nodes)
-    time.sleep(max(0, meter.began + seconds - time.time()))
-    costs = meter.stop()
-    text, remarks = load.communicate()
-    if load.returncode:
-        sys.exit(f"the load failed:\n{remarks[-2000:]}{text[-500:]}")
-    return text, costs
-
-
 def describe_costs(costs, rate):
     """The end of a scenario's line, for `rate` operations a second."""
     costs, rate, parts = dict(costs), max(rate, 1), []
@@ -125,7 +125,9 @@ def describe_costs(costs, rate):
         parts.append(f"{role} {used['cpu'] * 1e6 / rate:.0f} us {used['resident_mb']} MB{written}")
     writer, storage = costs.get("writer", Counter()), costs.get("storage", Counter())
     if writer["misses"] >= 1:
-        parts.append(f"{writer['misses'] / rate:.3f} misses each, {writer['hedges'] / writer['misses']:.0%} hedged")
+        parts.append(f"{writer['misses'] / rate:.3f} misses each, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")
+    if writer["probes"] >= 1:
+        parts.append(f"{writer['probes'] / rate:.3f} probes each, {storage['filtered'] / writer['probes']:.0%} answered by a filter")
     if (pages := storage["pages"]) >= 1:
         # The disk's own count includes the reads of merges. Older builds do not count their own.
         own = f" ({storage['page_disk_reads'] / pages:.2f} without merges)" if storage["page_disk_reads"] else ""
@@ -247,17 +249,25 @@ def run_copy(args, target, dsn, name):
 
 
 def run_misses(args, target, dsn, name):
-    """Reads one entry of a random rider, so that nearly every statement misses once. The costs are for each miss."""
+    """Reads one entry of a random rider, so that nearly every statement misses once. The costs are for each miss.
+
+    It asks for the next entry, since a probe would show that a random key is absent without reading its leaf.
+    The times that a miss spends in each place show what bounds the rate.
+    """
     script = Path(target.folder, "misses.pgbench")
     script.write_text(f"""\\set rider 100000000 + random(1, {args.riders})
                           \\set payment random(1, {args.riders * args.rides or 1})
-                          SELECT amount FROM entries WHERE account = :rider AND payment = :payment;""")
+                          SELECT amount FROM entries WHERE account = :rider AND payment >= :payment ORDER BY payment LIMIT 1;""")
     command = ["pgbench", "-n", "-M", args.protocol, "-c", name.partition("@")[2] or 256, "-j", max(1, os.cpu_count() // 8),
                "-T", args.seconds + args.warmup + 1, "-f", script, dsn]
     text, costs = measure(target, command, time.time() + args.warmup, args.seconds)
     rate, disk = costs["writer"]["misses"], disk_reads_per_second(target)
     statements = float(re.search(r"tps = ([\d.]+)", text)[1])
-    return f"{rate:.0f} misses/s from {statements:.0f} statements/s; {rate / disk:.0%} of the disk's {disk:.0f} reads/s", rate, costs
+    writer, storage, machine = costs["writer"], costs.get("storage", Counter()), costs["machine"]
+    return (f"{rate:.0f} misses/s from {statements:.0f} statements/s; {rate / disk:.0%} of the disk's {disk:.0f} reads/s; "
+            f"a miss took {writer['miss_seconds'] * 1e3 / max(rate, 1):.2f} ms, storage's part {storage['page_seconds'] * 1e3 / max(rate, 1):.2f} "
+            f"and a disk read {machine['disk_read_seconds'] * 1e3 / max(machine['disk_reads'], 1):.2f}; the disk made {machine['disk_reads']:.0f} reads/s "
+            f"of {machine['disk_read_bytes'] / 1e6:.0f} MB/s and wrote {machine['disk_written_bytes'] / 1e6:.0f} MB/s"), rate, costs
 
 
 def run_failover(args, target, dsn, name):
@@ -290,6 +300,16 @@ def run_failover(args, target, dsn, name):
     # The roles changed during the run, so only the machine's figures mean anything.
     return (f"back to twice the usual p99 of {usual:.1f} {back} (each second: {' '.join(f'{p99:.0f}' for p99 in after[:20])}); {line}",
             rate, {"machine": costs["machine"]})
+
+
+def run_backup(args, target, dsn, name):
+    """`archive` and `restore`, which benchmark_backup.py describes."""
+    def steady(label):
+        line, rate, costs = run_bench(args, target, target.dsn, name.replace("archive", "steady"))
+        print(f"{label}: {line}{describe_costs(costs, rate)}", flush=True)
+        return float(re.search(r"p99 (\S+)", line)[1])
+
+    return run_restore(args, target) if name == "restore" else run_archive(args, target, name, steady), 0, {}
 
 
 def run_small_cache(args, target, dsn, name):
@@ -328,6 +348,18 @@ def run_beside(args, target, dsn, name):
         repeating.result()
     p99, alone_p99 = (float(re.search(r"p99 (\S+)", text)[1]) for text in (line, alone))
     return f"{line}; {p99 / alone_p99:.1f} times the {alone_p99} alone; the job took {statistics.median(durations):.1f} s", rate, costs
+
+
+def run_busy_cores(args, target, dsn, name):
+    """busy-cores@N: `steady-wide`, while other programs keep N cores busy."""
+    count = int(name.partition("@")[2] or 8)
+    others = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(count)]
+    try:
+        return run_bench(args, target, dsn, "steady-wide")
+    finally:
+        for other in others:
+            other.kill()
+            other.wait()
 
 
 def run_disk(args, target, dsn, name):
@@ -405,9 +437,16 @@ def run_tpcc(args, target, dsn, name):
     folder, psql = ROOT / "workloads/tpcc", ["psql", dsn, "-XAtq", "-v", "ON_ERROR_STOP=1"]
     if not output(*psql, "-c", "SELECT to_regclass('warehouse')").strip():
         output(*psql, "-v", f"warehouses={warehouses}", "-f", folder / "schema.sql")
+        with ThreadPoolExecutor(max(1, os.cpu_count() // 2)) as pool:
+            list(pool.map(lambda w: output(*psql, "-v", f"w={w}", "-f", folder / "warehouse.sql"), range(1, int(warehouses) + 1)))
+        output(*psql, "-f", folder / "indexes.sql")
+    # A folder that was kept may hold a load that was cut short, or one of another size.
+    loaded = int(output(*psql, "-c", "SELECT count(*) FROM warehouse WHERE EXISTS (SELECT FROM order_line WHERE ol_w_id = w_id)"))
+    if loaded != int(warehouses):
+        sys.exit(f"{loaded} warehouses are loaded, and {warehouses} were asked for")
     weights = {"new-order": 45, "payment": 43, "order-status": 4, "delivery": 40, "stock-level": 4}
     command = [*EARLY_RESULTS * (scenario == "tpcc-early"), "pgbench", "-n", "-M", args.protocol, "-c", clients,
-               "-j", max(1, os.cpu_count() // 4), "-T", args.seconds + WARMUP, "-D", f"warehouses={warehouses}",
+               "-j", max(1, os.cpu_count() // 2), "-T", args.seconds + WARMUP, "-D", f"warehouses={warehouses}",
                *(f"--file={folder / script}.pgbench@{weight}" for script, weight in weights.items()), dsn]
     text, costs = measure(target, command, time.time() + WARMUP, args.seconds)
     if set(violations := output(*psql, "-f", folder / "check.sql").split()) != {"0"}:
@@ -431,12 +470,13 @@ def run_sysbench(args, target, dsn):
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS) + "; with none, only load")
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO[@RATE]", help=", ".join(SCENARIOS) + "; `neighbours` or `aged` for all of that kind; with none, only load")
     parser.add_argument("--peer", action="store_true", help="measure PostgreSQL with five standbys")
     parser.add_argument("--binary", default="target/release/ledgerline", help="runs the cluster")
     parser.add_argument("--bench-binary", help="loads the data and makes the load; default: --binary")
     parser.add_argument("--protocol", default="prepared", choices=["simple", "extended", "prepared"], help="for pgbench")
     parser.add_argument("--up", default="", help="further options for `ledgerline up`")
+    parser.add_argument("--archive", metavar="URL", help="for the scenarios archive and restore; default: a folder beside the cluster")
     parser.add_argument("--save", metavar="FOLDER", help="keep each scenario's JSON, with its timeline")
     parser.add_argument("--keep", metavar="FOLDER", help="keep the stopped cluster here, and use the one that is here already")
     parser.add_argument("--uuid-keys", action="store_true", help="payments also have a random unique key, and an index on (rider, paid_at)")
@@ -445,21 +485,25 @@ def parse_arguments():
     parser.add_argument("--skip-check", action="store_true", help="leave out the final check; each run's payments are still compared")
     parser.add_argument("--full-check", action="store_true", help="with --rides, end with check.sql, which reads all the history")
     numbers = dict(riders=40_000_000, rides=0, seconds=20, warmup=WARMUP, clients=600, rate=60_000, lookups=100_000, replicas=2,
-                   storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, loaders=1, settle=60, port=5440)
+                   storage_nodes=9, cache_mb=8192, load_cache_mb=16_384, loaders=1, settle=60, neighbour_percent=100,
+                   aged_rows=20_000_000, port=5440)
     aged = dict(riders=200_000, lookups=20_000, cache_mb=150)
     meanings = dict(rides="past payments for each rider; ", loaders="connections for each of the history's four parts; ",
                     load_cache_mb="with --rides, the caches while loading and for all cached; ",
-                    settle="with --rides, the longest wait for merges after loading, in seconds; ")
+                    settle="the longest wait for merges after loading rides or a neighbour's table, in seconds; ",
+                    neighbour_percent="the size of a neighbour's work; ", aged_rows="the size of each schema in workloads/aged; ")
     for name, default in numbers.items():
         otherwise = f", or {aged[name]} with --rides" if name in aged else ""
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default, help=f"{meanings.get(name, '')}default {default}{otherwise}")
     if parser.parse_args().rides:
         parser.set_defaults(**aged)
     args = parser.parse_args()
+    kinds = {"neighbours": NEIGHBOURS, "aged": [f"aged@{script}" for script in SCRIPTS]}
+    args.scenarios = [each for name in args.scenarios for each in kinds.get(name, [name])]
     for scenario in (name.partition("@")[0] for name in args.scenarios):
         if scenario not in SCENARIOS:
             parser.error(f"there is no scenario {scenario}")
-        if args.peer and scenario in ("switchover", "kill", "small-cache", "disk") or args.peer and "commutative" in scenario:
+        if args.peer and scenario in ("switchover", "kill", "small-cache", "disk", "archive", "restore", *NEIGHBOURS) or args.peer and "commutative" in scenario:
             parser.error(f"{scenario} is not for the peer")
     args.bench_binary = args.bench_binary or args.binary
     args.cold = args.rides > 0 and not args.warm_storage
@@ -494,21 +538,22 @@ def run_scenario(args, target, name):
     tools = {"pgbench": run_pgbench, "tpcb": run_tpcb, "sysbench": run_sysbench}
     runs = {"small-cache": run_small_cache, "disk": run_disk, "assorted": run_assorted, "assorted-early": run_assorted,
             "tpcc": run_tpcc, "tpcc-early": run_tpcc, "against-cached": run_against_cached,
-            "history": run_history, "copy": run_copy,
-            "eightfold": run_eightfold, "misses": run_misses, "switchover": run_failover, "kill": run_failover}
+            "busy-cores": run_busy_cores, "aged": run_aged, "history": run_history, "copy": run_copy,
+            "eightfold": run_eightfold, "misses": run_misses, "switchover": run_failover, "kill": run_failover,
+            "archive": run_backup, "restore": run_backup, **dict.fromkeys(NEIGHBOURS, run_neighbour)}
     if name in tools:
         line, rate, costs = tools[name](args, target, target.dsn)
     else:
         run = runs.get(scenario, run_beside if scenario in SIDE_JOBS else run_bench)
         line, rate, costs = run(args, target, target.dsn, name)
     print(f"{name}: {line}{describe_costs(costs, rate)}", flush=True)
-    if args.stages:
+    if args.stages and costs:
         print(describe_stages(sum(costs.values(), Counter())), flush=True)
 
 
 def check(args, target):
     """Whether the ledger adds up. The kernel may cache the files again, as this is not measured."""
-    target.run_with(target.cache_mb, cold=False)
+    target.run_with(target.cache_mb or args.cache_mb, cold=False)
     began, script = time.time(), "check-recent.sql" if args.rides and not args.full_check else "check.sql"
     count, *faults = output("psql", target.dsn, "-XAt", "-f", FAREPATH / script).strip().split("|")
     print(f"{script}: {count} payments, {' '.join(faults)}, in {time.time() - began:.0f} s")

@@ -7,6 +7,7 @@ import os
 import random
 import re
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -50,7 +51,11 @@ class Target:
             time.sleep(max(0, began + 1 - time.time()))
 
     def evict(self):
-        for path in self.data_files():
+        self.evict_files(self.data_files())
+
+    @staticmethod
+    def evict_files(paths):
+        for path in paths:
             try:
                 with open(path, "rb", buffering=0) as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -114,7 +119,10 @@ class Ledgerline(LocalCluster, Target):
         found = metrics(node)
         return process_counters([node["pid"]]) + Counter(
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
+            unpacks=found["cache_unpacks_total"], log_bytes=found["engine_log_bytes_total"],
+            probes=found["engine_probes_total"], filtered=found['storage_probes_total{by="filter"}'],
             pages=found["storage_read_seconds_count"], blocks=found["storage_blocks_read_total"],
+            page_seconds=found["storage_read_seconds_sum"], miss_seconds=found["page_read_seconds_sum"],
             page_disk_reads=found['storage_disk_reads_total{for="pages"}'],
             layers=found["storage_layers"], segments=found["storage_segments"],
             **{name: value for name, value in found.items() if name.startswith("commit_stage_seconds")})
@@ -197,12 +205,16 @@ def process_counters(pids):
 
 
 def machine_counters(folder):
-    """Processor seconds spent working and withheld by a virtual machine's host, and the reads of the folder's disk."""
+    """Processor seconds spent working and withheld by a virtual machine's host, and the work of the folder's disk."""
     user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     device = os.stat(folder).st_dev
     disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
-    reads = sum(int(disk[3]) for disk in disks if (int(disk[0]), int(disk[1])) == (os.major(device), os.minor(device)))
-    return Counter(busy=(user + nice + system + irq + softirq) / TICKS, stolen=stolen / TICKS, disk_reads=reads)
+    found = Counter(busy=(user + nice + system + irq + softirq) / TICKS, stolen=stolen / TICKS)
+    for disk in disks:
+        if (int(disk[0]), int(disk[1])) == (os.major(device), os.minor(device)):
+            reads, _, sectors_read, read_ms, _, _, sectors_written = map(int, disk[3:10])
+            found.update(disk_reads=reads, disk_read_seconds=read_ms / 1e3, disk_read_bytes=sectors_read * 512, disk_written_bytes=sectors_written * 512)
+    return found
 
 
 class Meter:
@@ -235,13 +247,33 @@ class Meter:
         return costs
 
 
+def measure(target, command, begins, seconds):
+    """Runs a load, and returns its output and what the cluster used from `begins` for `seconds`."""
+    nodes = target.nodes()
+    load = subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    time.sleep(max(0, begins - time.time()))
+    meter = Meter(target, nodes)
+    time.sleep(max(0, meter.began + seconds - time.time()))
+    costs = meter.stop()
+    text, remarks = load.communicate()
+    if load.returncode:
+        sys.exit(f"the load failed:\n{remarks[-2000:]}{text[-500:]}")
+    return text, costs
+
+
 def read_at_random(paths, seconds):
-    files = [(os.open(path, os.O_RDONLY | os.O_DIRECT), os.path.getsize(path) // 8192) for path in paths]
+    files = []
+    for path in paths:
+        try:
+            file = os.open(path, os.O_RDONLY | os.O_DIRECT)
+        except FileNotFoundError:
+            continue  # A merge has just removed it.
+        files.append((file, max(1, os.fstat(file).st_size // 8192)))
     buffer, deadline, reads = mmap.mmap(-1, 8192), time.time() + seconds, 0
     while time.time() < deadline:
         file, blocks = random.choice(files)
-        os.preadv(file, [buffer], random.randrange(blocks) * 8192)
-        reads += 1
+        # A removed file is cut short as it is freed, and a read past its end does not reach the disk.
+        reads += os.preadv(file, [buffer], random.randrange(blocks) * 8192) > 0
     return reads
 
 

@@ -1,10 +1,7 @@
-"""What scripts/faults.py strikes and measures with: a cluster, its network, its etcd, and payments."""
+"""What scripts/faults.py measures with: a filled cluster, its metrics, and payments. The testbed does the breaking."""
 
 import json
 import math
-import os
-import re
-import shutil
 import signal
 import ssl
 import subprocess
@@ -13,15 +10,14 @@ import time
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from benchmark_rig import LocalCluster, output
+from benchmark_rig import output
+from testbed import Testbed
 
 WARMUP = 5
 PATIENCE = 600
 BALLAST_ROWS = 100_000
 BALLAST_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(14))
-LOOPBACK = "127.0.0.1"
 
 
 def until(what, condition):
@@ -49,93 +45,11 @@ def metric(nodes, name):
     return sum(metric_at(node["http"], f"ledgerline_{name}") for node in nodes)
 
 
-class Switch:
-    """Gives each database node a network namespace, and a cable to a bridge on which all else listens.
-
-    This process must be in a namespace of its own. Pulling a cable loses packets without a word.
-    """
-
-    ADDRESS = "198.18.0.1"
-
-    def __init__(self):
-        self.holders = {}
-        self.ip("link set lo up", "link add name hub address 02:00:00:00:00:01 type bridge", f"address add {self.ADDRESS}/24 dev hub", "link set hub up")
-
-    def ip(self, *commands, inside=None):
-        subprocess.run([*self.enter(inside), "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-    def enter(self, name):
-        return ["nsenter", f"--net=/proc/{self.holders[name].pid}/ns/net"] if name in self.holders else []
-
-    def attach(self, name):
-        """Returns the node's address. Its namespace lasts as long as this process."""
-        holder = self.holders[name] = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        holder.stdout.readline()
-        address = f"198.18.0.{len(self.holders) + 1}"
-        self.ip(f"link add name {name} type veth peer name eth0 netns {holder.pid}", f"link set {name} master hub up")
-        self.ip("link set lo up", f"address add {address}/24 dev eth0", "link set eth0 up", inside=name)
-        return address
-
-    def unplug(self, nodes):
-        self.ip(*(f"link set {node['name']} nomaster" for node in nodes))
-
-    def plug(self, nodes):
-        self.ip(*(f"link set {node['name']} master hub" for node in nodes))
-
-
-class Etcd:
-    """Three members with etcd's own default timeouts."""
-
-    def __init__(self, address, port, folder):
-        self.urls = [f"http://{address}:{port + member}" for member in range(3)]
-        self.peers = [f"http://{LOOPBACK}:{port + 3 + member}" for member in range(3)]
-        self.folder, self.processes = folder, {}
-        for member in range(3):
-            self.start(member)
-
-    def start(self, member):
-        url, peer, everyone = self.urls[member], self.peers[member], ",".join(f"m{at}={it}" for at, it in enumerate(self.peers))
-        self.processes[member] = subprocess.Popen(
-            f"etcd --name m{member} --data-dir {self.folder}/etcd-{member} --initial-cluster {everyone} --listen-client-urls {url} "
-            f"--advertise-client-urls {url} --listen-peer-urls {peer} --initial-advertise-peer-urls {peer}".split(), stderr=subprocess.DEVNULL)
-
-    def leader(self):
-        return max(range(3), key=lambda member: metric_at(self.urls[member] + "/", "etcd_server_is_leader"))
-
-    def kill(self, member):
-        self.processes[member].kill()
-        self.processes.pop(member).wait()
-
-    def mend(self):
-        for member in {0, 1, 2} - self.processes.keys():
-            self.start(member)
-
-
-class Cluster(LocalCluster):
-    def __init__(self, args, folder, switch, etcd):
-        super().__init__(args, folder)
-        self.switch, self.etcd, self.started = switch, etcd, time.time()
-        if etcd:
-            self.up += ["--etcd", ",".join(etcd.urls), "--insecure"]
-
-    def start(self):
-        dsn = super().start()
-        return self.move_to_switch() if self.switch else dsn
-
-    def move_to_switch(self):
-        nodes, file = self.status()["nodes"], Path(self.folder, "cluster.toml")
-        self.stop()
-        settings, *entries = file.read_text().split("[[node]]")
-        for at, entry in enumerate(entries):
-            database = re.search(r'^name = "(db-\d+)"', entry, re.M)
-            entries[at] = entry.replace(LOOPBACK, self.switch.attach(database[1]) if database else Switch.ADDRESS)
-        file.write_text("[[node]]".join([settings, *entries]))
-        self.revive(nodes)
-        self.until_healthy()
-        return self.status()["dsn"]
-
-    def run(self, *command):
-        return output(self.binary, *command, "--dir", self.folder)
+class Cluster(Testbed):
+    def __init__(self, args, folder, switched):
+        self.started = time.time()
+        up = ["--replicas", args.replicas, "--storage-nodes", args.storage_nodes, "--cache-mb", args.cache_mb, *args.up.split()]
+        super().__init__(args.binary, folder, args.port, up, ["--faulty-disks", *["--switch"] * switched, *["--etcd"] * args.etcd])
 
     def sql(self, text, dsn=None):
         return output("psql", dsn or self.dsn, "-XAtqc", "SET client_min_messages = warning", "-c", text).strip()
@@ -163,22 +77,6 @@ class Cluster(LocalCluster):
         with ThreadPoolExecutor() as pool:
             scan = "SELECT sum(balance) FROM accounts; SELECT count(*) FROM entries"
             list(pool.map(lambda node: self.sql(scan, node["dsn"]), self.nodes("writer") + self.nodes("replica")))
-
-    def signal(self, nodes, number):
-        """Each may have been started again since `status` gave its process."""
-        for node in nodes:
-            os.kill(int(Path(self.folder, "run", node["name"] + ".pid").read_text().split()[0]), number)
-
-    def revive(self, nodes):
-        """All at once, as machines that regain power would."""
-        enter = self.switch.enter if self.switch else lambda _: []
-        starts = [subprocess.Popen([*enter(node["name"]), self.binary, "start", node["name"], "--dir", self.folder], stdout=subprocess.DEVNULL) for node in nodes]
-        if any([start.wait() for start in starts]):
-            sys.exit("a node did not start")
-
-    def lose_disks(self, nodes):
-        for node in nodes:
-            shutil.rmtree(node["data_dir"])
 
 
 class Payments:

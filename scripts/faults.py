@@ -20,15 +20,15 @@ import argparse
 import json
 import math
 import os
-import signal
 import statistics
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-from benchmark import FAREPATH, ROOT, output
-from fault_rig import LOOPBACK, WARMUP, Cluster, Etcd, Payments, Switch, metric, sleep_until, until
+from benchmark import FAREPATH, output
+from fault_rig import WARMUP, Cluster, Payments, metric, sleep_until, until
+from testbed import program
 
 MOST_RATE = 60_000
 # A second counts as back to normal once the backlog is gone too.
@@ -37,7 +37,6 @@ CAUGHT_UP_P99_MS = 100
 SETTLE_SECONDS_PER_GB = 5
 COPIED = 'storage_written_bytes_total{by="copy"}'
 RELAYED = "storage_relayed_total"
-ETCD_PORT_OFFSET = 200
 IN_NAMESPACE = "LEDGERLINE_FAULTS_IN_NAMESPACE"
 
 
@@ -82,11 +81,11 @@ def failover(cluster, args, strike, mend):
 
 
 def kill(cluster, args):
-    return failover(cluster, args, lambda writer: cluster.signal(writer, signal.SIGKILL), cluster.revive)
+    return failover(cluster, args, cluster.kill, cluster.start)
 
 
 def pause(cluster, args):
-    return failover(cluster, args, lambda writer: cluster.signal(writer, signal.SIGSTOP), lambda writer: cluster.signal(writer, signal.SIGCONT))
+    return failover(cluster, args, cluster.pause, cluster.resume)
 
 
 def switchover(cluster, args):
@@ -95,19 +94,17 @@ def switchover(cluster, args):
 
 def partition(cluster, args):
     """The writer loses its clients too."""
-    return failover(cluster, args, cluster.switch.unplug, cluster.switch.plug)
+    return failover(cluster, args, lambda writer: cluster.do("unplug", nodes=writer), lambda writer: cluster.do("plug", nodes=writer))
 
 
 def kill_with_etcd_leader(cluster, args):
     """As when they share a zone. No claim can be made until etcd has had its own election."""
     def strike(writer):
-        leader = cluster.etcd.leader()
-        cluster.signal(writer, signal.SIGKILL)
-        cluster.etcd.kill(leader)
+        cluster.do("kill-etcd-leader", nodes=writer)
 
     def mend(writer):
-        cluster.etcd.mend()
-        cluster.revive(writer)
+        cluster.do("mend-etcd")
+        cluster.start(writer)
         time.sleep(2)
 
     return failover(cluster, args, strike, mend)
@@ -153,18 +150,18 @@ def healthy(cluster, args):
 
 def slow_disks(cluster, args):
     """In two zones, so that some groups have both and need all four of their other copies."""
-    flags = [Path(cluster.nodes("storage", zone)[0]["data_dir"] + ".slow") for zone in "ab"]
-    return alternate(cluster, args, lambda: [flag.touch() for flag in flags], lambda: [flag.unlink() for flag in flags])
+    slow = [cluster.nodes("storage", zone)[0] for zone in "ab"]
+    return alternate(cluster, args, lambda: cluster.do("disk-fault", "slow", nodes=slow), lambda: cluster.do("mend-disks"))
 
 
 def zone_dies(cluster, args):
     zone = cluster.nodes("storage", "c")
-    return alternate(cluster, args, lambda: cluster.signal(zone, signal.SIGKILL), lambda: cluster.revive(zone))
+    return alternate(cluster, args, lambda: cluster.kill(zone), lambda: cluster.start(zone))
 
 
 def zone_silent(cluster, args):
     zone = cluster.nodes("storage", "c")
-    return alternate(cluster, args, lambda: cluster.signal(zone, signal.SIGSTOP), lambda: cluster.signal(zone, signal.SIGCONT))
+    return alternate(cluster, args, lambda: cluster.pause(zone), lambda: cluster.resume(zone))
 
 
 def relay_silent(cluster, args):
@@ -178,9 +175,9 @@ def relay_silent(cluster, args):
         if not any(passed):
             sys.exit("no node relays: use more storage nodes, or --up='--fan-out relays'")
         relay[:] = [nodes[passed.index(max(passed))]]
-        cluster.signal(relay, signal.SIGSTOP)
+        cluster.pause(relay)
 
-    return alternate(cluster, args, strike, lambda: cluster.signal(relay, signal.SIGCONT))
+    return alternate(cluster, args, strike, lambda: cluster.resume(relay))
 
 
 def zone_and_node(cluster, args, writer=()):
@@ -189,20 +186,20 @@ def zone_and_node(cluster, args, writer=()):
     with Payments(cluster, args) as load:
         calm = load.during("healthy", args.seconds)
         struck = load.mark_next_second("fault")
-        cluster.signal([*zone, *node, *writer], signal.SIGKILL)
+        cluster.kill([*zone, *node, *writer])
         time.sleep(2)
         until("commits resume", lambda: cluster.status()["writable"])
         sleep_until(time.time() + WARMUP)
     yield "", load, f"commits resumed after {load.stall():.1f} s; {load.summary([(struck, None)])}"
     before = load.percentile(0.99, [calm])
 
-    cluster.lose_disks(zone + node)
-    cluster.revive([*node, *writer])
+    cluster.wipe(zone + node)
+    cluster.start([*node, *writer])
     time.sleep(2)
     until("the single node has its share", lambda: not any("arriving" in it["summary"] for it in cluster.nodes("storage", "a")))
     with Payments(cluster, args) as load:
         returned = load.mark_next_second("zone returns empty")
-        cluster.revive(zone)
+        cluster.start(zone)
         until("every group has six copies", lambda: list(cluster.status()["groups"]["by_copies"]) == ["6"])
         took = load.mark("six copies") - returned
         rebuilt = cluster.nodes("storage", "c")
@@ -220,13 +217,13 @@ def urgent_copy(cluster, args):
     before = metric(heirs, COPIED)
     with Payments(cluster, args, watch_replicas=False) as load:
         load.mark_next_second("fault")
-        cluster.signal(lost, signal.SIGKILL)
+        cluster.kill(lost)
         time.sleep(2)
         until("commits resume", lambda: cluster.status()["writable"])
         copied = (metric(heirs, COPIED) - before) / 1e6
         time.sleep(2)
     took = latest(cluster, "copies enough again") - latest(cluster, "new segments")
-    cluster.revive(lost)
+    cluster.start(lost)
     yield "", load, f"commits resumed after {load.stall():.1f} s; {copied:.0f} MB in {took:.1f} s, {copied / took:.0f} MB/s"
 
 
@@ -238,18 +235,18 @@ def too_few_copies(cluster, args):
     """Recovery reaches one empty disk, and a zone that missed the last commits."""
     behind, others, writer = cluster.nodes("storage", "a"), cluster.nodes("storage", "b") + cluster.nodes("storage", "c"), cluster.nodes("writer")
     with Payments(cluster, args) as load:
-        cluster.signal(behind, signal.SIGKILL)
+        cluster.kill(behind)
         time.sleep(2)
         load.mark("fault")
-        cluster.signal(others + writer, signal.SIGKILL)
-        cluster.lose_disks(others[:1])
-        cluster.revive(behind + others[:1] + writer)
+        cluster.kill(others + writer)
+        cluster.wipe(others[:1])
+        cluster.start(behind + others[:1] + writer)
         time.sleep(WARMUP)
         status = cluster.status()
         if status["writable"]:
             sys.exit("the volume opened on too few copies")
         returned = load.mark("the others return")
-        cluster.revive(others[1:])
+        cluster.start(others[1:])
         until("commits resume", lambda: cluster.status()["writable"])
         took = load.mark("writable") - returned
         time.sleep(WARMUP)
@@ -261,8 +258,8 @@ def all_die(cluster, args):
     nodes = cluster.status()["nodes"]
     with Payments(cluster, args) as load:
         load.mark("fault")
-        cluster.signal(nodes, signal.SIGKILL)
-        cluster.revive(nodes)
+        cluster.kill(nodes)
+        cluster.start(nodes)
         until("commits resume", lambda: cluster.status()["writable"])
         time.sleep(2 * WARMUP)
     yield "", load, f"commits resumed after {load.stall():.1f} s"
@@ -283,7 +280,6 @@ def save(folder, name, report):
 
 
 def measure(cluster, args):
-    cluster.dsn = cluster.start()
     before = cluster.volume_mb()
     cluster.fill(args.riders, args.volume_mb)
     time.sleep(max(0, SETTLE_SECONDS_PER_GB * (cluster.volume_mb() - before) / 1000))
@@ -328,23 +324,15 @@ def main():
     if args.dir and (switched or args.etcd):
         parser.error("a cluster with partitions or etcd cannot be kept")
     if switched and IN_NAMESPACE not in os.environ:
+        program(args.binary)  # Building it may need the network, which the namespace lacks.
         as_root = ["--map-root-user"] if os.getuid() else []
         os.execvpe("unshare", ["unshare", "--net", *as_root, sys.executable, *sys.argv], os.environ | {IN_NAMESPACE: ""})
 
     if args.save:
         os.makedirs(args.save, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="ledgerline-faults-") as scratch:
-        output("cc", "-O2", "-shared", "-fPIC", "-o", f"{scratch}/bad_disk.so", ROOT / "scripts/bad_disk.c", "-ldl")
-        os.environ["LD_PRELOAD"] = f"{scratch}/bad_disk.so"
-        switch = Switch() if switched else None
-        etcd = Etcd(Switch.ADDRESS if switch else LOOPBACK, args.port + ETCD_PORT_OFFSET, scratch) if args.etcd else None
-        cluster = Cluster(args, args.dir or f"{scratch}/cluster", switch, etcd)
-        try:
+        with Cluster(args, args.dir or f"{scratch}/cluster", switched) as cluster:
             measure(cluster, args)
-        finally:
-            cluster.stop()
-            for member in list(etcd.processes) if etcd else []:
-                etcd.kill(member)
 
 
 if __name__ == "__main__":

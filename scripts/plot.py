@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from the tables in docs/figures. Needs python3-matplotlib."""
+"""Draws the plots of journal/measurements-new-ledger.md from the tables in docs/figures. Needs python3-matplotlib."""
 
 import csv
 from itertools import groupby

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times how long commits wait when a zone and a node are lost, against the disk's own rate.
 
-The volume is one group. Its third zone is stopped before it is filled, so that the disk holds four
+All the data is in one group. The third zone is stopped before it is filled, so that the disk holds four
 copies and not six. Each run then kills a node that has one of the four, and times the next commit.
 All nodes share one disk, so runs alternate: with the sources' files in the kernel's cache, as if they
 were on other machines, and with those files evicted.
@@ -9,10 +9,8 @@ were on other machines, and with those files evicted.
 
 import argparse
 import contextlib
-import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -22,35 +20,42 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmark_rig import output
+from testbed import Testbed
 
 ROW_BYTES = 896
 ROWS_PER_INSERT = 25_000
 LOADERS = 8
+# One of psql's exit codes.
+LOST_CONNECTION = 2
 RANDOM_ROW = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(ROW_BYTES // 64))
 # Flushes and copies count as over after this long without any. Merges are slow when there is no load,
 # so they go on during the runs.
 QUIET_SECONDS = 3
 
 
-class Cluster:
-    def __init__(self, args, folder):
-        self.binary, self.folder = args.binary, Path(folder, "cluster")
-        shape = f"--port {args.port} --groups 1 --group-mb {4 * args.mb} --storage-nodes 9 --replicas 0 --cache-mb 512"
-        self.run("up", "--detach", *shape.split())
-        self.dsn = self.status()["dsn"]
-
-    def run(self, *words):
-        return output(self.binary, *words, "--dir", self.folder)
-
-    def status(self):
-        answer = subprocess.run([self.binary, "status", "--json", "--dir", self.folder], stdout=subprocess.PIPE)
-        return json.loads(answer.stdout)
+class Cluster(Testbed):
+    def __init__(self, args, folder, shape="--groups 1"):
+        shape += f" --group-mb {4 * args.mb} --storage-nodes 9 --replicas 0 --cache-mb 512"
+        super().__init__(args.binary, Path(folder, "cluster"), args.port, shape.split())
 
     def sql(self, text):
-        return output("psql", self.dsn, "-XAtqc", text)
+        """With only four copies left, a disk that stalls makes the writer drop its clients. They try again."""
+        deadline, retried = time.time() + 120, False
+        while (answer := subprocess.run(["psql", self.dsn, "-XAtqc", text], text=True, capture_output=True)).returncode:
+            if retried and re.search("duplicate key|already exists", answer.stderr):
+                break  # The earlier try had committed.
+            if answer.returncode != LOST_CONNECTION or time.time() > deadline:
+                raise SystemExit(answer.stderr)
+            retried = True
+            time.sleep(0.05)
+        return answer.stdout
 
     def storage(self, zones):
         return [it for it in self.status()["nodes"] if it["role"] == "storage" and it["zone"] in zones and it["up"]]
+
+    def fullest_first(self, zone):
+        """Ranks by bytes and not by segments, as the volume also keeps empty groups, which no commit waits for."""
+        return sorted(self.storage(zone), key=lambda node: -total([node], "storage_live_bytes"))
 
     def layer_files(self):
         return list(self.folder.glob("data/*/*-layers-*"))
@@ -105,14 +110,21 @@ def disk_rate(cluster, cached):
     return max(rates)
 
 
+def donated(nodes):
+    """In MB, for each node."""
+    return [total([node], "storage_donated_bytes_total") / 1e6 for node in nodes]
+
+
 def lose_a_node(cluster, cached):
     disk = disk_rate(cluster, cached)
     set_cached(cluster.layer_files(), cached)
-    victim, *heirs = sorted(cluster.storage("a"), key=lambda node: -node["segments"])
+    victim, *heirs = cluster.fullest_first("a")
     foretold = (cluster.status().get("zone_and_node") or {}).get("wait_seconds")
     copied = lambda: total(heirs, 'storage_written_bytes_total{by="copy"}') / 1e6
+    sources = [node for node in cluster.storage("ab") if node["segments"] and node["name"] != victim["name"]]
+    given = donated(sources)
     before, killed, first_byte = copied(), time.time(), None
-    os.kill(victim["pid"], signal.SIGKILL)
+    cluster.kill([victim])
     with ThreadPoolExecutor() as pool:
         commit = pool.submit(lambda: (cluster.sql("INSERT INTO probe VALUES (now())"), time.time())[1])
         while not commit.done():
@@ -120,10 +132,11 @@ def lose_a_node(cluster, cached):
             time.sleep(0.02)
     resumed, megabytes = commit.result(), copied() - before
     rate = megabytes / (resumed - (first_byte or killed))
+    shares = " + ".join(f"{now - then:.0f}" for now, then in zip(donated(sources), given))
     print(f"{'cached' if cached else 'evicted'}: commits waited {resumed - killed:.1f} s (status said {foretold}); "
-          f"{megabytes:.0f} MB at {rate:.0f} MB/s, {rate / disk:.0%} of the disk's {disk:.0f}", flush=True)
-    shutil.rmtree(victim["data_dir"])
-    cluster.run("start", victim["name"])
+          f"{megabytes:.0f} MB ({shares}) at {rate:.0f} MB/s, {rate / disk:.0%} of the disk's {disk:.0f}", flush=True)
+    cluster.wipe([victim])
+    cluster.start([victim])
     cluster.wait_until_quiet()
 
 
@@ -136,18 +149,14 @@ def main():
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder:
-        cluster = Cluster(args, folder)
-        try:
-            for node in cluster.storage("c"):
-                os.kill(node["pid"], signal.SIGKILL)
+        with Cluster(args, folder) as cluster:
+            cluster.kill(cluster.storage("c"))
             began = time.time()
             fill(cluster, args.mb)
             cluster.wait_until_quiet()
             print(f"filled in {time.time() - began:.0f} s", flush=True)
             for run in range(args.runs):
                 lose_a_node(cluster, cached=run % 2 == 0)
-        finally:
-            cluster.run("down")
 
 
 if __name__ == "__main__":

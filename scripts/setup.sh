@@ -3,6 +3,7 @@
 #
 #   scripts/setup.sh run     what building and a SQL prompt need
 #   scripts/setup.sh test    that, and what the tests need
+#   scripts/setup.sh pgo     the first, and what a profile-guided build needs
 set -euo pipefail
 
 packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libprotobuf-dev postgresql-client)
@@ -10,10 +11,14 @@ if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
     packages+=(postgresql etcd-server chromium curl openssl python3 python3-venv libpq5)
     # Stock clients, and what examples/ runs on.
-    packages+=(sysbench libpostgresql-jdbc-java ruby ruby-activerecord ruby-pg)
+    packages+=(sysbench libpostgresql-jdbc-java ruby ruby-activerecord ruby-pg haproxy)
+    command -v mvn >/dev/null || packages+=(maven)
     command -v javac >/dev/null || packages+=(default-jdk-headless)
     command -v go >/dev/null || packages+=(golang-go)
     command -v npm >/dev/null || packages+=(nodejs npm)
+elif [[ ${1:-run} == pgo ]]; then
+    # Training runs pgbench, which Debian packs with the server.
+    packages+=(postgresql python3)
 fi
 
 command -v cargo >/dev/null || { echo "Rust is not installed: see https://rustup.rs" >&2; exit 1; }
@@ -39,6 +44,18 @@ if [[ ${1:-run} == test ]] && ! { cargo fmt --version && cargo clippy --version;
     rustup component add rustfmt clippy
 fi
 
+if [[ ${1:-run} == pgo ]] && ! "$(dirname "$0")/find-profdata.sh" >/dev/null; then
+    llvm=llvm-$(rustc --version --verbose | sed -nE 's/^LLVM version: ([0-9]+).*/\1/p')
+    "${as_root[@]}" apt-get update -qq
+    if apt-cache show "$llvm" >/dev/null 2>&1; then
+        echo "Installing with apt-get: $llvm"
+        "${as_root[@]}" apt-get install -y -qq --no-install-recommends "$llvm"
+    else
+        echo "Installing with rustup: llvm-tools"
+        rustup component add llvm-tools
+    fi
+fi
+
 # Unpacked and not installed, since the package that has promtool would also start a server.
 root=$(cd "$(dirname "$0")/.." && pwd)
 if [[ ${1:-run} == test && ! -x $root/target/promtool/usr/bin/promtool ]] && ! command -v promtool >/dev/null; then
@@ -52,6 +69,12 @@ if [[ ${1:-run} == test && ! -x $root/target/promtool/usr/bin/promtool ]] && ! c
     )
 fi
 
+# An S3 server for the tests of backups, which Debian does not have.
+if [[ ${1:-run} == test && ! -x $root/target/s3/versitygw ]]; then
+    echo "Building with go, into target/s3: versitygw"
+    GOBIN=$root/target/s3 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+fi
+
 # Django, SQLAlchemy, Alembic and psycopg, at versions that Debian's own are too old for.
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
@@ -59,6 +82,14 @@ if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requiremen
     python3 -m venv "$root/target/python"
     "$root/target/python/bin/pip" install --quiet --requirement "$wanted"
     cp "$wanted" "$root/target/python/requirements.txt"
+fi
+
+wanted=$root/crates/ledgerline/tests/tools/liquibase.pom.xml
+if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/liquibase/pom.xml"; then
+    echo "Fetching with Maven, into target/liquibase: Liquibase"
+    rm -rf "$root/target/liquibase"
+    mvn --quiet --batch-mode --file "$wanted" dependency:copy-dependencies -DoutputDirectory="$root/target/liquibase"
+    cp "$wanted" "$root/target/liquibase/pom.xml"
 fi
 
 if [[ ${1:-run} == test ]]; then

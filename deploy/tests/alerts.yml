@@ -69,6 +69,17 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
       - { <<: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 2 }] }
 
+  - name: a disk is reported once it is so nearly full that inserts may be refused
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_disk_free_bytes{instance="short"}', values: "50x9" }
+      - { series: 'ledgerline_storage_reserve_bytes{instance="short"}', values: "64x9" }
+      - { series: 'ledgerline_disk_free_bytes{instance="roomy"}', values: "500x9" }
+      - { series: 'ledgerline_storage_reserve_bytes{instance="roomy"}', values: "64x9" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
+
   - name: a snapshot is reported well before it is ended
     interval: 1m
     input_series:
@@ -78,6 +89,26 @@ tests:
     promql_expr_test:
       - { <<: *firing, exp_samples: [] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="OldSnapshot"}', value: 1 }] }
+
+  - name: an archive that falls behind, and then has a gap
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_archive_lag_milliseconds{instance="db-1"}', values: "1200 1200 60000+60000x2 1200x4" }
+      - { series: 'ledgerline_archive_open_gap{instance="db-1"}', values: "0x4 1x4" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 2m, exp_samples: [] }
+      - { <<: *firing, eval_time: 4m, exp_samples: [{ labels: '{alertname="ArchiveBehind"}', value: 1 }] }
+      - { <<: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="ArchiveGap"}', value: 1 }] }
+
+  - name: upkeep of the archive that fails once is not reported, and that keeps failing is
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "1x30" }
+      - { series: 'ledgerline_archive_failed_upkeep_total{instance="a-1"}', values: "0 0 1x28" }
+      - { series: 'ledgerline_archive_failed_upkeep_total{instance="a-2"}', values: "0+1x30" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="ArchiveUpkeepFailing"}', value: 1 }] }
 
   - name: a replica that is behind a working writer, or has never reached it
     interval: 1m

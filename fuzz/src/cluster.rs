@@ -81,6 +81,8 @@ impl Cluster {
                 advertise,
                 http_address: None,
                 limits,
+                archive: None,
+                origins: None,
             };
             return host.clone().spawn(async move {
                 _ = ledgerline_storage::start(host, disk, meta, config).await;

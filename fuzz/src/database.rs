@@ -3,11 +3,12 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use ledgerline_catalog as catalog;
 use ledgerline_engine::testing::MemoryVolume;
 use ledgerline_engine::{Config, Engine};
 use ledgerline_host::{BoxFuture, Host, Instant, Priority, Runtime};
-use ledgerline_sql::session::{Clearance, Formats, Node, Notice, Output, Session, Tag};
-use ledgerline_sql::{ResultColumn, catalog};
+use ledgerline_sql::ResultColumn;
+use ledgerline_sql::session::{Clearance, Formats, Notice, Output, Session, SharedState, Tag};
 use ledgerline_value::{Context, Result, Value, wire};
 
 /// Also the password.
@@ -42,7 +43,7 @@ pub fn writer() -> Arc<Engine> {
 }
 
 pub async fn log_in(engine: Arc<Engine>) -> Session {
-    let mut session = Session::new(&Node::new(engine, 1), None);
+    let mut session = Session::new(&SharedState::new(engine, 1), None);
     session.verifier(USER).await.unwrap();
     session.log_in(USER, DATABASE, &[]).await.unwrap();
     session

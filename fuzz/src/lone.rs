@@ -6,9 +6,9 @@ use std::sync::{Arc, LazyLock};
 use ledgerline_host::Link;
 use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::message::{
-    Answer, Append, Ask, Assign, ListChanges, ReadPage, Reply, Request,
+    Append, Assign, ListChanges, ReadPage, Reply, ReplyBody, Request, RequestBody,
 };
-use ledgerline_protocol::{View, codec};
+use ledgerline_protocol::{BootNumber, View, codec};
 use ledgerline_simhost::DiskImage;
 use ledgerline_storage::Inspection;
 use ledgerline_volume::FanOut;
@@ -56,18 +56,18 @@ pub fn head() -> Lsn {
 pub struct Lone {
     link: Link,
     /// The node's, as of its last reply.
-    heard: Arc<Mutex<(View, u64)>>,
+    heard: Arc<Mutex<(View, BootNumber)>>,
     pub cluster: Cluster,
 }
 
 impl Lone {
     pub fn start(cluster: Cluster) -> Self {
-        let heard = Arc::new(Mutex::new((SOUND.history.view(SOUND.epoch), 0)));
+        let heard = Arc::new(Mutex::new((SOUND.history.view(SOUND.epoch), BootNumber::ZERO)));
         let noted = heard.clone();
         let inbox = move |_: &Link, frame: bytes::Bytes| {
             let Reply { view, body, .. } = codec::decode(&frame).expect("a node's replies decode");
             let mut heard = noted.lock();
-            *heard = (view, if let Answer::Ack(ack) = body { ack.boot.number } else { heard.1 });
+            *heard = (view, if let ReplyBody::Ack(ack) = body { ack.boot.number } else { heard.1 });
         };
         cluster.start("meta");
         let link = cluster.machine("db1").start().host().network.dial(NAME, Arc::new(inbox));
@@ -80,17 +80,20 @@ impl Lone {
     pub fn restart(&self) {
         self.cluster.start(NAME);
         self.cluster.run_for(60);
-        self.ask(Ask::Append(Append::default()));
+        self.ask(RequestBody::Append(Append::default()));
         self.cluster.run_for(10);
-        self.ask(Ask::Assign(Assign { boot: self.boot(), ..SOUND.assignment.clone().unwrap() }));
+        self.ask(RequestBody::Assign(Assign {
+            boot: self.boot(),
+            ..SOUND.assignment.clone().unwrap()
+        }));
         self.cluster.run_for(10);
     }
 
-    pub fn boot(&self) -> u64 {
+    pub fn boot(&self) -> BootNumber {
         self.heard.lock().1
     }
 
-    pub fn ask(&self, body: Ask) {
+    pub fn ask(&self, body: RequestBody) {
         let view = self.heard.lock().0;
         self.send(&Request { to: SOUND.id, view, body });
     }
@@ -107,12 +110,16 @@ impl Lone {
             let pages = (0..PAGES).map(PageId).filter(|&page| geometry.group_of(page) == group);
             for (page, upto) in pages.flat_map(|it| [(it, segment.folded), (it, segment.complete)])
             {
-                self.ask(Ask::ReadPage(ReadPage { id, group, page, upto }));
+                self.ask(RequestBody::ReadPage(ReadPage { id, group, page, upto }));
             }
             let groups = vec![(group, segment.complete)];
-            self.ask(Ask::ListChanges(ListChanges { id, after: Lsn::ZERO, groups }));
+            self.ask(RequestBody::ListChanges(ListChanges { id, after: Lsn::ZERO, groups }));
         }
-        self.ask(Ask::Append(Append { durable: head(), floor: head(), ..Append::default() }));
+        self.ask(RequestBody::Append(Append {
+            durable: head(),
+            floor: head(),
+            ..Append::default()
+        }));
         self.cluster.run_for(1500);
     }
 }

@@ -18,11 +18,21 @@ const LONG_BYTES: usize = 300_000;
 
 /// Repeats each part between `«` and `»`, all equally often. An input stays short enough to change
 /// and to read, and still makes the long flat lists that the binder might turn into deep trees.
+/// In each repetition `#` stands for its number from 1, and `@` for the number before.
 pub fn lengthen(request: &str) -> String {
     let parts = || request.split(['«', '»']).enumerate();
     let marked: usize = parts().filter(|(at, _)| at % 2 == 1).map(|(_, part)| part.len()).sum();
     let count = LONG_BYTES / marked.max(1);
-    parts().map(|(at, part)| part.repeat(if at % 2 == 1 { count } else { 1 })).collect()
+    let numbered = |part: &str, number: usize| {
+        part.replace('#', &number.to_string()).replace('@', &(number - 1).to_string())
+    };
+    let repeated = |part: &str| -> String {
+        match part.contains(['#', '@']) {
+            true => (1..=count).map(|number| numbered(part, number)).collect(),
+            false => part.repeat(count),
+        }
+    };
+    parts().map(|(at, part)| if at % 2 == 1 { repeated(part) } else { part.into() }).collect()
 }
 
 fn is_word(byte: u8) -> bool {

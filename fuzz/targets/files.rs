@@ -1,5 +1,5 @@
 //! The files of a cluster that lost power, changed before it starts again: journals, layers,
-//! manifests, orders, identities and the metadata store. Mostly one storage node then starts
+//! manifests, hard state, identities and the metadata store. Mostly one storage node then starts
 //! alone, and is asked for every page. Now and then the whole cluster recovers, reads and writes.
 #![no_main]
 

@@ -12,7 +12,7 @@ use ledgerline_fuzz::cluster::{Cluster, Way};
 use ledgerline_fuzz::edit::Edit;
 use ledgerline_protocol::codec::decode;
 use ledgerline_protocol::feed::Notice;
-use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
+use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_volume::FanOut;
 use libfuzzer_sys::fuzz_target;
 use parking_lot::Mutex;
@@ -81,13 +81,13 @@ fn kind(way: Way, message: &[u8]) -> u64 {
     discriminant(&way).hash(hasher);
     match way {
         Way::ToStorage => match decode(message).map(|request: Request| request.body) {
-            Ok(Ask::Append(append)) => append.batches.is_empty().hash(hasher),
-            Ok(Ask::Peer(inner)) => inner.get(1).hash(hasher),
+            Ok(RequestBody::Append(append)) => append.batches.is_empty().hash(hasher),
+            Ok(RequestBody::Peer(inner)) => inner.get(1).hash(hasher),
             other => other.ok().as_ref().map(discriminant).hash(hasher),
         },
         Way::FromStorage => match decode(message).map(|reply: Reply| reply.body) {
-            Ok(Answer::Ack(ack)) => ack.segments.is_empty().hash(hasher),
-            Ok(Answer::Peer(inner)) => inner.len().max(1).ilog(16).hash(hasher),
+            Ok(ReplyBody::Ack(ack)) => ack.segments.is_empty().hash(hasher),
+            Ok(ReplyBody::Peer(inner)) => inner.len().max(1).ilog(16).hash(hasher),
             other => other.ok().as_ref().map(discriminant).hash(hasher),
         },
         Way::FromDatabase => decode::<Notice>(message).ok().as_ref().map(discriminant).hash(hasher),

@@ -18,7 +18,7 @@ fuzz_target!(|steps: Vec<(&[u8], Option<(u16, u8)>)>| {
             read(&page, change);
         }
         let (mut plain, mut reversible, mut undo) = (page.clone(), page.clone(), Vec::new());
-        plain.expect_record(change, &mut Default::default());
+        plain.prefetch_record(change, &mut Default::default());
         let applied = plain.apply(Lsn(1), change).is_ok();
         if !(reversible.apply_reversibly(Lsn(1), change, &mut undo).is_ok() && applied) {
             continue;

@@ -1,4 +1,4 @@
-//! Any series of replies and probes to an epoch's holder, among honest answers that carry it through
+//! Any series of replies and probes to an epoch's leader, among honest answers that carry it through
 //! recovery, commits and repair.
 #![no_main]
 
@@ -12,22 +12,22 @@ use ledgerline_log::{Epoch, Lsn, PageId, Record};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::Feed;
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::holder::{Action, Holder};
-use ledgerline_protocol::message::{Ack, Answer, Boot, Progress, Reply, Report};
+use ledgerline_protocol::leader::{Action, Leader};
+use ledgerline_protocol::message::{Ack, Boot, Progress, Reply, ReplyBody, Report};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::repair::RepairPolicy;
-use ledgerline_protocol::{Geometry, History, NodeId, placement};
+use ledgerline_protocol::{BootNumber, Geometry, History, JournalPosition, NodeId, placement};
 use libfuzzer_sys::fuzz_target;
 
 const NODES: u64 = 8;
 const EPOCH: Epoch = Epoch(2);
 const GEOMETRY: Geometry = Geometry { stripe_groups: 2, group_pages: 16 };
-const BOOT: Boot = Boot { number: 1, position: 0 };
+const BOOT: Boot = Boot { number: BootNumber(1), position: JournalPosition(0) };
 
 struct Writer {
     now: Instant,
-    holder: Holder,
+    leader: Leader,
     /// Once it is open: the feed, the durable point and the last batch.
     open: Option<(Feed, Tails, Tails)>,
 }
@@ -37,16 +37,18 @@ fuzz_target!(|input: &[u8]| {
     let source = &mut Plausible::new(input, nodes.clone(), Lsn::first(EPOCH));
     let mut writer = Writer::new(source.draw.among(&[FanOut::Direct, FanOut::Relays]));
     while !source.draw.is_empty() {
-        let (from, view) = (source.draw.among(&nodes), writer.holder.view());
+        let (from, view) = (source.draw.among(&nodes), writer.leader.view());
         match source.draw.byte() {
             ..48 => nodes.iter().for_each(|&node| writer.answer_honestly(node)),
             48..64 => writer.answer_honestly(from),
             64..96 => {
-                writer.hear(source.make().map(|it| Reply { from, view, body: Answer::Ack(it) }))
+                writer.hear(source.make().map(|it| Reply { from, view, body: ReplyBody::Ack(it) }))
             }
-            96..128 => {
-                writer.hear(source.make().map(|it| Reply { from, view, body: Answer::Report(it) }))
-            }
+            96..128 => writer.hear(source.make().map(|it| Reply {
+                from,
+                view,
+                body: ReplyBody::Report(it),
+            })),
             128..144 => writer.hear(source.make().map(|body| Reply { from, view, body })),
             144..148 => writer.hear(source.make()),
             148..160 => writer.probe(source),
@@ -54,8 +56,8 @@ fuzz_target!(|input: &[u8]| {
             _ => {
                 writer.now =
                     writer.now + Duration::from_millis(source.draw.among(&[10, 100, 450, 5000]));
-                writer.holder.tick(writer.now);
-                writer.holder.status(writer.now);
+                writer.leader.tick(writer.now);
+                writer.leader.status(writer.now);
             }
         }
         if !writer.act() {
@@ -83,29 +85,31 @@ impl Writer {
         let (layout, mut history) =
             (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
-        let (now, holder, marks) = Default::default();
-        let state = VolumeState { epoch: EPOCH, holder, history, layout, marks };
+        let (now, leader, marks) = Default::default();
+        let state = VolumeState { epoch: EPOCH, leader, history, layout, marks };
         let policy = RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() };
-        Self { now, holder: Holder::new(now, state, fleet, fan_out, policy, true), open: None }
+        Self { now, leader: Leader::new(now, state, fleet, fan_out, policy, true), open: None }
     }
 
     fn hear(&mut self, reply: Option<Reply>) {
         if let Some(reply) = reply {
-            self.holder.handle_reply(self.now, reply);
+            self.leader.handle_reply(self.now, reply);
         }
     }
 
     /// As a node would that has everything.
     fn answer_honestly(&mut self, from: NodeId) {
-        let (view, round) = (self.holder.view(), self.holder.latest_round());
+        let (view, round) = (self.leader.view(), self.leader.latest_round());
         let mut segments = Vec::new();
-        for (group, seats) in self.holder.state().layout.iter() {
+        for (group, members) in self.leader.state().layout.iter() {
             let complete = self.open.as_ref().map_or(Lsn::ZERO, |(_, _, last)| last.of(group));
-            let own = seats.iter().flat_map(|seat| seat.segments()).filter(|it| it.node == from);
+            let own =
+                members.iter().flat_map(|member| member.segments()).filter(|it| it.node == from);
             segments.extend(own.map(|it| Progress { segment: it.id, complete }));
         }
-        let report = Answer::Report(Report { boot: BOOT, ..Report::default() });
-        for body in [report, Answer::Ack(Ack { boot: BOOT, round, segments, ..Ack::default() })] {
+        let report = ReplyBody::Report(Report { boot: BOOT, ..Report::default() });
+        for body in [report, ReplyBody::Ack(Ack { boot: BOOT, round, segments, ..Ack::default() })]
+        {
             self.hear(Some(Reply { from, view, body }));
         }
     }
@@ -114,30 +118,31 @@ impl Writer {
         let Some((_, _, last)) = &mut self.open else { return };
         let lsn = if last.lsn.epoch() == EPOCH { last.lsn.next() } else { Lsn::first(EPOCH) };
         let batch = Batch::new(GEOMETRY, last, lsn, &[Record { page, change: &[0] }]);
-        self.holder.append(self.now, batch);
+        self.leader.append(self.now, batch);
     }
 
     fn probe(&mut self, source: &mut Plausible) {
         let (Some((feed, durable, _)), Some(probe)) = (&mut self.open, source.make()) else {
             return;
         };
-        feed.handle_probe(self.now, probe, self.holder.latest_round());
+        feed.handle_probe(self.now, probe, self.leader.latest_round());
         feed.publish(self.now, durable, |_, _| true);
         feed.replicas(self.now, Duration::from_secs(1));
-        self.holder.set_floor(feed.floor(self.now));
+        self.leader.set_floor(feed.floor(self.now));
     }
 
     /// False once it is deposed.
     fn act(&mut self) -> bool {
-        self.holder.flush(self.now);
-        while let Some(action) = self.holder.poll_action() {
+        self.leader.flush(self.now);
+        while let Some(action) = self.leader.poll_action() {
             match (action, &mut self.open) {
                 (Action::Deposed, _) => return false,
                 (Action::Record(state), _) => {
                     let encoded = ledgerline_protocol::codec::encode_metadata(&state);
-                    let read: Result<VolumeState, _> = ledgerline_protocol::codec::decode_metadata(&encoded);
+                    let read: Result<VolumeState, _> =
+                        ledgerline_protocol::codec::decode_metadata(&encoded);
                     assert!(read.is_ok(), "no successor could read what it records");
-                    self.holder.handle_recorded(self.now);
+                    self.leader.handle_recorded(self.now);
                 }
                 (Action::Open { cut }, _) => {
                     self.open = Some((Feed::new(self.now, cut.lsn), cut.clone(), cut));

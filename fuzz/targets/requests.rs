@@ -4,7 +4,7 @@
 
 use ledgerline_fuzz::lone::{self, Lone, SOUND};
 use ledgerline_fuzz::plausible::Plausible;
-use ledgerline_protocol::message::{Ask, Assign};
+use ledgerline_protocol::message::{Assign, RequestBody};
 use libfuzzer_sys::fuzz_target;
 
 fuzz_target!(|input: &[u8]| {
@@ -14,11 +14,13 @@ fuzz_target!(|input: &[u8]| {
     let node = Lone::start(lone::restored(2));
     while !source.draw.is_empty() {
         match source.draw.byte() {
-            ..96 => source.make().into_iter().for_each(|append| node.ask(Ask::Append(append))),
+            ..96 => {
+                source.make().into_iter().for_each(|append| node.ask(RequestBody::Append(append)))
+            }
             96..192 => source.make().into_iter().for_each(|ask| node.ask(ask)),
             192..204 => source.make().into_iter().for_each(|request| node.send(&request)),
             204..220 => {
-                let admitted = |assign| Ask::Assign(Assign { boot: node.boot(), ..assign });
+                let admitted = |assign| RequestBody::Assign(Assign { boot: node.boot(), ..assign });
                 source.make().into_iter().for_each(|assign| node.ask(admitted(assign)));
             }
             220..252 => node.cluster.run_for(source.draw.among(&[1, 10, 100, 1000])),

@@ -1,4 +1,4 @@
--- The tables and the initial data of TPC-C. Give psql the number of warehouses: -v warehouses=N.
+-- The tables of TPC-C, and the data that warehouse.sql does not load. Give psql the number of warehouses: -v warehouses=N.
 CREATE FUNCTION letters(shortest int, longest int) RETURNS text LANGUAGE sql AS $$
     SELECT left(repeat(md5(random()::text), 16), shortest + floor(random() * (longest - shortest + 1))::int)
 $$;
@@ -44,25 +44,3 @@ INSERT INTO item SELECT i, 1 + random() * 9999, letters(14, 24), 1 + random() * 
 INSERT INTO warehouse SELECT w, letters(6, 10), letters(41, 71), random() * 0.2, 300000 FROM generate_series(1, :warehouses) w;
 INSERT INTO district
 SELECT w_id, d, letters(6, 10), letters(41, 71), random() * 0.2, 30000, 3001 FROM warehouse, generate_series(1, 10) d;
-
--- One statement for each warehouse keeps the transactions small.
-SELECT format($$
-    INSERT INTO stock SELECT %1$s, i, 10 + random() * 90, letters(240, 240), 0, 0, 0, letters(26, 50) FROM generate_series(1, 100000) i;
-    INSERT INTO customer
-    SELECT %1$s, d, c, letters(8, 16), last_name(c %% 1000), letters(41, 71), letters(16, 16), now(),
-           CASE WHEN random() < 0.1 THEN 'BC' ELSE 'GC' END, 50000, random() * 0.5, -10, 10, 1, 0, letters(300, 500)
-    FROM generate_series(1, 10) d, generate_series(1, 3000) c;
-    INSERT INTO history SELECT c_id, c_d_id, c_w_id, c_d_id, c_w_id, now(), 10, letters(12, 24) FROM customer WHERE c_w_id = %1$s;
-    INSERT INTO orders
-    SELECT %1$s, d, o, o * 1013 %% 3000 + 1, now(), CASE WHEN o <= 2100 THEN 1 + o %% 10 END, 5 + floor(random() * 11), 1
-    FROM generate_series(1, 10) d, generate_series(1, 3000) o;
-    INSERT INTO new_order SELECT o_w_id, o_d_id, o_id FROM orders WHERE o_w_id = %1$s AND o_id > 2100;
-    INSERT INTO order_line
-    SELECT o_w_id, o_d_id, o_id, n, 1 + random() * 99999, o_w_id, CASE WHEN o_id <= 2100 THEN o_entry_d END, 5,
-           CASE WHEN o_id <= 2100 THEN 0 ELSE 0.01 + random() * 9999 END, letters(24, 24)
-    FROM orders, generate_series(1, o_ol_cnt) n WHERE o_w_id = %1$s
-$$, w_id) FROM warehouse ORDER BY w_id \gexec
-
-CREATE INDEX ON customer (c_w_id, c_d_id, c_last, c_first);
-CREATE INDEX ON orders (o_w_id, o_d_id, o_c_id, o_id);
-ANALYZE;

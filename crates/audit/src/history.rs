@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,8 @@ pub enum Event {
     },
     Attempt(Attempt),
     Snapshot(Snapshot),
-    Glance(Glance),
+    #[serde(rename = "glance")]
+    PointRead(PointRead),
     Lists(ListTransaction),
     /// One try at moving coins between two purses. One that a check refused was abandoned.
     Spending {
@@ -53,7 +54,7 @@ pub enum Event {
         call: Call,
         error: ServerError,
     },
-    /// For the reader of a failure. No check depends on it.
+    /// A note of a fault, for whoever reads the history of a failure. No check depends on it.
     Fault {
         at: Micros,
         what: String,
@@ -65,6 +66,11 @@ pub enum Event {
     },
     /// Between these times a cluster that was healthy suffered only a fault that it must ride out.
     QuorumKept {
+        from: Micros,
+        until: Micros,
+    },
+    /// Between these times nothing was broken, and one more client made heavy use of the writer.
+    Neighbour {
         from: Micros,
         until: Micros,
     },
@@ -83,6 +89,11 @@ pub enum Event {
         why: String,
     },
     End(FinalState),
+    Restored(Restored),
+    /// The backup could not give a moment of the run, or failed its own check.
+    RestoreFailed {
+        why: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -166,7 +177,7 @@ pub struct Snapshot {
 /// One payer's row alone. On a writer that is cut off, a snapshot waits for the commits that are
 /// stuck there, and so can never be stale. A row that seldom changes has only the lease to guard it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Glance {
+pub struct PointRead {
     pub call: Call,
     pub writer: bool,
     pub payer: usize,
@@ -223,20 +234,29 @@ pub struct FinalState {
     pub lists: BTreeMap<u64, Vec<u64>>,
 }
 
+/// All that a copy held, which was restored from a backup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restored {
+    /// Both times of its call are the moment that was asked for.
+    pub snapshot: Snapshot,
+    pub transfers: Vec<(Transfer, CallId)>,
+    pub lists: BTreeMap<u64, Vec<u64>>,
+}
+
 pub fn read(path: &Path) -> io::Result<Vec<Event>> {
     let lines = BufReader::new(File::open(path)?).lines();
     lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect()
 }
 
 /// A record that is being written, with its clock.
-pub struct Tape {
+pub struct HistoryWriter {
     began: Instant,
     last_id: AtomicU64,
     /// Holds the first error instead, once there has been one.
     file: Mutex<io::Result<BufWriter<File>>>,
 }
 
-impl Tape {
+impl HistoryWriter {
     pub fn create(path: &Path) -> io::Result<Self> {
         let file = Mutex::new(Ok(BufWriter::new(File::create(path)?)));
         Ok(Self { began: Instant::now(), last_id: AtomicU64::new(0), file })
@@ -244,6 +264,16 @@ impl Tape {
 
     pub fn now(&self) -> Micros {
         self.began.elapsed().as_micros() as Micros
+    }
+
+    /// Returns what the wall clock showed at a time of the record, unless it has been set since.
+    pub fn unix_micros(&self, at: Micros) -> i64 {
+        // A thread may be held up between its readings of the two clocks, but not every time.
+        let began = |_| {
+            let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+            wall - self.now() as i64
+        };
+        (0..10).map(began).max().unwrap_or_default() + at as i64
     }
 
     pub fn unique(&self) -> u64 {

@@ -24,7 +24,7 @@ struct Connection {
     owner: Arc<Owner>,
     account: Arc<Account>,
     session_lock_memory: Mutex<Charge>,
-    /// For the last term that this client met.
+    /// This client's reference to the writer of the last term that it met.
     handle: Mutex<Option<Arc<Handle>>>,
     /// Left by a transaction that failed over a conflict, for the next.
     seniority: Mutex<Option<Seniority>>,
@@ -34,7 +34,8 @@ impl Client {
     pub(crate) fn new(engine: Arc<Engine>, label: i32) -> Self {
         let owner = engine.locks.add_owner(label);
         let account = engine.memory().open_account();
-        let (session_lock_memory, handle) = (Mutex::new(account.charge()), Mutex::default());
+        let session_lock_memory = Mutex::new(account.charge());
+        let handle = Mutex::default();
         Self(Arc::new(Connection {
             seniority: Mutex::default(),
             engine,
@@ -50,21 +51,27 @@ impl Client {
         &self.0.engine
     }
 
-    /// What all of this connection's memory is charged to.
+    /// Returns what all of this connection's memory is charged to.
     #[inline]
     pub fn account(&self) -> &Arc<Account> {
         &self.0.account
     }
 
-    /// Cheap, and takes no snapshot yet.
+    /// Begins a transaction. This is cheap, and takes no snapshot yet.
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         Transaction::new(self.clone(), isolation)
     }
 
-    /// From any task, on a clone: lock waits, scans and long writes fail with `Cancelled` until
-    /// `clear_cancel`.
+    /// Makes the client's lock waits, scans and long writes fail with `Cancelled` until
+    /// `clear_cancel`. Any task may call it, on a clone.
     pub fn cancel(&self) {
         self.0.owner.set_cancelled(true);
+    }
+
+    /// Whether others probably wait for a lock of its open transaction.
+    #[inline]
+    pub fn blocks_others(&self) -> bool {
+        self.0.owner.blocks_others.load(Relaxed)
     }
 
     pub fn clear_cancel(&self) {
@@ -76,11 +83,17 @@ impl Client {
         self.0.owner.check_cancelled()
     }
 
+    /// Lets other tasks run in the middle of long work.
+    pub(crate) async fn pause(&self) -> Result<()> {
+        tokio::task::yield_now().await;
+        self.check_cancelled()
+    }
+
     pub fn set_lock_timeout(&self, limit: Option<Duration>) {
         self.0.owner.set_timeout(limit);
     }
 
-    /// A position that covers all that this client has seen or committed.
+    /// Returns a position that covers all that this client has seen or committed.
     pub async fn position(&self) -> Result<Lsn> {
         let view = self.engine().views.current();
         match &view.state {
@@ -95,7 +108,7 @@ impl Client {
         }
     }
 
-    /// Held until unlocked as many times, whatever becomes of transactions.
+    /// Takes a lock that is held until unlocked as many times, whatever becomes of transactions.
     pub async fn lock_for_session(&self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
         let needed = self.session_lock_bytes() + NAMED_LOCK_BYTES;
         self.0.session_lock_memory.lock().cover(needed).map_err(Error::OutOfMemory)?;
@@ -110,7 +123,7 @@ impl Client {
         self.owner().revoked.load(Relaxed)
     }
 
-    /// False if it was not held.
+    /// Releases a session-level lock once. Returns false if the session did not hold it.
     pub fn unlock_for_session(&self, name: LockName, mode: LockMode) -> bool {
         let was_held = self.engine().locks.unlock_session_name(self.owner(), name, mode);
         self.0.session_lock_memory.lock().shrink_to(self.session_lock_bytes());
@@ -144,7 +157,7 @@ impl Client {
         *self.0.seniority.lock() = Some(seniority);
     }
 
-    /// The view's writer, if it has one.
+    /// Returns the view's writer, if it has one.
     #[inline]
     pub(crate) fn handle(&self, view: &View) -> Option<Arc<Handle>> {
         let State::Writer(writer) = &view.state else { return None };

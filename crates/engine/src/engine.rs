@@ -1,24 +1,26 @@
 //! One process's engine, which lives on through every change of role.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use ledgerline_host::{Counter, Host, Instant, Metrics};
+use ledgerline_host::{Host, Instant};
 use ledgerline_log::port::Pages;
 use ledgerline_log::{Lsn, ReadPoint};
 use ledgerline_memory::Budget;
 use tokio::sync::Notify;
 
 use crate::cache::{Base, Cache};
-use crate::commit::StageTimes;
+use crate::commit::{CommitNumber, MAX_LEASE_WAIT};
+use crate::counters::Counters;
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
 use crate::{Client, Error, FirstColumn, LockInfo, Result, wait_until};
 
 /// P4: beyond this a replica refuses reads.
 const MAX_LAG: Duration = Duration::from_secs(1);
+const DEFAULT_SPILL_BYTES: usize = 256 << 20;
 /// `fresh_as_of` when nothing is known.
 pub(crate) const NEVER: u64 = u64::MAX;
 
@@ -27,6 +29,13 @@ pub struct Config {
     pub cache_bytes: usize,
     /// How keys divide into columns. By default each key is one column.
     pub first_column: FirstColumn,
+    /// Inserts probe storage even where reading their leaves would serve better, so that tests with
+    /// little data reach that path.
+    pub always_probes: bool,
+    /// Even the lightest round is shared among the apply workers, for the same reason.
+    pub always_shares: bool,
+    /// Every late key that is written blind widens its leaf's window, for the same reason.
+    pub always_widens: bool,
 }
 
 impl Default for Config {
@@ -37,7 +46,14 @@ impl Default for Config {
 
 impl Config {
     pub const fn with_cache(cache_bytes: usize) -> Self {
-        Self { cache_bytes, first_column: |key| Some(key.len()) }
+        let first_column: FirstColumn = |key| Some(key.len());
+        Self {
+            cache_bytes,
+            first_column,
+            always_probes: false,
+            always_shares: false,
+            always_widens: false,
+        }
     }
 }
 
@@ -57,62 +73,35 @@ pub struct Stats {
     pub log_bytes: u64,
     /// Rows that were logged without their leaf.
     pub blind_writes: u64,
+    /// Leaves that were read and split before a commit had to wait for that.
+    pub splits_ahead: u64,
+    pub pages_taken: u64,
+    pub pages_freed: u64,
+    /// Times that storage was asked whether a leaf may hold a key.
+    pub probes: u64,
     pub cache_misses: u64,
     pub cache_unpacks: u64,
     pub cached_bytes: u64,
     pub lock_waits: u64,
     pub deadlocks: u64,
     pub refused_commits: u64,
+    /// Commits whose rows were in temporary files.
+    pub spilled_commits: u64,
     /// Ordered, and not yet durable.
     pub commits_in_flight: u64,
-    /// Of this term, durable or not.
+    /// The commits that this term has ordered, whether or not they are durable yet.
     pub commits_ordered: u64,
-}
-
-pub(crate) struct Counters {
-    pub commits: Counter,
-    pub batches: Counter,
-    pub log_bytes: Counter,
-    pub blind_writes: Counter,
-    pub pages_taken: Counter,
-    pub pages_freed: Counter,
-    pub cache_misses: Counter,
-    pub cache_unpacks: Counter,
-    pub lock_waits: Counter,
-    pub deadlocks: Counter,
-    pub refused_commits: Counter,
-    pub stages: StageTimes,
-}
-
-impl Counters {
-    fn new(metrics: &Metrics) -> Self {
-        Self {
-            commits: metrics.counter("engine_commits", "Commits that were put in a batch"),
-            batches: metrics.counter("engine_batches", "Batches handed to the log"),
-            log_bytes: metrics.counter("engine_log_bytes", "Bytes of page changes in batches"),
-            blind_writes: metrics
-                .counter("engine_blind_writes", "Rows that were logged without their leaf"),
-            pages_taken: metrics.counter("engine_pages_taken", "Free pages that were put to use"),
-            pages_freed: metrics.counter("engine_pages_freed", "Pages that were given back"),
-            cache_misses: metrics.counter("cache_misses", "Pages read from storage"),
-            cache_unpacks: metrics.counter("cache_unpacks", "Cached pages that were unpacked"),
-            lock_waits: metrics.counter("lock_waits", "Lock requests that had to queue"),
-            deadlocks: metrics.counter("deadlocks", "Lock requests failed by a deadlock"),
-            refused_commits: metrics
-                .counter("engine_refused_commits", "Commits refused at the bound on log in flight"),
-            stages: StageTimes::new(metrics),
-        }
-    }
 }
 
 pub struct Engine {
     pub(crate) host: Host,
-    config: Config,
+    pub(crate) config: Config,
     pages: Arc<dyn Pages>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) views: Arc<Views>,
     pub(crate) locks: Locks,
     memory: Arc<Budget>,
+    spill_bytes: AtomicUsize,
     /// R10, in nanoseconds.
     pub(crate) fresh_as_of: AtomicU64,
     /// The highest position that this process has had. No read is served below it (P4).
@@ -140,11 +129,12 @@ impl Engine {
             chunks: Vec::new(),
             unsettled: Arc::default(),
             catalog_version: 0,
-            catalog_commit: 0,
+            catalog_commit: CommitNumber::ZERO,
         };
         Arc::new(Self {
             locks: Locks::new(host.clone(), counters.clone()),
             memory: Arc::default(),
+            spill_bytes: DEFAULT_SPILL_BYTES.into(),
             views: Arc::new(Views::new(view)),
             fresh_as_of: AtomicU64::new(NEVER),
             high_water: AtomicU64::new(0),
@@ -157,14 +147,26 @@ impl Engine {
         })
     }
 
-    /// One for each connection. `label` names it in [`Engine::locks`].
+    /// Makes the client for one connection. `label` names it in [`Engine::locks`].
     pub fn connect(self: &Arc<Self>, label: i32) -> Client {
         Client::new(self.clone(), label)
     }
 
-    /// For all that this node's clients make it hold, here and in the layers above.
+    /// Returns the budget for all that this node's clients make it hold, here and in the layers
+    /// above.
     pub fn memory(&self) -> &Arc<Budget> {
         &self.memory
+    }
+
+    /// Returns the threshold for spilling. A transaction moves its writes and row locks to
+    /// temporary files once they take this much memory, or sooner if the node has little.
+    #[inline]
+    pub fn spill_bytes(&self) -> usize {
+        self.spill_bytes.load(Relaxed)
+    }
+
+    pub fn set_spill_bytes(&self, bytes: usize) {
+        self.spill_bytes.store(bytes, Relaxed);
     }
 
     pub fn host(&self) -> &Host {
@@ -179,13 +181,13 @@ impl Engine {
         }
     }
 
-    /// Cheaper than [`Self::role`].
+    /// Returns whether this node is the writer. It is cheaper than [`Self::role`].
     #[inline]
     pub fn is_writer(&self) -> bool {
         self.views.is_writer()
     }
 
-    /// How stale reads may be: zero on a writer within its lease, `None` if unknown.
+    /// Returns how stale reads may be: zero on a writer within its lease, `None` if unknown.
     pub fn lag(&self) -> Option<Duration> {
         match &self.views.current().state {
             State::Starting => None,
@@ -202,7 +204,22 @@ impl Engine {
         }
     }
 
-    /// The newest durable batch that reads here include.
+    /// Like [`Self::check_readable`], but a writer whose lease has only just run out waits for the
+    /// next, as its reads do. One slow fsync in storage is enough to delay a renewal.
+    pub async fn wait_until_readable(&self) -> Result<()> {
+        let writer = match &self.views.current().state {
+            State::Writer(writer) => writer.clone(),
+            State::Starting | State::Replica => return self.check_readable(),
+        };
+        let lapsed_for = || writer.lag().filter(|lag| !lag.is_zero());
+        if let Some(patience) = lapsed_for().and_then(|lag| MAX_LEASE_WAIT.checked_sub(lag)) {
+            let settled = || lapsed_for().is_none().then_some(());
+            self.host.timeout(patience, wait_until(&writer.progress.changed, settled)).await;
+        }
+        self.check_readable()
+    }
+
+    /// Returns the newest durable batch that reads here include.
     pub fn position(&self) -> Lsn {
         let view = self.views.current();
         match &view.state {
@@ -218,12 +235,13 @@ impl Engine {
     }
 
     pub fn stats(&self) -> Stats {
-        let (view, counters) = (self.views.current(), &self.counters);
+        let view = self.views.current();
+        let counters = &self.counters;
         let (commits_ordered, commits_in_flight) = match &view.state {
             State::Writer(writer) => {
                 let durable = writer.progress.durable_commit();
                 let ordered = writer.last_commit();
-                (ordered, ordered - durable)
+                (ordered.0, ordered.since(durable))
             }
             _ => (0, 0),
         };
@@ -232,31 +250,38 @@ impl Engine {
             batches: counters.batches.get(),
             log_bytes: counters.log_bytes.get(),
             blind_writes: counters.blind_writes.get(),
+            splits_ahead: counters.splits_ahead.get(),
+            pages_taken: counters.pages_taken.get(),
+            pages_freed: counters.pages_freed.get(),
+            probes: counters.probes.get(),
             cache_misses: counters.cache_misses.get(),
             cache_unpacks: counters.cache_unpacks.get(),
             cached_bytes: view.base.cache.cached_bytes() as u64,
             lock_waits: counters.lock_waits.get(),
             deadlocks: counters.deadlocks.get(),
             refused_commits: counters.refused_commits.get(),
+            spilled_commits: counters.spilled_commits.get(),
             commits_in_flight,
             commits_ordered,
         }
     }
 
-    /// Named locks, and row locks that somebody waits for.
+    /// Lists the named locks, and row locks that somebody waits for.
     pub fn locks(&self) -> Vec<LockInfo> {
         self.locks.list()
     }
 
-    /// R10. The view must be taken after this, so that it is at least as new as the claim.
+    /// Checks that this node is fresh enough to read from (R10). The view must be taken after this,
+    /// so that it is at least as new as the claim.
     #[inline]
     pub(crate) fn check_fresh(&self) -> Result<()> {
         within(self.replica_lag(), MAX_LAG)
     }
 
     pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {
-        let (host, pages, counters) =
-            (self.host.clone(), self.pages.clone(), self.counters.clone());
+        let host = self.host.clone();
+        let pages = self.pages.clone();
+        let counters = self.counters.clone();
         Cache::new(host, pages, counters, &self.config, durable)
     }
 

@@ -42,6 +42,9 @@ pub enum Error {
     /// 53000. Refused before it had a place in the order (R3).
     #[error("too many commits are waiting for storage")]
     Overloaded,
+    /// 53000
+    #[error("the volume cannot grow while the metadata store is unreachable")]
+    CannotGrow,
     /// 53200
     #[error("the node's {} MB of memory for clients are used up", .0.limit_bytes >> 20)]
     OutOfMemory(Exhausted),
@@ -67,12 +70,20 @@ pub enum Error {
     /// 53100
     #[error("the storage nodes' disks are nearly full")]
     DiskFull,
+    /// 53100 if the writer's own disk is full, and otherwise 58030
+    #[error("could not write or read a transaction's temporary file: {0}")]
+    TemporaryFile(std::io::ErrorKind),
     /// 54000
     #[error("{what} exceeds the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
     /// XX001
     #[error("the volume is damaged: {0}")]
     Corrupt(#[from] Malformed),
+    /// XX001
+    #[error(
+        "page {page} needs a missing or damaged object of the archive; the node's log names it"
+    )]
+    BadArchive { page: u64 },
 }
 
 impl From<ReadError> for Error {
@@ -81,6 +92,7 @@ impl From<ReadError> for Error {
             ReadError::TooOld => Self::SnapshotTooOld,
             ReadError::Unavailable(group) => Self::Unavailable { group: group.0 },
             ReadError::Abandoned => Self::Cancelled,
+            ReadError::BadArchive(page) => Self::BadArchive { page: page.0 },
         }
     }
 }

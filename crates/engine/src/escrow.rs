@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use crate::commit::RowKey;
 use crate::transaction::Source;
 use crate::tree::Hint;
-use crate::{Blob, Key, Padded, TreeId};
+use crate::{Blob, Columns, Key, Padded, TreeId};
 
 const SHARDS: usize = 1024;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
@@ -31,14 +31,21 @@ pub trait RowFormat: Send + Sync {
     /// Differs between two formats of one tree, unless they read and write every row alike.
     fn fingerprint(&self) -> u64;
 
-    /// `None` if the column is null, or cannot be counted in its units.
+    /// Returns the column's number, or `None` if the column is null, or cannot be counted in its
+    /// units.
     fn number(&self, value: &[u8], column: u16) -> Option<i128>;
 
-    /// `None` only if [`RowFormat::number`] is, for the amount's column.
+    /// Returns the value with the amount added. The result is `None` only if [`RowFormat::number`]
+    /// is, for the amount's column.
     fn add(&self, value: &[u8], amount: Amount) -> Option<Blob>;
 
     /// Whether two versions of a row are alike in all columns that no increment can change.
     fn differ_only_in_numbers(&self, left: &[u8], right: &[u8]) -> bool;
+
+    /// The columns that increments can change, numbered as reads and updates of the tree number them.
+    fn changeable_columns(&self) -> Columns {
+        Columns::ALL
+    }
 }
 
 /// What is added to one column.
@@ -69,7 +76,7 @@ pub(crate) struct Reservation {
     highest: i128,
 }
 
-/// One for each column that a transaction has incremented in one row.
+/// A transaction's reservations in one row: one for each column that it has incremented.
 pub(crate) type Reservations = SmallVec<[Reservation; 1]>;
 
 /// What became of a request to increment a row.
@@ -141,7 +148,7 @@ impl Escrow {
         is_same_row
     }
 
-    /// `None` if no member has read the row yet.
+    /// Returns the row's committed state, or `None` if no member has read the row yet.
     pub fn committed(&self, hash: u64) -> Option<Committed> {
         self.with_account(hash, |account| account.committed.clone())
     }
@@ -236,8 +243,8 @@ impl Reserved {
         held: Reservation,
         wanted: Reservation,
     ) -> Incremented {
-        let (others_debits, others_credits) =
-            (self.debits - held.lowest, self.credits - held.highest);
+        let others_debits = self.debits - held.lowest;
+        let others_credits = self.credits - held.highest;
         let alone = committed + wanted.total.units;
         if alone + others_credits < *bounds.start() || alone + others_debits > *bounds.end() {
             return Incremented::OutOfBounds;
@@ -255,12 +262,12 @@ impl Reserved {
     }
 }
 
-/// A column's number, if it is one that can be incremented.
+/// Returns a column's number, if it is one that can be incremented.
 pub(crate) fn number_in(format: &dyn RowFormat, value: &[u8], column: u16) -> Option<i128> {
     format.number(value, column).filter(|number| (-MAX_UNITS..=MAX_UNITS).contains(number))
 }
 
-/// `held` after some more increments. `None` if an amount is too large to count.
+/// Returns `held` after some more increments, or `None` if an amount is too large to count.
 pub(crate) fn extended(held: &[Reservation], increments: &[Increment]) -> Option<Reservations> {
     let mut all = Reservations::from_slice(held);
     for Increment { amount, .. } in increments {
@@ -279,7 +286,7 @@ pub(crate) fn extended(held: &[Reservation], increments: &[Increment]) -> Option
     Some(all)
 }
 
-/// All zeros if there is none for the column.
+/// Returns the column's reservation, which is all zeros if there is none.
 pub(crate) fn reservation_in(reservations: &[Reservation], column: u16) -> Reservation {
     reservations.iter().find(|it| it.total.column == column).copied().unwrap_or_default()
 }

@@ -1,15 +1,23 @@
 //! Transactions over ordered byte keys, kept in B+trees whose pages live in the volume.
 //!
-//! Start at [`Engine`], [`Client`] and [`Transaction`]. The README argues why it is right.
+//! Start at [`Engine`], [`Client`] and [`Transaction`].
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod cache;
 mod client;
+mod columns;
 mod commit;
+mod counters;
 mod engine;
 mod error;
 mod escrow;
 mod lock;
 mod roles;
+mod spill;
+mod stages;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
@@ -17,15 +25,18 @@ mod tree;
 mod view;
 
 pub use client::Client;
+pub use columns::Columns;
 pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, RowLock, Wait};
-pub use transaction::{Counter, Cursor, Followed, Increments, Isolation, Savepoint, Transaction};
+pub use transaction::{
+    Counter, Cursor, Followed, Increments, Isolation, LockMark, Savepoint, Transaction,
+};
 pub use tree::{
-    BadPage, Direction, FirstColumn, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, TreeId,
-    TreeSize,
+    BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,
+    TreeId, TreeSize,
 };
 pub use view::Snapshot;
 

@@ -9,7 +9,7 @@ use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 
 use crate::Engine;
 use crate::cache::Base;
-use crate::commit::Writer;
+use crate::commit::{CommitNumber, Writer};
 use crate::engine::NEVER;
 use crate::tree::CATALOG_STAMP;
 use crate::view::{State, View};
@@ -51,15 +51,15 @@ impl Compute for Engine {
     }
 
     fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
-        let parts = (self.host.clone(), self.views.clone(), self.counters.clone());
-        Writer::start(parts, self.terms.fetch_add(1, Relaxed) + 1, log, first);
+        Writer::start(self, self.terms.fetch_add(1, Relaxed) + 1, log, first);
         self.views.release_old();
     }
 
     fn durable(&self, point: ReadPoint) {
         let view = self.views.current();
         let State::Writer(writer) = &view.state else { return };
-        let (lsn, cache) = (point.lsn(), &view.base.cache);
+        let lsn = point.lsn();
+        let cache = &view.base.cache;
         if lsn > cache.durable() {
             cache.set_durable(point);
             self.high_water.fetch_max(lsn.0, Relaxed);
@@ -130,7 +130,7 @@ impl Engine {
             chunks: Vec::new(),
             unsettled: Arc::default(),
             catalog_version,
-            catalog_commit: 0,
+            catalog_commit: CommitNumber::ZERO,
         };
         self.views.publish(view);
         self.views.release_old();

@@ -9,10 +9,12 @@ use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{Config, Engine};
 
 const FOREVER: Instant = Instant::from_nanos(u64::MAX - 1);
+const DEFAULT_PACE: Duration = Duration::from_micros(200);
 const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 
 /// Panics at a line of this crate, as a failed assertion of the engine would.
@@ -20,7 +22,7 @@ pub fn break_invariant() {
     panic!("a broken invariant of the engine");
 }
 
-/// A ready writer on a new volume.
+/// Returns a ready writer on a new volume.
 pub fn writer() -> Arc<Engine> {
     MemoryVolume::new().writer()
 }
@@ -42,13 +44,20 @@ struct Nodes {
     durable: Lsn,
     stalled: bool,
     short_of_room: bool,
+    outgrown: bool,
+    /// `None` for [`DEFAULT_PACE`].
+    pace: Option<Duration>,
     /// Appended, and not yet durable.
     in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
 }
 
-/// Every durable record, by page.
 #[derive(Default)]
-struct Store(Mutex<BTreeMap<PageId, Stored>>);
+struct Store {
+    /// Every durable record, by page.
+    pages: Mutex<BTreeMap<PageId, Stored>>,
+    /// No read is answered while this is true. Each unanswered one has a receiver.
+    holds_reads: watch::Sender<bool>,
+}
 
 #[derive(Clone)]
 struct Stored {
@@ -64,26 +73,31 @@ fn point(lsn: Lsn) -> ReadPoint {
 
 impl MemoryVolume {
     pub fn new() -> Arc<Self> {
-        let host = ledgerline_host::real::host(None);
+        Self::on(ledgerline_host::real::host(None))
+    }
+
+    /// Returns an empty volume whose engines run on `host`.
+    pub fn on(host: Host) -> Arc<Self> {
         Arc::new(Self { host, nodes: Mutex::default(), store: Arc::default() })
     }
 
-    /// A volume of its own with what is durable here, whose engines run on `host`.
+    /// Returns a volume of its own with what is durable here, whose engines run on `host`.
     pub fn copy_on(&self, host: Host) -> Arc<Self> {
         let nodes = self.nodes.lock();
-        let store = Arc::new(Store(Mutex::new(self.store.0.lock().clone())));
+        let pages = Mutex::new(self.store.pages.lock().clone());
+        let store = Arc::new(Store { pages, ..Store::default() });
         let nodes = Nodes { epoch: nodes.epoch, durable: nodes.durable, ..Nodes::default() };
         Arc::new(Self { host, nodes: Mutex::new(nodes), store })
     }
 
-    /// A ready writer, which deposes the one before it.
+    /// Returns a ready writer, which deposes the one before it.
     pub fn writer(self: &Arc<Self>) -> Arc<Engine> {
         let engine = self.replica();
         self.promote(&engine);
         engine
     }
 
-    /// A replica that has applied each commit by the time it is acknowledged.
+    /// Returns a replica that has applied each commit by the time it is acknowledged.
     pub fn replica(self: &Arc<Self>) -> Arc<Engine> {
         self.replica_with(Config::with_cache(DEFAULT_CACHE_BYTES))
     }
@@ -91,6 +105,10 @@ impl MemoryVolume {
     pub fn replica_with(self: &Arc<Self>, config: Config) -> Arc<Engine> {
         let host = Host { metrics: Default::default(), ..self.host.clone() };
         let engine = Engine::new(host, config, self.store.clone());
+        // This lets any suite be run again with transactions that spill to disk at once.
+        if let Ok(bytes) = std::env::var("LEDGERLINE_SPILL_BYTES") {
+            engine.set_spill_bytes(bytes.parse().expect("LEDGERLINE_SPILL_BYTES is a number"));
+        }
         self.nodes.lock().add_replica(&engine);
         engine
     }
@@ -110,25 +128,48 @@ impl MemoryVolume {
         engine.leased(FOREVER);
     }
 
-    /// While stalled, no batch becomes durable.
+    /// Stalls or resumes the storage. While it is stalled, no batch becomes durable.
     pub fn set_stalled(&self, stalled: bool) {
         self.nodes.lock().stalled = stalled;
         self.settle();
+    }
+
+    /// Holds back the answers to page reads and probes, or lets them go.
+    pub fn hold_reads(&self, holds: bool) {
+        self.store.holds_reads.send_replace(holds);
+    }
+
+    /// Returns how many page reads and probes have not been answered.
+    pub fn reads_held(&self) -> usize {
+        self.store.holds_reads.receiver_count()
+    }
+
+    /// Sets how long a batch stays open while another is in flight.
+    pub fn set_pace(&self, pace: Duration) {
+        self.nodes.lock().pace = Some(pace);
+    }
+
+    pub fn batches_in_flight(&self) -> usize {
+        self.nodes.lock().in_flight.len()
     }
 
     pub fn set_short_of_room(&self, short: bool) {
         self.nodes.lock().short_of_room = short;
     }
 
-    /// How many pages have cells or are in a tree, and so take room in storage.
+    pub fn set_outgrown(&self, outgrown: bool) {
+        self.nodes.lock().outgrown = outgrown;
+    }
+
+    /// Returns how many pages have cells or are in a tree, and so take room in storage.
     pub fn pages_with_contents(&self) -> usize {
-        let store = self.store.0.lock();
+        let store = self.store.pages.lock();
         store.values().filter(|it| !it.newest.is_empty() || it.newest.tree() != 0).count()
     }
 
-    /// How many pages have ever been written.
+    /// Returns how many pages have ever been written.
     pub fn pages(&self) -> usize {
-        self.store.0.lock().len()
+        self.store.pages.lock().len()
     }
 
     fn settle(&self) {
@@ -137,7 +178,7 @@ impl MemoryVolume {
             && let Some((lsn, records)) = nodes.in_flight.pop_front()
         {
             for (page, change) in &records {
-                let mut store = self.store.0.lock();
+                let mut store = self.store.pages.lock();
                 let new = || Stored { newest: Page::zeroed(), records: Vec::new() };
                 let stored = store.entry(*page).or_insert_with(new);
                 stored.newest.apply(lsn, change).expect("the writer's records are sound");
@@ -180,11 +221,15 @@ impl Log for EpochLog {
     }
 
     fn pace(&self) -> Duration {
-        Duration::from_micros(200)
+        self.0.nodes.lock().pace.unwrap_or(DEFAULT_PACE)
     }
 
     fn is_short_of_room(&self) -> bool {
         self.0.nodes.lock().short_of_room
+    }
+
+    fn has_outgrown_groups(&self) -> bool {
+        self.0.nodes.lock().outgrown
     }
 }
 
@@ -205,8 +250,11 @@ impl Stored {
 
 impl Pages for Store {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
-        let page = self.0.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
-        Box::pin(async {
+        let page =
+            self.pages.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
+        let mut holds = self.holds_reads.subscribe();
+        Box::pin(async move {
+            _ = holds.wait_for(|holds| !holds).await;
             // Lets batches overtake the read.
             tokio::task::yield_now().await;
             Ok(page)

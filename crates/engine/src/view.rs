@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
-use crate::Padded;
 use crate::cache::Base;
-use crate::commit::{Chunk, Overlay, RowKey, Unsettled, Writer, Written};
+use crate::commit::{Chunk, CommitNumber, Overlay, RowKey, Unsettled, Writer, Written};
+use crate::{Padded, Result};
 
 /// Threads are spread over this many reference counts. Every statement takes and drops a reference
 /// to the view, and a count that two threads share moves between their cores each time.
@@ -22,7 +22,7 @@ thread_local! {
 
 #[derive(Clone)]
 pub(crate) enum State {
-    /// No read point, or one behind what this process has already shown.
+    /// The node has no read point, or one behind what this process has already shown.
     Starting,
     Replica,
     Writer(Arc<Writer>),
@@ -34,24 +34,26 @@ pub(crate) struct View {
     pub state: State,
     pub base: Arc<Base>,
     pub chunks: Vec<Arc<Chunk>>,
-    /// Those of the commits in `base` that a crash might take back.
+    /// The commits in `base` that a crash might take back.
     pub unsettled: Arc<Unsettled>,
     pub catalog_version: u64,
     /// The commit that made that version, if it is of this term.
-    pub catalog_commit: u64,
+    pub catalog_commit: CommitNumber,
 }
 
 impl View {
-    /// Every commit that was ordered while this was the newest view.
+    /// Returns every commit that was ordered while this was the newest view.
     #[inline]
     pub fn overlay(&self) -> Overlay<'_> {
         Overlay { chunks: &self.chunks, visible: self.chunks.last().map_or(0, |chunk| chunk.len()) }
     }
 
-    /// The key's newest write in the overlay. Spares reading the count, which every commit changes.
+    /// Returns the key's newest write in the overlay. It avoids reading the count, which every
+    /// commit changes.
     #[inline]
-    pub fn newest_write(&self, row: RowKey<'_>) -> Option<Written<'_>> {
-        self.chunks.iter().rev().find_map(|chunk| chunk.find(row, usize::MAX))
+    pub fn newest_write(&self, row: RowKey<'_>) -> Result<Option<Written<'_>>> {
+        let mut newest_first = self.chunks.iter().rev();
+        newest_first.find_map(|chunk| chunk.find(row, usize::MAX).transpose()).transpose()
     }
 }
 
@@ -74,7 +76,8 @@ pub(crate) struct Views {
     current: Mutex<Arc<View>>,
     /// Counts views. Changes only under the lock on `current`.
     serial: Padded<AtomicU64>,
-    /// Of the current view. Every request asks, so it is written only when it changes.
+    /// Whether the current view is a writer's. Every request asks, so it is written only when it
+    /// changes.
     is_writer: Padded<AtomicBool>,
     stripes: [Padded<Mutex<Option<Arc<Local>>>>; STRIPES],
     /// The view that the engine started with, which holds nothing.
@@ -89,7 +92,7 @@ impl Views {
         Self { current, serial, is_writer, stripes, blank }
     }
 
-    /// For an idle transaction. Never current.
+    /// Returns an empty view for an idle transaction to hold. It never counts as current.
     pub fn blank(&self) -> Arc<Local> {
         Arc::new(Local { serial: u64::MAX, view: self.blank.clone() })
     }
@@ -127,7 +130,7 @@ impl Views {
         local.serial == self.serial.load(Acquire)
     }
 
-    /// The current view, by this thread's reference.
+    /// Returns the current view, by this thread's reference.
     pub fn local(&self) -> Arc<Local> {
         let mut stripe = self.stripes[STRIPE.with(|stripe| *stripe)].lock();
         if let Some(local) = stripe.as_ref().filter(|local| self.is_current(local)) {
@@ -155,19 +158,20 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// Two snapshots of one process with equal versions see the same committed catalog tree. A
-    /// later state has a higher version.
+    /// Returns the version of the snapshot's catalog. Two snapshots of one process with equal
+    /// versions see the same committed catalog tree. A later state has a higher version.
     pub fn catalog_version(&self) -> u64 {
         self.view.catalog_version
     }
 
-    /// The catalog's version when the statement began. Only above READ COMMITTED can that be later
-    /// than the version in the snapshot.
+    /// Returns the catalog's version when the statement began. Only above READ COMMITTED can that
+    /// be later than the version in the snapshot.
     pub fn newest_catalog_version(&self) -> u64 {
         self.newest_catalog_version
     }
 
-    /// The same commits, and none of its transaction's writes.
+    /// Returns a snapshot that sees the same commits as this one, and none of its transaction's
+    /// writes.
     pub fn without_own_writes(&self) -> Snapshot {
         Snapshot { stamp: 0, ..self.clone() }
     }

@@ -14,7 +14,7 @@ pub trait Disk: Send + Sync {
     /// Makes an empty file, in place of any of that name.
     fn create<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
     fn open<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>>;
-    /// For a file that is overwritten in whole blocks, synced at once and seldom read. Its writes
+    /// Opens a file that is written in whole blocks, and seldom read through this handle. Its writes
     /// may go around the kernel's cache; they still need a sync.
     fn open_uncached<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
         self.open(name)
@@ -23,7 +23,7 @@ pub trait Disk: Send + Sync {
     fn rename<'a>(&'a self, from: &'a str, to: &'a str) -> BoxFuture<'a, io::Result<()>>;
     /// Handles that are already open stay readable.
     fn remove<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<()>>;
-    /// File names, sorted.
+    /// Returns the names of the files, sorted.
     fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>>;
     /// Makes all earlier creations, renames and removals durable.
     fn sync_names(&self) -> BoxFuture<'_, io::Result<()>>;
@@ -33,7 +33,8 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at<'a>(&'a self, offset: u64, buffer: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>>;
-    /// Like [`File::read_at`], but from the medium. It neither uses nor fills the kernel's cache.
+    /// Reads as [`File::read_at`] does, but from the medium. It neither uses nor fills the kernel's
+    /// cache.
     fn read_uncached<'a>(
         &'a self,
         offset: u64,
@@ -49,7 +50,8 @@ pub trait File: Send + Sync {
     fn write_back(&self, _bytes: Range<u64>) {}
     /// Makes all earlier writes, and the size, durable.
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
-    /// `None` if the file has nothing better than [`File::read_at`].
+    /// Returns a reader for random reads, or `None` if the file has nothing better than
+    /// [`File::read_at`].
     fn random_reader(&self, _cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
         None
     }

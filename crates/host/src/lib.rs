@@ -1,14 +1,18 @@
 //! Everything that a node gets from the machine it runs on: time, tasks, randomness, the network
 //! and a disk. Product code reaches these only through a [`Host`], so that the simulator can run
 //! the shipped code from a seed.
+//!
+#![doc = include_str!("../README.md")]
 
 mod backoff;
 mod bad_frames;
 mod disk;
 mod metrics;
 mod net;
+mod objects;
 pub mod real;
 mod stages;
+mod temporary;
 mod time;
 
 use std::sync::Arc;
@@ -20,14 +24,16 @@ pub use disk::{Disk, File, KernelCache, RandomReader};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
+pub use objects::{Listed, ObjectError, ObjectResult, ObjectStore};
 pub use stages::{STAGE_SAMPLE, Stage};
+pub use temporary::write_temporary;
 pub use time::Instant;
 
 /// Clocks, tasks and randomness.
 pub trait Runtime: Send + Sync {
     /// Monotonic, and keeps counting while the process is paused. Leases rest on this clock.
     fn now(&self) -> Instant;
-    /// Microseconds since 1970. May jump, so no promise may rest on it.
+    /// Returns the microseconds since 1970. This clock may jump, so no promise may rest on it.
     fn wall_micros(&self) -> i64;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     /// Runs a task that never blocks.
@@ -36,7 +42,7 @@ pub trait Runtime: Send + Sync {
     /// compute for milliseconds at a time.
     fn spawn_dedicated(&self, name: &str, priority: Priority, task: BoxFuture<'static, ()>);
     fn random(&self) -> u64;
-    /// How many threads can usefully run at once.
+    /// Returns how many threads can usefully run at once.
     fn cores(&self) -> usize;
     /// Ends the process, as after a failed fsync (R1). The caller must do nothing more: in the
     /// simulator this returns, and the node's tasks are never polled again.
@@ -76,7 +82,7 @@ impl Host {
         self.runtime.spawn(Box::pin(task));
     }
 
-    /// The future's output, or `None` if `limit` passes first.
+    /// Returns the future's output, or `None` if `limit` passes first.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
         let deadline = self.now() + limit;
         tokio::select! {

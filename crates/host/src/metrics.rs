@@ -72,7 +72,8 @@ impl Metrics {
         }
     }
 
-    /// A gauge that is computed when it is scraped. It replaces any earlier one of that name.
+    /// Registers a gauge that is computed when it is scraped. It replaces any earlier one of that
+    /// name.
     pub fn sampled(
         &self,
         name: &'static str,
@@ -82,7 +83,7 @@ impl Metrics {
         self.replace(name, help, Series::Sampled(Arc::new(sample)));
     }
 
-    /// A counter that is kept elsewhere.
+    /// Registers a counter that is kept elsewhere.
     pub fn sampled_counter(
         &self,
         name: &'static str,
@@ -92,7 +93,7 @@ impl Metrics {
         self.replace(name, help, Series::SampledCounter(Arc::new(sample)));
     }
 
-    /// A histogram that is kept elsewhere.
+    /// Registers a histogram that is kept elsewhere.
     pub fn sampled_histogram(
         &self,
         name: &'static str,
@@ -106,7 +107,7 @@ impl Metrics {
         self.0.lock().insert(name, Family { help, series: [(Labels::new(), series)].into() });
     }
 
-    /// A distribution of durations. By convention its name ends in `_seconds`.
+    /// Registers a distribution of durations. By convention its name ends in `_seconds`.
     pub fn histogram(&self, name: &'static str, help: &'static str) -> Histogram {
         self.histogram_with(name, help, &[])
     }
@@ -123,7 +124,7 @@ impl Metrics {
         }
     }
 
-    /// The text that Prometheus scrapes.
+    /// Returns the text that Prometheus scrapes.
     pub fn render(&self) -> String {
         let mut registry = Registry::with_prefix("ledgerline");
         registry.register_collector(Box::new(self.clone()));
@@ -133,7 +134,7 @@ impl Metrics {
         text
     }
 
-    /// A copy, so that sampling functions run without the registry's lock.
+    /// Returns a copy of the families, so that sampling functions run without the registry's lock.
     fn families(&self) -> BTreeMap<&'static str, Family> {
         self.0.lock().clone()
     }
@@ -200,20 +201,22 @@ pub struct Distribution {
 }
 
 impl Distribution {
-    /// An estimate, which takes each bucket to be evenly filled.
+    /// Estimates a quantile, taking each bucket to be evenly filled.
     pub fn quantile(&self, quantile: f64) -> Option<f64> {
-        let (mut rank, mut low) = (self.count() as f64 * quantile, 0.0);
+        let mut rank = self.count() as f64 * quantile;
+        let mut low = 0.0;
         for &(high, count) in &self.buckets {
             if count > 0 && rank <= count as f64 {
                 let width = if high == f64::MAX { 0.0 } else { high - low };
                 return Some(low + width * rank / count as f64);
             }
-            (rank, low) = (rank - count as f64, high);
+            rank -= count as f64;
+            low = high;
         }
         None
     }
 
-    /// What was recorded after an earlier reading of the same histogram.
+    /// Returns what was recorded after an earlier reading of the same histogram.
     pub fn since(&self, earlier: &Self) -> Self {
         let pairs = self.buckets.iter().zip(&earlier.buckets);
         let buckets = pairs.map(|(now, earlier)| (now.0, now.1 - earlier.1)).collect();

@@ -11,22 +11,22 @@ use bytes::Bytes;
 
 /// Bounds what one frame from a peer can make us allocate.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// Either end gives up a handshake that takes longer, which bounds what strangers can hold.
+/// Either end gives up a handshake that takes longer, which bounds what unauthenticated peers can hold.
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Takes each message with the link that it came on. It runs on the network's own task, so it
 /// must not block. It is never called from inside [`Route::send`].
 pub type Inbox = Arc<dyn Fn(&Link, Bytes) + Send + Sync>;
 
-/// One connection. A dialled link closes when its last handle is dropped.
+/// A link is one connection. A dialled link closes when its last handle is dropped.
 pub type Link = Arc<dyn Route>;
 
 pub trait Route: Send + Sync {
     /// Queues a message without waiting. False if it was dropped: the link's bounded queue is
     /// full, or the peer is known to be unreachable.
     fn send(&self, message: Bytes) -> bool;
-    /// Like `send`, for small messages that come in floods: it leaves the writing to the link, which
-    /// takes all that have gathered in one system call.
+    /// Sends as `send` does, but is for small messages that come in floods: it leaves the writing
+    /// to the link, which takes all that have gathered in one system call.
     fn send_soon(&self, message: Bytes) -> bool {
         self.send(message)
     }
@@ -42,14 +42,15 @@ pub trait Route: Send + Sync {
     fn stop_polling(&self) {}
     /// Bytes accepted and not yet handed to the network.
     fn queued_bytes(&self) -> usize;
-    /// True while the connection is known to be closed or refused. A hint: silence leaves it false.
+    /// Says whether the connection is known to be closed or refused. This is only a hint: silence
+    /// leaves it false.
     fn is_broken(&self) -> bool;
 }
 
 pub trait Network: Send + Sync {
     /// Accepts links at `address` for the life of the process.
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()>;
-    /// A link of its own to `address`, which connects, and reconnects, in the background. Messages
-    /// sent while it connects are queued. Replies go to `inbox`.
+    /// Returns a link of its own to `address`, which connects, and reconnects, in the background.
+    /// Messages sent while it connects are queued. Replies go to `inbox`.
     fn dial(&self, address: &str, inbox: Inbox) -> Link;
 }

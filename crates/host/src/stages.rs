@@ -12,33 +12,40 @@ pub const STAGE_SAMPLE: u64 = 13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// From the first message of the request that commits until its reply is written and held.
+    /// Execution lasts from the first message of the request that commits until its reply is
+    /// written and held.
     Execution,
-    /// From a commit's place in the order until its batch closes.
+    /// Batching lasts from when a commit takes its place in the order until its batch closes.
     Batching,
-    /// From there until the batch's records are ready.
+    /// Planning lasts from when the batch closes until its records are ready.
     Planning,
-    /// The time within planning that the applier's lanes waited for pages, added up.
+    /// The time within planning that the applier's workers waited for pages, added up.
     PageWait,
-    /// From handing the records to the log until the last message has been given to a socket.
+    /// Shipping lasts from handing the records to the log until the last message has been given to
+    /// a socket.
     Shipping,
-    /// From there until the acknowledgment that makes the batch durable has been read.
+    /// The quorum's time lasts from the end of shipping until the acknowledgment that makes the
+    /// batch durable has been read.
     Quorum,
-    /// Within the quorum's time, on a storage node: from reading slices until their write begins.
+    /// This part of the quorum's time lasts, on a storage node, from reading slices until their
+    /// write begins.
     StorageQueue,
-    /// And that write, with its fsync. What these two leave of the quorum's time is the network,
-    /// the relays, and the wait for the slowest of the copies that are needed.
+    /// This is a storage node's write of the slices, with its fsync. What this and the storage
+    /// queue leave of the quorum's time is the network, the relays, and the wait for the slowest of
+    /// the copies that are needed.
     StorageFsync,
-    /// From reading that acknowledgment until the engine is told.
+    /// Counting lasts from reading the acknowledgment that makes the batch durable until the engine
+    /// is told.
     Counting,
-    /// From there until the connection's task finds that its reply may go.
+    /// Waking lasts from when the engine is told until the connection's task finds that its reply
+    /// may go.
     Waking,
     /// Encrypting the reply and writing it to the socket.
     Reply,
 }
 
 impl Stage {
-    /// Those that the writer times, in order.
+    /// These are the stages that the writer times, in order.
     pub const ON_WRITER: [Self; 9] = [
         Self::Execution,
         Self::Batching,

@@ -135,12 +135,12 @@ async fn dropping_a_dialled_link_closes_it() {
 }
 
 #[tokio::test]
-async fn strangers_are_not_heard() {
+async fn peers_from_outside_the_cluster_are_not_heard() {
     let (host, address) = (real::host(Some(new_cluster())), free_address());
     let (inbox, mut heard) = collector();
     host.network.listen(&address, inbox).unwrap();
-    for stranger in [None, Some(new_cluster())] {
-        let link = real::host(stranger).network.dial(&address, echo());
+    for outsider in [None, Some(new_cluster())] {
+        let link = real::host(outsider).network.dial(&address, echo());
         link.send("raise the epoch".into());
         until(&host, || link.is_broken()).await;
     }

@@ -1,26 +1,17 @@
 //! The one binary: every role of a node, and every operator's tool.
+//!
+#![doc = include_str!("../README.md")]
 
-mod admin;
 mod allocator;
-mod audit;
-mod cli;
-mod clients;
+mod commands;
 mod config;
-mod console;
-mod control;
-mod demo;
-mod http;
-mod local;
-mod logging;
-mod metadata;
 mod node;
-mod offline;
-mod secrets;
+mod process;
 mod status;
-mod verify;
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
@@ -32,7 +23,7 @@ fn main() -> ExitCode {
     // statement does not.
     ledgerline_server::install_panic_hook();
 
-    match cli::run(cli::parse()) {
+    match commands::run(commands::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

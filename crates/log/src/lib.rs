@@ -1,6 +1,12 @@
 //! The change log and the pages that it describes: the vocabulary that every role shares.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod batch;
+pub mod clock;
+pub mod items;
 mod lsn;
 pub mod page;
 pub mod port;

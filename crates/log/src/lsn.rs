@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 
-/// One holder's term. Claimed in the metadata store, so no two holders share one.
+/// One leader's term. Claimed in the metadata store, so no two leaders share one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -32,7 +32,7 @@ pub struct Lsn(pub u64);
 const SEQUENCE_BITS: u32 = 42;
 
 impl Lsn {
-    /// Before every batch.
+    /// The position before every batch.
     pub const ZERO: Self = Self(0);
     pub const MAX: Self = Self(u64::MAX);
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 
+use crate::page::KeyHash;
 use crate::{GroupId, Lsn, Page, PageId, Record};
 
 /// Bounds one batch's records, so that it fits one message. It also limits a transaction's size.
@@ -19,7 +20,7 @@ pub struct ReadPoint(pub Arc<Tails>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tails {
     pub lsn: Lsn,
-    /// By group. Groups past the end have no slice yet.
+    /// The last slices, indexed by group. Groups past the end have no slice yet.
     pub groups: Vec<Lsn>,
 }
 
@@ -53,6 +54,9 @@ pub enum ReadError {
     /// The read was dropped, because its recipient said that nobody waits for it.
     #[error("the read was abandoned")]
     Abandoned,
+    /// A node that reads straight from an archive needs an object that is missing or damaged.
+    #[error("page {} cannot be read from the archive", .0.0)]
+    BadArchive(PageId),
 }
 
 /// A read that ends with a call, and so needs no task to wait for it.
@@ -76,7 +80,23 @@ pub trait Pages: Send + Sync {
     /// The page as of `at`, which must be durable. A page never written is all zeros.
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>>;
 
-    /// Like `read`. The recipient is called once, and never from inside this call.
+    /// Says whether the page, as of `at`, may have a key with this hash. Only the answer "no" is
+    /// certain (R14).
+    fn may_hold(
+        &self,
+        page: PageId,
+        key: KeyHash,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<bool, ReadError>> {
+        let read = self.read(page, at);
+        Box::pin(async move {
+            let page = read.await?;
+            Ok(page.check().is_err() || page.key_hashes().any(|held| held == key))
+        })
+    }
+
+    /// Reads a page as `read` does, and gives it to the request's recipient. The recipient is
+    /// called once, and never from inside this call.
     fn request(&self, host: &Host, request: PageRequest) {
         let read = self.read(request.page, request.at);
         host.spawn(async move { request.recipient.receive(read.await) });
@@ -93,6 +113,11 @@ pub trait Log: Send + Sync {
     fn pace(&self) -> Duration;
     /// Whether storage is so nearly full that it has room only for what shrinks the volume.
     fn is_short_of_room(&self) -> bool {
+        false
+    }
+    /// Whether the volume has all but filled its groups, and cannot record more for now. A batch
+    /// with a page beyond them would wait, and every later batch with it.
+    fn has_outgrown_groups(&self) -> bool {
         false
     }
 }

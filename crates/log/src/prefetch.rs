@@ -22,12 +22,20 @@ pub fn for_writing<T>(place: &T) {
     at_address(std::ptr::from_ref(place).addr());
 }
 
-/// Every line of a value, for writing.
+/// Prefetches every cache line of a value, for writing.
 #[inline(always)]
 pub fn whole<T>(value: &T) {
     let start = std::ptr::from_ref(value).addr();
     (0..size_of::<T>().div_ceil(LINE_BYTES)).for_each(|line| at_address(start + line * LINE_BYTES));
     at_address(start + size_of::<T>() - 1);
+}
+
+/// Prefetches the memory where the first `count` items of a vector go, whether or not it holds them
+/// yet.
+#[inline(always)]
+pub fn room_of<T>(items: &[T], count: usize) {
+    let start = items.as_ptr().addr();
+    (start..start + count * size_of::<T>()).step_by(LINE_BYTES).for_each(at_address);
 }
 
 #[inline(always)]
@@ -49,21 +57,21 @@ impl End {
         Self(items.as_ptr_range().end.addr())
     }
 
-    /// The last item, and so many bytes after it.
+    /// Prefetches the last item, and so many bytes after it.
     #[inline]
-    pub fn expect(self, bytes: usize) {
+    pub fn prefetch(self, bytes: usize) {
         at_address(self.0.wrapping_sub(1));
         at_address(self.0 + bytes.min(LINE_BYTES));
     }
 }
 
-/// Places to be written, which are noted under their latches and asked for together afterwards.
+/// Places to be written, which are noted under their latches and prefetched together afterwards.
 /// Letting a latch go waits for the address of every earlier prefetch to be translated, which for a
 /// cold page takes longer than the fetch itself.
 #[derive(Default)]
-pub struct Wishes(Vec<usize>);
+pub struct PrefetchBatch(Vec<usize>);
 
-impl Wishes {
+impl PrefetchBatch {
     #[inline]
     pub fn add(&mut self, place: &u8) {
         self.0.push(std::ptr::from_ref(place).addr());
@@ -75,7 +83,7 @@ impl Wishes {
     }
 
     #[inline]
-    pub fn ask(&mut self) {
+    pub fn issue(&mut self) {
         self.0.drain(..).for_each(at_address);
     }
 }
@@ -99,23 +107,24 @@ impl WorkingSet {
         self.0.clear();
     }
 
-    /// Only for what other threads seldom read, since it is taken from their caches.
+    /// Adds a value. Use this only for what other threads seldom read, since it is taken from their
+    /// caches.
     pub fn add<T: ?Sized>(&mut self, value: &T) {
         self.add_bytes(std::ptr::from_ref(value).addr(), size_of_val(value));
     }
 
-    /// The value and its reference counts.
+    /// Adds the value and its reference counts.
     pub fn add_arc<T>(&mut self, value: &Arc<T>) {
         let counts = Arc::as_ptr(value).addr() - Self::COUNTS_BYTES;
         self.add_bytes(counts, Self::COUNTS_BYTES + size_of::<T>());
     }
 
-    /// The reference counts alone, of a value that other threads read.
+    /// Adds the reference counts alone, of a value that other threads read.
     pub fn add_counts<T>(&mut self, value: &Arc<T>) {
         self.add_bytes(Arc::as_ptr(value).addr() - Self::COUNTS_BYTES, Self::COUNTS_BYTES);
     }
 
-    /// The start of a buffer that has room for `capacity` items, however many it holds.
+    /// Adds the start of a buffer that has room for `capacity` items, however many it holds.
     pub fn add_buffer<T>(&mut self, items: &[T], capacity: usize) {
         self.add_bytes(items.as_ptr().addr(), Self::BUFFER_BYTES.min(capacity * size_of::<T>()));
     }
@@ -134,7 +143,7 @@ impl WorkingSet {
     }
 }
 
-/// The start of a slice, up to `lines` cache lines of it.
+/// Prefetches the start of a slice, up to `lines` cache lines of it.
 #[inline(always)]
 pub fn start_of<T>(slice: &[T], lines: usize) {
     slice.iter().step_by((LINE_BYTES / size_of::<T>()).max(1)).take(lines).for_each(for_reading);

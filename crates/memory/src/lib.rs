@@ -1,4 +1,10 @@
-//! One budget for all the memory that a node's clients can make it hold. README.md has the rules.
+//! One budget for all the memory that a node's clients can make it hold.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
+pub mod meter;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -64,6 +70,15 @@ impl Budget {
 }
 
 impl Account {
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
+    /// The sum of its charges.
+    pub fn bytes(&self) -> usize {
+        *self.bytes.lock()
+    }
+
     /// A charge of no bytes yet.
     pub fn charge(self: &Arc<Self>) -> Charge {
         Charge { account: self.clone(), bytes: 0 }
@@ -71,7 +86,7 @@ impl Account {
 
     pub fn charge_for(self: &Arc<Self>, bytes: usize) -> Result<Charge, Exhausted> {
         let mut charge = self.charge();
-        charge.resize(bytes, self.budget.limit()).map(|()| charge)
+        charge.set(bytes).map(|()| charge)
     }
 }
 
@@ -87,6 +102,20 @@ impl Charge {
     #[inline]
     pub fn cover_if_plenty(&mut self, bytes: usize) -> bool {
         bytes <= self.bytes || self.grow(bytes, self.account.budget.limit() / 2).is_ok()
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.set(self.bytes + bytes)
+    }
+
+    /// Makes it exactly `bytes`.
+    pub fn set(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.resize(bytes, self.account.budget.limit())
+    }
+
+    /// The same whatever is left, for memory that the node cannot do without.
+    pub fn force(&mut self, bytes: usize) {
+        self.resize(bytes, usize::MAX).expect("no limit can be exceeded");
     }
 
     /// Makes it at most `bytes`.

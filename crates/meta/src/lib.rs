@@ -1,7 +1,12 @@
 //! The metadata store: a few keys with compare-and-swap, off the commit path.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod embedded;
 #[cfg(feature = "etcd")]
+#[allow(clippy::disallowed_methods, reason = "the simulator runs only the embedded store")]
 pub mod etcd;
 mod patience;
 mod store;

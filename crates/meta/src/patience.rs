@@ -27,7 +27,7 @@ impl Patience {
         *self.limit.lock()
     }
 
-    /// A call was answered, or given up, after `waited`.
+    /// Notes that a call was answered, or given up, after `waited`.
     pub fn note_wait(&self, waited: Duration) {
         *self.limit.lock() = (4 * waited).clamp(CALL_TIMEOUT, self.longest);
     }

@@ -8,7 +8,7 @@ use crate::{Put, Store, Unavailable, Version, Versioned};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Try again later.
+    /// The store is unavailable, and the caller should try again later.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
     /// Trying again will not help: the value is damaged, or was written by another build.
@@ -23,7 +23,7 @@ pub async fn read<T: DeserializeOwned>(
     store.get(key).await?.map(|stored| decode(key, &stored)).transpose()
 }
 
-/// Every value under `prefix`, each with the rest of its key, in order.
+/// Returns every value under `prefix`, each with the rest of its key, in order.
 pub async fn read_all<T: DeserializeOwned>(
     store: &dyn Store,
     prefix: &str,

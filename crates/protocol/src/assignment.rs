@@ -3,40 +3,43 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Backoff, Instant};
 
-use crate::NodeId;
-use crate::layout::Seat;
+use crate::layout::Member;
 use crate::message::{Assign, Assigned, AssignmentId};
 use crate::metadata::VolumeState;
+use crate::placement::scramble;
 use crate::roster::Contact;
+use crate::{BootNumber, NodeId};
 
-const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A node stores its assignment before it confirms it, which a slow disk may take long to do.
+const RESENDS: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(2));
 
 #[derive(Clone, Debug)]
 struct Assignment {
-    /// Of the last layout that changed this node's part, so that a repair in one corner of a large
-    /// fleet costs no message to the rest.
+    /// Names the last layout that changed this node's part, so that a repair in one corner of a
+    /// large fleet costs no message to the rest.
     id: AssignmentId,
     segments: Vec<Assigned>,
     addresses: Vec<(NodeId, String)>,
-    /// When it was last sent, and to which boot.
-    sent: Option<(Instant, u64)>,
+    /// The boot to which it was last sent, and when it may be sent to that one again.
+    sent: Option<(BootNumber, Instant, Backoff)>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Assignments(BTreeMap<NodeId, Assignment>);
 
 impl Assignments {
-    /// Only ever from a recorded state: a node deletes what its assignment leaves out.
+    /// Works out each node's assignment. `state` must have been recorded, since a node deletes what
+    /// its assignment leaves out.
     pub fn set_layout(&mut self, state: &VolumeState) {
         let layout = &state.layout;
         let mut lists: BTreeMap<NodeId, Vec<Assigned>> =
             layout.nodes.keys().map(|&id| (id, Vec::new())).collect();
-        for (group, seats) in layout.iter() {
-            for seat in seats {
-                for segment in seat.segments() {
-                    let everyone = seats.iter().flat_map(Seat::segments).map(|peer| peer.node);
+        for (group, members) in layout.iter() {
+            for member in members {
+                for segment in member.segments() {
+                    let everyone = members.iter().flat_map(Member::segments).map(|peer| peer.node);
                     let mut peers: Vec<NodeId> =
                         everyone.filter(|&peer| peer != segment.node).collect();
                     peers.sort_by_key(|peer| {
@@ -45,7 +48,7 @@ impl Assignments {
                     let assigned = Assigned {
                         group,
                         segment: segment.id,
-                        voting: segment == seat.voter,
+                        voting: segment == member.voter,
                         peers,
                     };
                     lists.entry(segment.node).or_default().push(assigned);
@@ -66,7 +69,8 @@ impl Assignments {
         }
     }
 
-    /// The node's assignment, if it lacks it. `contact` must be of a boot that passed its check.
+    /// Returns the node's assignment, if the node lacks it and was not sent it just now. `contact`
+    /// must be of a boot that passed its check.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -77,17 +81,33 @@ impl Assignments {
         let assignment =
             self.0.get_mut(&node).filter(|assignment| contact.assignment != Some(assignment.id))?;
         let boot = contact.mark.boot;
-        if assignment.sent.is_some_and(|(at, to)| to == boot && now.since(at) < RESEND_AFTER) {
-            return None;
-        }
-        assignment.sent = Some((now, boot));
-        Some(Assign {
-            id: assignment.id,
+        let mut backoff = match assignment.sent.filter(|&(to, ..)| to == boot) {
+            Some((_, again, _)) if now < again => return None,
+            Some((.., backoff)) => backoff,
+            None => RESENDS,
+        };
+        let again = now + backoff.pause(scramble(node, now.as_nanos()));
+        assignment.sent = Some((boot, again, backoff));
+        Some(assignment.message(state, boot))
+    }
+
+    /// Returns what a state gives one node, for no boot in particular.
+    pub fn of(state: &VolumeState, node: NodeId) -> Option<Assign> {
+        let mut all = Self::default();
+        all.set_layout(state);
+        Some(all.0.get(&node)?.message(state, BootNumber::ZERO))
+    }
+}
+
+impl Assignment {
+    fn message(&self, state: &VolumeState, boot: BootNumber) -> Assign {
+        Assign {
+            id: self.id,
             boot,
             history: state.history.clone(),
             geometry: state.layout.geometry,
-            segments: assignment.segments.clone(),
-            addresses: assignment.addresses.clone(),
-        })
+            segments: self.segments.clone(),
+            addresses: self.addresses.clone(),
+        }
     }
 }

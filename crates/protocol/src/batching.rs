@@ -29,8 +29,9 @@ impl Batch {
         order.sort_unstable();
 
         let estimate = records.iter().map(|record| record.change.len() + 12).sum();
-        let (mut encoded, mut slices, mut body) =
-            (Vec::with_capacity(estimate), Vec::new(), Vec::new());
+        let mut encoded = Vec::with_capacity(estimate);
+        let mut slices = Vec::new();
+        let mut body = Vec::new();
         for members in order.chunk_by(|a, b| a.0 == b.0) {
             let group = members[0].0;
             body.clear();
@@ -58,7 +59,7 @@ impl Batch {
         self.encoded.len()
     }
 
-    /// All of it, for replicas.
+    /// Returns the whole batch, as replicas are sent it.
     pub fn whole(&self) -> Shipment {
         Shipment { header: self.header, slices: self.encoded.clone() }
     }

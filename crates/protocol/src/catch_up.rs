@@ -8,13 +8,14 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 
 use crate::NodeId;
-use crate::layout::{Seat, Segment, WRITE_QUORUM};
+use crate::layout::{Member, Segment, WRITE_QUORUM};
 use crate::message::Want;
 use crate::placement::scramble;
 use crate::recovery::Facts;
 use crate::roster::Condition;
 
-/// Bytes a second for each node. The least keeps repair moving whatever commits suffer from.
+/// These bound each node's budget for copying, in bytes a second. The least keeps repair moving
+/// whatever commits suffer from.
 const LEAST_BUDGET: u64 = 8 << 20;
 const MOST_BUDGET: u64 = 400 << 20;
 const BUDGET_STEP: u64 = 2 << 20;
@@ -23,8 +24,9 @@ const TOLERABLE_WAIT: Duration = Duration::from_millis(4);
 /// A longer wait is a stall, and must not teach the budget that waits of seconds are usual.
 const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(100);
 
-/// Each node's wants. `durable` is the durable point, or recovery's cut. A segment in no hurry is
-/// held only to `older`, so that slices that are merely on their way are not fetched twice.
+/// Lists what each node should fetch, most endangered group first. `durable` is the durable point,
+/// or recovery's cut. A segment in no hurry is held only to `older`, so that slices that are merely
+/// on their way are not fetched twice.
 pub fn wants(
     now: Instant,
     facts: Facts<'_>,
@@ -33,18 +35,20 @@ pub fn wants(
 ) -> BTreeMap<NodeId, Vec<Want>> {
     let Facts { layout, roster, quorum, .. } = facts;
     let mut wants: BTreeMap<NodeId, Vec<(usize, Want)>> = BTreeMap::new();
-    for (group, seats) in layout.iter() {
-        let segments = || seats.iter().flat_map(Seat::segments);
+    for (group, members) in layout.iter() {
+        let segments = || members.iter().flat_map(Member::segments);
         if segments().all(|segment| quorum.complete(segment.id) >= durable.of(group)) {
             continue;
         }
+        // A group with fewer than four current voters cannot commit, so it is urgent.
         let up = |segment: &Segment| roster.condition(now, segment.node) == Condition::Up;
         let current =
             |segment: &Segment| up(segment) && quorum.complete(segment.id) >= durable.of(group);
-        let copies = seats.iter().map(|seat| seat.voter).filter(current).count();
+        let copies = members.iter().map(|member| member.voter).filter(current).count();
         let urgent = copies < WRITE_QUORUM;
         let upto = if urgent { durable } else { older }.of(group);
 
+        // Name the sources of each segment that is behind, with slow disks last.
         for behind in segments().filter(|segment| up(segment) && quorum.complete(segment.id) < upto)
         {
             let mut sources: Vec<NodeId> = segments()
@@ -77,7 +81,7 @@ pub struct Budget {
     bytes_per_second: u64,
     /// The usual longest wait of a period without copying, or with as little as there can be.
     usual: Duration,
-    /// The same of the last few periods, with copying or without.
+    /// The usual longest wait of the last few periods, with copying or without.
     lately: Duration,
 }
 
@@ -88,11 +92,12 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// Takes the longest that a batch waited to be durable in the last period.
+    /// Returns the next budget, given the longest that a batch waited to be durable in the last
+    /// period.
     pub fn adjust(&mut self, longest_wait: Duration, copying: bool) -> u64 {
         let blend = |mean: Duration| (mean * 15 + longest_wait.min(LONGEST_USUAL_WAIT)) / 16;
         self.lately = blend(self.lately);
-        // A holder that took over during a rebuild, or whose load has since risen, has no other way
+        // A leader that took over during a rebuild, or whose load has since risen, has no other way
         // to learn that the waits are not the copying's doing.
         if !copying || self.bytes_per_second == LEAST_BUDGET {
             self.usual = blend(self.usual);

@@ -74,8 +74,8 @@ pub fn decode<T: Message + DeserializeOwned>(frame: &[u8]) -> Result<T, DecodeEr
     }
 }
 
-/// The version, and then the tagged value under LZ4. A large fleet's value repeats a few field names
-/// thousands of times, and is written every second.
+/// Encodes a metadata value as the version, and then the tagged value under LZ4. A large fleet's
+/// value repeats a few field names thousands of times, and is written every second.
 pub fn encode_metadata(value: &impl Serialize) -> Bytes {
     let mut tagged = Vec::new();
     write_tagged(&mut tagged, value);

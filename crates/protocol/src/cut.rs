@@ -14,11 +14,13 @@ use crate::{History, Layout, NodeId, SegmentId};
 
 pub type Reports = BTreeMap<NodeId, Report>;
 
+/// Finds the last batch that the reports show to be whole, with all before it, and each group's
+/// last slice at that batch.
 pub fn find_cut(layout: &Layout, history: &History, reports: &Reports) -> Tails {
     let voters: BTreeMap<(NodeId, SegmentId), GroupId> = layout
         .iter()
-        .flat_map(|(group, seats)| {
-            seats.iter().map(move |seat| ((seat.voter.node, seat.voter.id), group))
+        .flat_map(|(group, members)| {
+            members.iter().map(move |member| ((member.voter.node, member.voter.id), group))
         })
         .collect();
 
@@ -51,6 +53,7 @@ pub fn find_cut(layout: &Layout, history: &History, reports: &Reports) -> Tails 
         tails.lsn = next.lsn;
     }
 
+    // Move each group's tail to its last slice at or before the cut.
     for (&lsn, groups) in found.range(..=tails.lsn) {
         for &group in groups {
             tails.set(group, tails.of(group).max(lsn));

@@ -2,7 +2,7 @@
 //!
 //! No promise rests on this: a wrong claim costs a failover, never a commit. What it must get right
 //! is not to depose a writer that works, and not to claim what it could not then recover. So it asks
-//! the storage nodes whether they still hear the holder.
+//! the storage nodes whether they still hear the leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,24 +10,25 @@ use std::time::Duration;
 use ledgerline_host::{Backoff, Instant};
 use ledgerline_log::Epoch;
 
-use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
+use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::status::{Blockage, Reason};
 use crate::{History, Layout, NodeId};
 
-/// Silence that we put up with from a holder whose process seems to be there: enough for a busy
+/// Silence that we put up with from a leader whose process seems to be there: enough for a busy
 /// machine, and, with the lease, within the three seconds promised for a pause.
 const SILENCE: Duration = Duration::from_millis(1200);
-/// The same when its port is closed, or it says that it holds nothing: a few heartbeats.
+/// The silence that we put up with when the leader's port is closed, or it says that it holds
+/// nothing: a few heartbeats.
 const SILENCE_WHEN_ABSENT: Duration = Duration::from_millis(200);
-/// A holder that has been stalled or recovering this long may be cut off from nodes that we reach.
+/// A leader that has been stalled or recovering this long may be cut off from nodes that we reach.
 const STUCK: Duration = Duration::from_secs(2);
-/// See [`allowance`].
+/// Bounds how often [`allowance`] doubles its limit.
 const MOST_DOUBLINGS: u32 = 4;
-/// How long the evidence against a holder that still answers must last. Nodes that have just woken
+/// How long the evidence against a leader that still answers must last. Nodes that have just woken
 /// have not heard it either.
 const STUCK_EVIDENCE: Duration = Duration::from_secs(1);
 const INQUIRE_EVERY: Duration = Duration::from_millis(100);
-/// While the evidence against the holder mounts, all of a large fleet is asked just often enough to
+/// While the evidence against the leader mounts, all of a large fleet is asked just often enough to
 /// keep its answers alive.
 const SURVEY_EVERY: Duration = Duration::from_millis(400);
 /// Surveys that find nothing against it become rarer: fifteen replicas' would swamp the fleet.
@@ -37,8 +38,9 @@ const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
 /// The start that a replica of last resort gives the others.
 const DEFERENCE: Duration = Duration::from_millis(500);
-/// It gives that start anew while the metadata store is in trouble, since the others cannot use it
-/// then; but a store that is merely slow must not leave the volume without a writer.
+/// Bounds that start. A replica of last resort gives it anew while the metadata store is in
+/// trouble, since the others cannot use it then; but a store that is merely slow must not leave the
+/// volume without a writer.
 const MOST_DEFERENCE: Duration = Duration::from_secs(30);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
@@ -50,10 +52,10 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
     usual * (1 << epoch.0.saturating_sub(opened + 1).min(MOST_DOUBLINGS))
 }
 
-/// One replica's opinion of one epoch's holder.
+/// One replica's opinion of one epoch's leader.
 #[derive(Clone, Debug)]
 pub struct Suspicion {
-    /// When the holder last showed that it is one, or we first learnt of it.
+    /// When the leader last showed that it is one, or we first learnt of it.
     heard: Instant,
     absent: bool,
     stuck_since: Option<Instant>,
@@ -64,7 +66,7 @@ pub struct Suspicion {
     surveyed_before: Option<Instant>,
     next_survey: Instant,
     survey_backoff: Backoff,
-    /// For each node: when we asked, and how long it had not heard the holder.
+    /// For each node: when we asked, and how long it had not heard the leader.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
     store_trouble: Option<Instant>,
@@ -90,27 +92,30 @@ impl Suspicion {
         }
     }
 
-    /// The holder has answered a probe, or said that it is recovering.
+    /// The leader has answered a probe, or said that it is recovering.
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
-        (self.heard, self.absent) = (now, false);
+        self.heard = now;
+        self.absent = false;
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
         if making_progress {
-            (self.surveyed, self.surveyed_before, self.next_survey) = (None, None, now);
+            self.surveyed = None;
+            self.surveyed_before = None;
+            self.next_survey = now;
             self.survey_backoff.reset();
         }
     }
 
-    /// `epoch` is the holder's.
+    /// Sets how long the leader of `epoch` may be stuck, from the recoveries before its own.
     pub fn handle_history(&mut self, epoch: Epoch, history: &History) {
         self.stuck_after = allowance(STUCK, epoch, history);
     }
 
-    /// The metadata store has failed us, or is keeping us waiting.
+    /// Notes that the metadata store has failed us, or is keeping us waiting.
     pub fn handle_store_trouble(&mut self, now: Instant) {
         self.store_trouble = Some(now);
     }
 
-    /// The holder's port is closed, or the process there holds no epoch.
+    /// Notes that the leader's port is closed, or the process there holds no epoch.
     pub fn handle_absent(&mut self) {
         self.absent = true;
     }
@@ -122,12 +127,12 @@ impl Suspicion {
         }
     }
 
-    /// Whether another holder may have appeared, so that the metadata store is worth a look.
+    /// Whether another leader may have appeared, so that the metadata store is worth a look.
     pub fn is_uneasy(&self, now: Instant) -> bool {
         self.absent || now.since(self.heard) > SILENCE_WHEN_ABSENT || self.is_stuck(now)
     }
 
-    /// The storage nodes to ask now.
+    /// Returns the storage nodes to ask now.
     pub fn poll_inquiry(&mut self, now: Instant, layout: &Layout, random: u64) -> BTreeSet<NodeId> {
         if !self.is_suspect(now) || self.inquired.is_some_and(|at| now.since(at) < INQUIRE_EVERY) {
             return BTreeSet::new();
@@ -144,7 +149,7 @@ impl Suspicion {
                 groups = &groups[..SAMPLE_GROUPS];
             }
         }
-        groups.iter().flatten().map(|seat| seat.voter.node).collect()
+        groups.iter().flatten().map(|member| member.voter.node).collect()
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -152,11 +157,11 @@ impl Suspicion {
     }
 
     /// The groups to judge by: in a large fleet a sample, unless the rest could change the verdict.
-    fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Seats] {
+    fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Members] {
         let Some(sample) = layout.groups.get(..SAMPLE_GROUPS).filter(|_| is_large(layout)) else {
             return &layout.groups;
         };
-        let tallies = || sample.iter().map(|seats| self.tally(now, seats));
+        let tallies = || sample.iter().map(|members| self.tally(now, members));
         // We could not recover, whatever the rest say. If that is because we or they are swamped,
         // asking more of them would keep it so.
         let is_short = tallies().any(|(answering, _)| answering < READ_QUORUM);
@@ -166,11 +171,12 @@ impl Suspicion {
         if suffices { sample } else { &layout.groups }
     }
 
-    /// Whether the holder cannot commit, and we could recover.
+    /// Whether the leader cannot commit, and we could recover.
     pub fn should_claim(&mut self, now: Instant, layout: &Layout) -> bool {
-        let (silent, stuck) = (self.is_silent(now), self.is_stuck(now));
-        let tallies = || self.witnesses(now, layout).iter().map(|seats| self.tally(now, seats));
-        let lost_to_holder = |(answering, deaf): (usize, usize)| {
+        let silent = self.is_silent(now);
+        let stuck = self.is_stuck(now);
+        let tallies = || self.witnesses(now, layout).iter().map(|members| self.tally(now, members));
+        let lost_to_leader = |(answering, deaf): (usize, usize)| {
             deaf >= READ_QUORUM || answering >= WRITE_QUORUM && answering - deaf < WRITE_QUORUM
         };
         let guilty = (silent || stuck)
@@ -178,7 +184,7 @@ impl Suspicion {
             && tallies().any(if silent && !stuck {
                 |(_, deaf)| deaf >= READ_QUORUM
             } else {
-                lost_to_holder
+                lost_to_leader
             });
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
         let evidence = if silent { Duration::ZERO } else { STUCK_EVIDENCE };
@@ -190,7 +196,7 @@ impl Suspicion {
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 
-    /// The groups that keep us from claiming, when the holder is gone (P5).
+    /// The groups that keep us from claiming, when the leader is gone (P5).
     pub fn blockage(&self, now: Instant, layout: &Layout) -> Option<Blockage> {
         if now.since(self.heard) < SILENCE + ANSWER_LIFE {
             return None;
@@ -202,8 +208,8 @@ impl Suspicion {
             false => now,
         };
         let is_silent = |node| self.answer(since, node).is_none();
-        let short = layout.iter().take(asked).filter(|(_, seats)| {
-            seats.iter().filter(|seat| !is_silent(seat.voter.node)).count() < READ_QUORUM
+        let short = layout.iter().take(asked).filter(|(_, members)| {
+            members.iter().filter(|member| !is_silent(member.voter.node)).count() < READ_QUORUM
         });
         let short = short.map(|(group, _)| group).collect();
         Blockage::new(Reason::TooFewReplies, layout, short, |_, voter| is_silent(voter.node))
@@ -228,9 +234,9 @@ impl Suspicion {
             .map(|&(_, silent)| silent)
     }
 
-    /// How many of a group's voters answer us, and how many of those do not hear the holder.
-    fn tally(&self, now: Instant, seats: &Seats) -> (usize, usize) {
-        let answers = || seats.iter().filter_map(|seat| self.answer(now, seat.voter.node));
+    /// How many of a group's voters answer us, and how many of those do not hear the leader.
+    fn tally(&self, now: Instant, members: &Members) -> (usize, usize) {
+        let answers = || members.iter().filter_map(|member| self.answer(now, member.voter.node));
         (answers().count(), answers().filter(|&silent_for| silent_for >= self.patience()).count())
     }
 }

@@ -4,7 +4,8 @@
 //! waits for one: a replica whose cursor falls off the end is told to start again at the head.
 //!
 //! Replicas of one zone that keep up share one message, which one of them passes on to the others.
-//! Nothing rests on that: each still probes the writer, and is fed directly once it is found late.
+//! Nothing rests on that: each still probes the writer, and is fed directly once the batches
+//! reach it late. One that is only slow to apply them stays, since no other route would help it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,29 +20,32 @@ use crate::message::Shipment;
 use crate::status::ReplicaStatus;
 use crate::{History, Layout};
 
-/// About five seconds of the log at full load.
+/// Bounds the batches that are kept for replicas: about five seconds of the log at full load.
 const KEPT_BYTES: usize = 64 << 20;
-/// Bounds the same on a volume of tiny batches.
+/// Bounds their number too, for a volume of tiny batches.
 const KEPT_BATCHES: usize = 20_000;
 const MESSAGE_BYTES: usize = 1 << 20;
 /// A replica's floor binds for this long after its last probe (R6). A new writer lets that long
 /// pass before it raises the floor at all, since it has not heard from them yet.
 pub const FLOOR_LEASE: Duration = Duration::from_secs(10);
-/// Probes waiting for a round, from one replica. An older one is of no use once a newer is answered.
+/// Bounds one replica's probes that wait for a round. An older one is of no use once a newer is
+/// answered.
 const MAX_PROBES: usize = 32;
 /// The most that one replica passes the feed on to.
 pub const MAX_NEIGHBOURS: usize = 7;
-/// A replica this far behind, or silent for this long, neither passes the feed on nor gets it so.
-/// Three probes' time, and a small part of the second after which its neighbours would refuse reads.
+/// Batches that take this long to reach a replica are late, and one that is silent for this long is not
+/// chosen to pass them on. Three probes' time, and a small part of the second after which its neighbours would refuse reads.
 const LATE: Duration = Duration::from_millis(150);
-/// It is then fed directly for this long, so that a bad path between replicas is seldom tried.
-const DIRECT_FOR: Duration = Duration::from_secs(5);
+/// A replica whose batches were late is fed directly for a while, which doubles each time that they are
+/// late again. So a hiccup costs the writer little, and a bad path between replicas is seldom tried.
+const LEAST_DIRECT_FOR: Duration = Duration::from_millis(300);
+const MOST_DIRECT_FOR: Duration = Duration::from_secs(5);
 
 /// What a database node is sent at its own address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     Probe(Probe),
-    /// What a neighbour had from the holder of `claim`. Has no answer.
+    /// What a neighbour had from the leader of `claim`. Has no answer.
     PassedOn {
         claim: u64,
         batches: Vec<Shipment>,
@@ -60,35 +64,41 @@ impl Message for Call {
 /// Subscribes, renews the lease on the floor, and asks for proof of freshness (R10).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
-    /// The nonce of the claim whose holder is meant. Its address may have passed to another
+    /// The nonce of the claim whose leader is meant. Its address may have passed to another
     /// volume's writer, whose log the replica would take for its own.
     pub claim: u64,
-    /// Drawn afresh whenever a node begins to follow, so that it believes no answer to another.
+    /// The replica's id. It is drawn afresh whenever a node begins to follow, so that it believes
+    /// no answer to another.
     pub reader: u64,
     pub name: String,
     /// Hand over to this replica only if there is no other.
     pub last_resort: bool,
-    /// It could not take over now: it lacks the metadata store, or a read quorum of storage.
+    /// The replica could not take over now: it lacks the metadata store, or a read quorum of
+    /// storage.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub unfit: bool,
-    /// By the replica's clock. Only echoed.
+    /// When the probe was sent, by the replica's clock. The writer only echoes it.
     pub sent: Instant,
     pub applied: Option<Lsn>,
+    /// The last batch that has reached it, which it may have yet to apply.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub received: Option<Lsn>,
     pub floor: Option<Lsn>,
     pub map: MapVersion,
     /// Something was lost: send again from `applied`.
     pub rewind: bool,
     /// Where its neighbours reach it, or `None` to be fed directly.
-    pub place: Option<Place>,
+    pub place: Option<ReplicaLocation>,
 }
 
+/// Where a replica is, so that the feed can reach it by way of a neighbour in its zone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct ReplicaLocation {
     pub zone: String,
     pub address: String,
 }
 
-/// Sent back on the link that a probe came on.
+/// What a database node tells a replica. It is sent back on the link that a probe came on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
     /// Consecutive durable batches, and the addresses of other replicas that are to have them.
@@ -109,13 +119,14 @@ pub enum Notice {
         horizon: Lsn,
     },
     Map(Box<Map>),
-    /// The holder of `epoch` has stopped and given its lease up, and asks this replica to follow it.
+    /// The leader of `epoch` has stopped and given its lease up, and asks this replica to follow it.
     TakeOver {
         epoch: Epoch,
     },
     /// This node has claimed an epoch, or is about to, and has not opened.
     Recovering,
-    NotHolder,
+    #[serde(rename = "NotHolder")]
+    NotLeader,
 }
 
 impl Message for Notice {
@@ -154,11 +165,19 @@ struct Subscriber {
     name: String,
     last_resort: bool,
     unfit: bool,
-    place: Option<Place>,
-    /// When it subscribed, or was last found late.
+    place: Option<ReplicaLocation>,
+    /// When it subscribed, or was last found late or silent.
     prompt_since: Instant,
-    /// Some of what it has been sent since then went by a neighbour.
-    second_hand: bool,
+    /// The replica is fed directly until this time.
+    direct_until: Instant,
+    /// How long that was to last, from the last time that its batches were late.
+    direct_for: Duration,
+    /// The last neighbour by which it has been sent batches since that time.
+    fed_by: Option<u64>,
+    /// The replica passes the feed on, and no neighbour has had its batches late. It keeps that
+    /// duty even while it is silent, since passing on does not wait for the thread that applies and
+    /// probes.
+    passes_on: bool,
     /// The last batch sent, or `None` if the replica must first be told to skip.
     cursor: Option<Lsn>,
     floor: Lsn,
@@ -166,6 +185,21 @@ struct Subscriber {
     heard: Instant,
     /// Each probe's `sent`, with the last round begun before it came.
     probes: VecDeque<(u64, Instant)>,
+}
+
+impl Subscriber {
+    /// Stops feeding the replica by way of a neighbour, for a while. `received` is the last batch
+    /// that need not be sent again.
+    fn feed_directly(&mut self, now: Instant, received: Option<Lsn>) {
+        self.passes_on = false;
+        if self.fed_by.take().is_some() {
+            let is_relapse = now.since(self.direct_until) < MOST_DIRECT_FOR;
+            let direct_for = if is_relapse { self.direct_for * 2 } else { LEAST_DIRECT_FOR };
+            self.direct_for = direct_for.min(MOST_DIRECT_FOR);
+            self.cursor = received;
+        }
+        self.direct_until = now + self.direct_for;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -199,20 +233,22 @@ impl Feed {
         self.kept.push_back((now, durable));
     }
 
+    /// Takes in a replica's probe: subscribes it, renews its floor, and queues the probe for an
+    /// answer.
     pub fn handle_probe(&mut self, now: Instant, probe: Probe, latest_round: u64) {
-        let next = probe
-            .applied
-            .map(|applied| self.kept.partition_point(|(_, batch)| batch.header.lsn <= applied));
-        let lag = next
-            .and_then(|index| self.kept.get(index))
-            .map_or(Duration::ZERO, |(at, _)| now.since(*at));
+        let received = probe.applied.map(|applied| applied.max(probe.received.unwrap_or(applied)));
+        let lag = self.age_of_next(now, probe.applied);
+        let delay = self.age_of_next(now, received);
         let subscriber = self.subscribers.entry(probe.reader).or_insert_with(|| Subscriber {
             name: probe.name,
             last_resort: probe.last_resort,
             unfit: probe.unfit,
             place: probe.place,
             prompt_since: now,
-            second_hand: false,
+            direct_until: now + LEAST_DIRECT_FOR,
+            direct_for: LEAST_DIRECT_FOR,
+            fed_by: None,
+            passes_on: false,
             cursor: probe.applied,
             floor: self.head,
             lag,
@@ -220,18 +256,38 @@ impl Feed {
             probes: VecDeque::new(),
         });
         subscriber.unfit = probe.unfit;
-        if probe.rewind || lag > LATE || now.since(subscriber.heard) > LATE {
+        // A replica that has just woken has yet to read what waits for it. Its next probe will tell.
+        let was_silent = now.since(subscriber.heard) > LATE;
+        let is_late = probe.rewind || delay > LATE && !was_silent;
+        let to_blame = subscriber.fed_by.filter(|_| is_late);
+        if is_late {
+            subscriber.feed_directly(now, received);
+        }
+        // Record what the probe says.
+        if probe.rewind {
+            subscriber.cursor = probe.applied;
+        }
+        if probe.rewind || delay > LATE || was_silent {
             subscriber.prompt_since = now;
-            if std::mem::take(&mut subscriber.second_hand) || probe.rewind {
-                subscriber.cursor = probe.applied;
-            }
         }
         subscriber.floor = probe.floor.unwrap_or(subscriber.floor);
-        (subscriber.lag, subscriber.heard) = (lag, now);
+        subscriber.lag = lag;
+        subscriber.heard = now;
         if subscriber.probes.len() == MAX_PROBES {
             subscriber.probes.pop_front();
         }
         subscriber.probes.push_back((latest_round, probe.sent));
+        // A neighbour that brought batches late loses the duty of passing them on.
+        if let Some(neighbour) = to_blame.and_then(|reader| self.subscribers.get_mut(&reader)) {
+            neighbour.passes_on = false;
+        }
+    }
+
+    /// Says for how long the batch after `point` has been durable, or zero if there is none.
+    fn age_of_next(&self, now: Instant, point: Option<Lsn>) -> Duration {
+        let next = |point| self.kept.partition_point(|(_, batch)| batch.header.lsn <= point);
+        let found = point.and_then(|point| self.kept.get(next(point)));
+        found.map_or(Duration::ZERO, |(durable, _)| now.since(*durable))
     }
 
     /// Offers each replica what it lacks. `send` says whether the notice was taken; `durable` must
@@ -264,21 +320,21 @@ impl Feed {
         }
     }
 
-    /// Prompt replicas that share a zone and lack the same batches. The first, which is to pass them
-    /// on, stays the same while it is well, as a change of route can bring batches out of order.
+    /// Groups the replicas that share a zone and lack the same batches. The first, which is to pass
+    /// them on, stays the same while it is well, as a change of route can bring batches out of
+    /// order.
     fn neighbourhoods(&self, now: Instant) -> Vec<(Lsn, Vec<u64>)> {
         let mut found: BTreeMap<(&str, Lsn), Vec<u64>> = BTreeMap::new();
         for (&reader, it) in &self.subscribers {
             if let (Some(place), Some(cursor)) = (&it.place, it.cursor)
-                && now.since(it.prompt_since) >= DIRECT_FOR
-                && now.since(it.heard) <= LATE
+                && now >= it.direct_until
             {
                 found.entry((&place.zone, cursor)).or_default().push(reader);
             }
         }
         let rank = |reader: &u64| {
             let it = &self.subscribers[reader];
-            (it.last_resort, it.prompt_since)
+            (!it.passes_on, now.since(it.heard) > LATE, it.last_resort, it.prompt_since)
         };
         found.values_mut().for_each(|readers| readers.sort_by_key(rank));
         found.into_iter().map(|((_, cursor), readers)| (cursor, readers)).collect()
@@ -294,13 +350,17 @@ impl Feed {
             let places = readers[1..].iter().flat_map(|reader| &self.subscribers[reader].place);
             let pass_to = places.map(|place| place.address.clone()).collect();
             if !send(readers[0], &Notice::Batches { batches, pass_to }) {
+                self.subscribers.get_mut(&readers[0]).expect("it is subscribed").passes_on = false;
                 return;
             }
             cursor = upto;
             for reader in readers {
                 let subscriber = self.subscribers.get_mut(reader).expect("it is subscribed");
                 subscriber.cursor = Some(upto);
-                subscriber.second_hand |= *reader != readers[0];
+                subscriber.passes_on = *reader == readers[0];
+                if !subscriber.passes_on {
+                    subscriber.fed_by = Some(readers[0]);
+                }
             }
         }
     }
@@ -346,10 +406,12 @@ impl Feed {
 
     /// The replicas heard from within `recently`, best successor first.
     pub fn replicas(&self, now: Instant, recently: Duration) -> Vec<(u64, ReplicaStatus)> {
-        let live = self
-            .subscribers
-            .iter()
-            .filter(|(_, subscriber)| now.since(subscriber.heard) < recently);
+        // A replica that restarts subscribes anew, perhaps while its old process still counts as recent.
+        let is_superseded = |it: &Subscriber| {
+            self.subscribers.values().any(|other| other.name == it.name && other.heard > it.heard)
+        };
+        let live = (self.subscribers.iter())
+            .filter(|(_, it)| now.since(it.heard) < recently && !is_superseded(it));
         let status = |it: &Subscriber| ReplicaStatus {
             name: it.name.clone(),
             lag: it.lag,
@@ -362,7 +424,8 @@ impl Feed {
     }
 }
 
-/// One message's worth of the batches that follow `cursor`, and the last of them, if any are kept.
+/// Collects one message's worth of the batches that follow `cursor`, and the last of them, if any
+/// are kept.
 fn parcel(kept: &VecDeque<(Instant, Shipment)>, cursor: Lsn) -> Option<(Vec<Shipment>, Lsn)> {
     let first = kept.binary_search_by_key(&cursor, |(_, batch)| batch.header.previous).ok()?;
     let mut bytes = 0;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::{BatchHeader, Lsn};
 
-/// Answers kept while the batches that they speak of are on their way.
+/// Bounds the answers that are kept while the batches that they speak of are on their way.
 const MAX_ANSWERS: usize = 64;
 /// Knowing of a batch for this long without getting any means that the feed's last message was lost.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -14,10 +14,11 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug, Default)]
 pub struct Freshness {
     applied: Option<Lsn>,
-    /// Each says: having applied this point, we are fresh as of this reading of *our* clock.
+    /// The writer's answers. Each says that, once we have applied this point, we are fresh as of
+    /// this reading of *our* clock.
     answers: VecDeque<(Lsn, Instant)>,
     fresh_as_of: Option<Instant>,
-    /// When we last applied something, asked again, or were not behind.
+    /// When we last applied something, asked again, had a backlog, or were not behind.
     moved: Instant,
     gap: bool,
 }
@@ -44,7 +45,9 @@ impl Freshness {
 
     pub fn handle_applied(&mut self, now: Instant, point: Lsn) {
         assert!(self.is_ahead(point), "a replica never moves backwards (P4)");
-        (self.applied, self.moved, self.gap) = (Some(point), now, false);
+        self.applied = Some(point);
+        self.moved = now;
+        self.gap = false;
     }
 
     pub fn handle_answer(&mut self, now: Instant, sent: Instant, durable: Lsn) {
@@ -66,6 +69,12 @@ impl Freshness {
         let later = best.filter(|_| best > self.fresh_as_of)?;
         self.fresh_as_of = Some(later);
         Some(later)
+    }
+
+    /// Notes that notices wait to be read. The lack of progress is then our own, and nothing need
+    /// have been lost.
+    pub fn handle_backlog(&mut self, now: Instant) {
+        self.moved = now;
     }
 
     /// Whether the next probe should ask for the feed again from the applied point.

@@ -5,20 +5,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
 
-/// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
+/// The start of one epoch. `epoch` opened on the log up to `at`. What earlier epochs wrote after
+/// `at` is annulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cut {
     pub epoch: Epoch,
     pub at: Lsn,
-    /// That of the epoch's claim. After a restore from old copies an epoch's number may be used
-    /// again, and cut at the same point; this tells the two apart (R13).
+    /// The nonce of the epoch's claim. After a restore from old copies an epoch's number may be
+    /// used again, and cut at the same point; this tells the two apart (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub nonce: u64,
 }
 
-/// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
-/// other and their lengths compare them. An epoch that died in recovery has no entry, and no slices.
+/// The cuts of all past epochs. A history is only ever extended, and only in the metadata store, so
+/// of two histories one is a prefix of the other and their lengths compare them. An epoch that died
+/// in recovery has no entry, and no slices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct History(Vec<Cut>);
@@ -62,7 +64,7 @@ impl History {
         last.is_some_and(|cut| cut.nonce as u32 != view.lineage)
     }
 
-    /// A recorded cut is a durable point.
+    /// Returns the last recorded cut, which is a durable point.
     pub fn last_cut(&self) -> Lsn {
         self.0.last().map_or(Lsn::ZERO, |cut| cut.at)
     }

@@ -9,22 +9,25 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{decode_only_if_sound, is_default};
 
 pub const COPIES: usize = 6;
-/// Survives the loss of a zone, and meets every read quorum (P2).
+/// The copies that a write needs. This many survive the loss of a zone, and meet every read quorum
+/// (P2).
 pub const WRITE_QUORUM: usize = 4;
-/// Is still there after a zone and a node (P1), and denies an old writer its four (P3).
+/// The copies that recovery needs. This many are left after a zone and a node are lost (P1), and
+/// deny an old writer its four (P3).
 pub const READ_QUORUM: usize = 3;
 pub const ZONES: usize = 3;
-/// With three in a zone, a zone and a node could hold all four copies of a commit (R8).
+/// The copies in each zone. With three in a zone, a zone and a node could hold all four copies of a
+/// commit (R8).
 pub const COPIES_PER_ZONE: usize = COPIES / ZONES;
 /// Bounds what a group number from a peer can make us allocate.
 pub const MAX_GROUPS: u32 = 1 << 20;
 
 /// Names a storage node's *disk*: drawn at random when an empty or condemned one is formatted. So
-/// a wiped node is a stranger at a known address, and cannot vote for what it once held (R9).
+/// a wiped node is a new node at a known address, and cannot vote for what it once held (R9).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
-/// Never reused.
+/// Names one copy of a group. An id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId(pub u32);
 
@@ -34,8 +37,8 @@ impl fmt::Debug for NodeId {
     }
 }
 
-/// Fixed when the volume is made. Pages are striped over `stripe_groups` groups; when those are
-/// full, the next pages are striped over as many new ones.
+/// How pages map to groups, which is fixed when the volume is made. Pages are striped over
+/// `stripe_groups` groups; when those are full, the next pages are striped over as many new ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Geometry {
@@ -68,24 +71,26 @@ pub struct Segment {
     pub node: NodeId,
 }
 
-/// One of a group's six places. Voter and newcomer are always in the same zone.
+/// One of a group's six members: the segment that votes, and perhaps a learner that will replace
+/// it. Both are always in the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Seat {
+pub struct Member {
     pub voter: Segment,
-    /// Copying, in order to replace the voter. It has no vote until that is recorded (R8).
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub newcomer: Option<Segment>,
+    /// A segment that is copying, in order to replace the voter. It has no vote until that is
+    /// recorded (R8).
+    #[serde(rename = "newcomer", default, skip_serializing_if = "is_default")]
+    pub learner: Option<Segment>,
 }
 
-impl Seat {
+impl Member {
     pub fn segments(&self) -> impl Iterator<Item = Segment> + use<> {
-        [Some(self.voter), self.newcomer].into_iter().flatten()
+        [Some(self.voter), self.learner].into_iter().flatten()
     }
 }
 
-/// Two seats in each zone. No node holds two segments of a group, newcomers included.
-pub type Seats = [Seat; COPIES];
+/// A group's members, two in each zone. No node holds two segments of a group, learners included.
+pub type Members = [Member; COPIES];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -102,11 +107,11 @@ pub struct Node {
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Layout {
     pub geometry: Geometry,
-    /// Rises with every change.
+    /// The layout's version, which rises with every change.
     pub version: u64,
     /// Every node that has a segment, and those that could be given one.
     pub nodes: BTreeMap<NodeId, Node>,
-    pub groups: Vec<Seats>,
+    pub groups: Vec<Members>,
     pub next_segment: SegmentId,
 }
 
@@ -114,14 +119,14 @@ decode_only_if_sound!(Layout);
 
 impl Layout {
     fn is_sound(&self) -> bool {
-        let segments = || self.groups.iter().flatten().flat_map(Seat::segments);
+        let segments = || self.groups.iter().flatten().flat_map(Member::segments);
         let mut ids: Vec<_> = segments().map(|segment| segment.id).collect();
         ids.sort_unstable();
         ids.is_sorted_by(|a, b| a < b)
             && segments().all(|segment| self.nodes.contains_key(&segment.node))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Seats)> {
+    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Members)> {
         (0..).map(GroupId).zip(&self.groups)
     }
 

@@ -1,8 +1,14 @@
 //! The rules that carry Ledgerline's promises, as state machines without I/O, and the messages that
-//! they exchange. `README.md` beside this crate argues why they are right.
+//! they exchange.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod archiving;
 pub mod assignment;
 pub mod batching;
+mod boot;
 pub mod catch_up;
 pub mod codec;
 pub mod cut;
@@ -10,12 +16,13 @@ pub mod failover;
 pub mod feed;
 pub mod freshness;
 pub mod history;
-pub mod holder;
 pub mod layout;
+pub mod leader;
 pub mod lease;
 pub mod membership;
 pub mod message;
 pub mod metadata;
+pub mod origin;
 pub mod outlook;
 pub mod placement;
 pub mod quorum;
@@ -31,5 +38,6 @@ pub mod shipping;
 pub mod status;
 pub mod succession;
 
+pub use boot::{BootNumber, JournalPosition};
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};

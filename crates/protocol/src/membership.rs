@@ -1,6 +1,6 @@
-//! Handing a seat from its voter to its newcomer (R8).
+//! Replacing the voter of a member by its learner (R8).
 //!
-//! The order is: count both sets; wait until the newcomers hold all that the old set alone was
+//! The order is: count both sets; wait until the learners hold all that the old set alone was
 //! counted for; record; count only the new set. So whichever set a recovery finds recorded, every
 //! acknowledged batch is on four of its six.
 
@@ -12,15 +12,15 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::Layout;
-use crate::layout::Seat;
-use crate::quorum::{Quorum, SeatSet};
+use crate::layout::Member;
+use crate::quorum::{MemberSet, Quorum};
 
-/// A newcomer that stops just short of its target must not hold commits up for long.
+/// A learner that stops just short of its target must not hold commits up for long.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Change {
-    seats: SeatSet,
+    members: MemberSet,
     /// The group's last slice that was made durable without the new set.
     target: Lsn,
     begun: Instant,
@@ -39,9 +39,9 @@ impl Changes {
         self.0.is_empty()
     }
 
-    /// Seats in `next` the newcomers that are ready. `next` is the recorded layout on entry, and no
+    /// Promotes in `next` the learners that are ready. `next` is the recorded layout on entry, and no
     /// write may be in flight. `durable` is the durable point, or recovery's cut. `recent` is a
-    /// slightly older one: a newcomer that has reached it will not delay commits by being counted.
+    /// slightly older one: a learner that has reached it will not delay commits by being counted.
     pub fn advance(
         &mut self,
         now: Instant,
@@ -50,33 +50,36 @@ impl Changes {
         durable: &Tails,
         recent: &Tails,
     ) {
-        for (group, seats) in (0..).map(GroupId).zip(&mut next.groups) {
-            let reached = |quorum: &Quorum, seat: &Seat, lsn: Lsn| {
-                seat.newcomer.is_some_and(|new| quorum.complete(new.id) >= lsn)
+        for (group, members) in (0..).map(GroupId).zip(&mut next.groups) {
+            let reached = |quorum: &Quorum, member: &Member, lsn: Lsn| {
+                member.learner.is_some_and(|new| quorum.complete(new.id) >= lsn)
             };
-            let near = seats.map(|seat| reached(quorum, &seat, recent.of(group)));
+            let near = members.map(|member| reached(quorum, &member, recent.of(group)));
             if !self.contains(group) && near.contains(&true) {
                 quorum.set_change(group, Some(near));
-                self.0.insert(group, Change { seats: near, target: durable.of(group), begun: now });
+                self.0
+                    .insert(group, Change { members: near, target: durable.of(group), begun: now });
             }
             let Some(change) = self.0.get(&group) else { continue };
 
             // All together or not at all: a set in between the two was never counted.
             let target = change.target;
-            if seats
+            if members
                 .iter()
-                .zip(change.seats)
-                .all(|(seat, named)| !named || reached(quorum, seat, target))
+                .zip(change.members)
+                .all(|(member, named)| !named || reached(quorum, member, target))
             {
-                for (seat, _) in seats.iter_mut().zip(change.seats).filter(|(_, named)| *named) {
-                    seat.voter = seat.newcomer.take().expect("a changing seat has a newcomer");
+                for (member, _) in
+                    members.iter_mut().zip(change.members).filter(|(_, named)| *named)
+                {
+                    member.voter = member.learner.take().expect("a changing member has a learner");
                 }
                 // The quorum goes on counting both sets until it is given the recorded layout.
                 self.0.remove(&group);
             } else if now.since(change.begun) > CHANGE_TIMEOUT {
                 tracing::debug!(
                     group = group.0,
-                    "a newcomer fell behind; counting the old set alone"
+                    "a learner fell behind; counting the old set alone"
                 );
                 quorum.set_change(group, None);
                 self.0.remove(&group);
@@ -84,7 +87,8 @@ impl Changes {
         }
     }
 
-    /// For a recovery that starts over, and so may find another cut.
+    /// Ends every change that is under way. This is for a recovery that starts over, and so may
+    /// find another cut.
     pub fn abandon(&mut self, quorum: &mut Quorum) {
         for group in std::mem::take(&mut self.0).into_keys() {
             quorum.set_change(group, None);

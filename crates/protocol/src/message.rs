@@ -6,37 +6,41 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
+use crate::archiving::{ArchiveOrder, ArchiveOutcome};
 use crate::codec::{Encoding, Message};
 use crate::rollback::Revision;
-use crate::{Geometry, History, NodeId, SegmentId, View};
+use crate::{BootNumber, Geometry, History, JournalPosition, NodeId, SegmentId, View};
 
-/// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
+/// Before it looks at `body`, a node that is not `to` answers [`ReplyBody::WrongNode`]; one with an
 /// older epoch stores the new one; and one with a shorter history takes the one in the body, if
-/// there is one, or else answers [`Answer::Behind`] (R5). Only `Relay` and `Describe` skip all that.
+/// there is one, or else answers [`ReplyBody::Behind`] (R5). Only `Relay` and `Describe` skip all that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
     pub to: NodeId,
     pub view: View,
-    pub body: Ask,
+    pub body: RequestBody,
 }
 
 impl Message for Request {
     fn encoding(&self) -> Encoding {
         match self.body {
-            Ask::Append(_) | Ask::ReadPage(_) | Ask::Relay(_) | Ask::Peer(_) => {
-                Encoding::Positional
-            }
+            RequestBody::Append(_)
+            | RequestBody::ReadPage(_)
+            | RequestBody::Probe(..)
+            | RequestBody::Relay(_)
+            | RequestBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Ask {
-    // From the epoch's holder. From an older epoch these do nothing, and get `Answer::Fenced`.
+pub enum RequestBody {
+    // From the epoch's leader. From an older epoch these do nothing, and get `ReplyBody::Fenced`.
     Append(Append),
     Fence(Fence),
     /// Answered by an [`Ack`] of every segment.
@@ -45,7 +49,7 @@ pub enum Ask {
     /// This boot of the disk lacks something that it acknowledged. The node records the verdict
     /// and starts again as a new, empty node (R9).
     Condemn {
-        boot: u64,
+        boot: BootNumber,
     },
 
     // From any database node, of any epoch.
@@ -53,39 +57,46 @@ pub enum Ask {
     Learn(History),
     ReadPage(ReadPage),
     ListChanges(ListChanges),
-    /// Do you still hear the epoch's holder?
+    /// Do you still hear the epoch's leader?
     Inquire {
         id: u64,
     },
     Describe,
 
-    /// Pass each frame on, unread, and pass back what returns in [`Answer::Relayed`].
+    /// Pass each frame on, unread, and pass back what returns in [`ReplyBody::Relayed`].
     Relay(Vec<Branch>),
     /// Between storage nodes, in an encoding of their own.
     Peer(Bytes),
+
+    /// From any database node: may the page that this read would give hold the key (R14)?
+    Probe(ReadPage, KeyHash),
+    /// From the epoch's leader, and answered by [`ReplyBody::Archived`] once it has been carried out.
+    Archive(Box<ArchiveOrder>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reply {
     pub from: NodeId,
-    /// The node's view when it made the reply. A holder counts nothing from another view (R1).
+    /// The node's view when it made the reply. A leader counts nothing from another view (R1).
     pub view: View,
-    pub body: Answer,
+    pub body: ReplyBody,
 }
 
 impl Message for Reply {
     fn encoding(&self) -> Encoding {
         match self.body {
-            Answer::Ack(_) | Answer::Page { .. } | Answer::Relayed(_) | Answer::Peer(_) => {
-                Encoding::Positional
-            }
+            ReplyBody::Ack(_)
+            | ReplyBody::Page { .. }
+            | ReplyBody::Probed { .. }
+            | ReplyBody::Relayed(_)
+            | ReplyBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Answer {
+pub enum ReplyBody {
     Ack(Ack),
     Report(Report),
     Fenced,
@@ -118,6 +129,15 @@ pub enum Answer {
     /// Encoded replies of other nodes, none of them itself `Relayed`.
     Relayed(Vec<Bytes>),
     Peer(Bytes),
+    Probed {
+        id: u64,
+        /// False only if the page has no key with that hash.
+        may_hold: Result<bool, Refusal>,
+    },
+    Archived {
+        call: u64,
+        outcome: Box<ArchiveOutcome>,
+    },
 }
 
 /// Slices to journal; with none, a heartbeat, which is sent during recovery too.
@@ -131,7 +151,7 @@ pub struct Append {
     pub durable: Lsn,
     /// No reader needs a state before this. It never falls: a lower one says nothing.
     pub floor: Lsn,
-    /// The holder has had a reply from this node lately.
+    /// The leader has had a reply from this node lately.
     pub hears_you: bool,
     /// Acknowledge every segment, since an earlier acknowledgment may have been lost.
     pub ack_all: bool,
@@ -149,9 +169,9 @@ pub struct Shipment {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Boot {
     /// As in the node's registration.
-    pub number: u64,
+    pub number: BootNumber,
     /// The journal position that the disk held.
-    pub position: u64,
+    pub position: JournalPosition,
 }
 
 /// Sent after each fsync that moves a complete point, whether by an append or by filling a hole.
@@ -160,7 +180,7 @@ pub struct Ack {
     pub boot: Boot,
     /// Rises with all that the node saves. A disk that still has this position has everything that
     /// was acknowledged with it.
-    pub position: u64,
+    pub position: JournalPosition,
     /// The highest round of this epoch that the node has received.
     pub round: u64,
     /// The assignment in force, or `None` if this boot has not been given one.
@@ -211,7 +231,7 @@ pub struct Fence {
 pub struct Report {
     pub attempt: u32,
     pub boot: Boot,
-    pub position: u64,
+    pub position: JournalPosition,
     /// The highest durable point that the node has been told.
     pub durable: Lsn,
     /// The header of each batch named in some segment's `above`.
@@ -244,15 +264,15 @@ pub struct AssignmentId {
 }
 
 /// All the segments that a node should hold. It makes those that it lacks, empty, and deletes the
-/// rest. A newcomer is just a segment whose hole starts at the beginning.
+/// rest. A learner is just a segment whose hole starts at the beginning.
 ///
 /// This also admits a boot. Until then the node's journal position does not move, so that a disk
-/// that was rolled back cannot grow past what it lost before the holder has looked at it (R9).
+/// that was rolled back cannot grow past what it lost before the leader has looked at it (R9).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assign {
     pub id: AssignmentId,
     /// Any other boot ignores the assignment, but still answers.
-    pub boot: u64,
+    pub boot: BootNumber,
     pub history: History,
     pub geometry: Geometry,
     pub segments: Vec<Assigned>,

@@ -11,22 +11,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
 use crate::rollback::{LostCommits, OldMetadata};
-use crate::{History, Layout, NodeId};
+use crate::{BootNumber, History, JournalPosition, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
-/// A `u64`, drawn by the first storage node. A disk that bears another is refused.
+/// The key of the cluster's id, a `u64`, drawn by the first storage node. A disk that bears another
+/// is refused.
 pub const CLUSTER_KEY: &str = "cluster";
-/// Followed by the node's name; the value is a [`Registration`].
+/// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
-/// Followed by the node's name; the value is a [`DatabaseNode`].
+/// A database node's key is this and its name. The value is a [`DatabaseNode`].
 pub const DATABASE_PREFIX: &str = "database/";
 
-/// Changed only by a claim, or by the epoch's holder.
+/// The volume's epoch, history, layout and marks. It is changed only by a claim, or by the epoch's
+/// leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct VolumeState {
     pub epoch: Epoch,
-    pub holder: Claimant,
+    #[serde(rename = "holder")]
+    pub leader: Claimant,
     pub history: History,
     pub layout: Layout,
     pub marks: BTreeMap<NodeId, Mark>,
@@ -48,7 +51,8 @@ pub struct Claimant {
     pub name: String,
     /// Where replicas subscribe.
     pub address: String,
-    /// Drawn for each claim, so that a claimant can learn whether a write of unknown outcome won.
+    /// A random number that is drawn for each claim, so that a claimant can learn whether a write
+    /// of unknown outcome won.
     pub nonce: u64,
 }
 
@@ -56,14 +60,15 @@ pub struct Claimant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mark {
-    pub position: u64,
+    pub position: JournalPosition,
     /// The boot that acknowledged it.
-    pub boot: u64,
+    pub boot: BootNumber,
     /// Whether that boot is known to have lost nothing that still matters.
     pub checked: bool,
 }
 
-/// Written by a storage node at each start, before it listens, and by operators' commands.
+/// A storage node's entry in the metadata store. It is written by a storage node at each start,
+/// before it listens, and by operators' commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Registration {
@@ -73,20 +78,25 @@ pub struct Registration {
     pub address: String,
     /// Where the node serves metrics, if it does.
     pub http_address: Option<String>,
-    /// Rises with each start under this name, whatever the disk. See [`boots_before`].
-    pub boot: u64,
+    /// The number of the node's latest start. It rises with each start under this name, whatever
+    /// the disk. See [`boots_before`].
+    pub boot: BootNumber,
     /// Disks found older than their mark, or damaged below it. The verdict is for good (R9).
     pub condemned: Vec<NodeId>,
     /// An operator wants the node emptied. Kept across starts.
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
-    pub vouched_boot: Option<u64>,
-    /// Kept across starts, whatever the disk, until it is acknowledged (R13).
+    pub vouched_boot: Option<BootNumber>,
+    /// The node's report of lost commits. It is kept across starts, whatever the disk, until it is
+    /// acknowledged (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub lost_commits: Option<LostCommits>,
     /// Why the node last refused to start. Cleared when it does start.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub old_metadata: Option<OldMetadata>,
+    /// A fingerprint of the URL and the key of the archive that the node can write to, if any.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub archive: Option<u64>,
 }
 
 impl Registration {
@@ -96,19 +106,20 @@ impl Registration {
 }
 
 /// Where a name's boots start counting if it has no registration. A name that was removed may come
-/// back while the holder still remembers its last boot, and would take lower ones for late messages.
-pub fn boots_before(layout: &Layout) -> u64 {
-    layout.version << 32
+/// back while the leader still remembers its last boot, and would take lower ones for late messages.
+pub fn boots_before(layout: &Layout) -> BootNumber {
+    BootNumber(layout.version << 32)
 }
 
-/// Written by a database node at each start, so that tools can find it.
+/// A database node's entry in the metadata store. It is written by a database node at each start,
+/// so that tools can find it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DatabaseNode {
     pub zone: String,
-    /// For other nodes, and for status and admin calls.
+    /// The address for other nodes, and for status and admin calls.
     pub address: String,
-    /// For PostgreSQL clients.
+    /// The address for PostgreSQL clients.
     pub sql_address: String,
     pub http_address: Option<String>,
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use crate::repair::URGENT_GRACE;
 use crate::status::{StorageState, StorageStatus};
 
-/// For noticing the loss, and for recording and seating the newcomers.
+/// The time allowed for noticing the loss, and for recording and promoting the learners.
 const OVERHEAD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outlook {
-    /// For the node whose loss would cost most.
+    /// The wait after losing the node whose loss would cost most.
     Wait { time: Duration, node: String, bytes: u64, bytes_per_second: u64 },
     /// This zone has no third node to copy to, so commits would wait for a node to return.
     NoSpare { zone: String },
@@ -73,7 +73,7 @@ mod tests {
             draining: false,
             segments,
             segments_behind: 0,
-            newcomers: 0,
+            learners: 0,
             health: Health { live_bytes, copy_bytes_per_second: rate, ..Health::default() },
         };
         (0..3 * per_zone).map(node).collect()

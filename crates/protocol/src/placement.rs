@@ -4,14 +4,16 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::layout::{COPIES_PER_ZONE, Node, Seat, Seats, ZONES};
+use crate::layout::{COPIES_PER_ZONE, Member, Members, Node, ZONES};
 use crate::metadata::Registration;
 use crate::{Geometry, Layout, NodeId, SegmentId};
 
-/// In a smaller zone, keeping to lanes would leave too little choice to balance the load.
+/// A zone keeps to lanes only if it has this many nodes. In a smaller zone, keeping to lanes would
+/// leave too little choice to balance the load.
 const LANES_FROM_NODES: usize = 8;
 
-/// A layout for a new volume, or `None` unless there are three zones of at least two nodes.
+/// Makes a new volume's layout, or returns `None` unless there are three zones of at least two
+/// nodes.
 pub fn first_layout(
     geometry: Geometry,
     registrations: &BTreeMap<String, Registration>,
@@ -72,13 +74,13 @@ pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bo
     }
     let zones: Vec<String> = placer.zones.keys().cloned().collect();
     for _ in 0..layout.geometry.stripe_groups {
-        let mut seats: Vec<Seat> = Vec::new();
+        let mut members: Vec<Member> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
-            let node = placer.best(layout, zone, None, &seats).expect("each zone has two nodes");
+            let node = placer.best(layout, zone, None, &members).expect("each zone has two nodes");
             placer.shift(None, node);
-            seats.push(Seat { voter: layout.new_segment(node), newcomer: None });
+            members.push(Member { voter: layout.new_segment(node), learner: None });
         }
-        layout.groups.push(seats.try_into().expect("three zones of two seats"));
+        layout.groups.push(members.try_into().expect("three zones of two members"));
     }
     true
 }
@@ -90,8 +92,8 @@ pub struct Placer {
     loads: BTreeMap<NodeId, u32>,
 }
 
-fn heir(seat: &Seat) -> NodeId {
-    seat.newcomer.unwrap_or(seat.voter).node
+fn heir(member: &Member) -> NodeId {
+    member.learner.unwrap_or(member.voter).node
 }
 
 impl Placer {
@@ -100,8 +102,8 @@ impl Placer {
         for (&id, node) in layout.nodes.iter().filter(|(id, _)| usable(**id)) {
             placer.zones.entry(node.zone.clone()).or_default().push((id, node.lane));
         }
-        for seat in layout.groups.iter().flatten() {
-            placer.shift(None, heir(seat));
+        for member in layout.groups.iter().flatten() {
+            placer.shift(None, heir(member));
         }
         placer
     }
@@ -137,30 +139,31 @@ impl Placer {
         overloaded
     }
 
-    /// The best node to take over a seat: in the same zone, so that the group stays at 2+2+2 (R8).
-    pub fn successor(&self, layout: &Layout, seats: &Seats, seat: usize) -> Option<NodeId> {
-        let mut others = seats.to_vec();
-        let own = others.remove(seat);
+    /// The best node to replace a member: in the same zone, so that the group stays at 2+2+2 (R8).
+    pub fn successor(&self, layout: &Layout, members: &Members, index: usize) -> Option<NodeId> {
+        let mut others = members.to_vec();
+        let own = others.remove(index);
         self.best(layout, &layout.nodes[&own.voter.node].zone, Some(own.voter.node), &others)
     }
 
-    /// A node that is not `leaving`, on a machine that has no disk, old or new, in the other seats.
+    /// Chooses a node that is not `leaving`, on a machine that has no disk, old or new, in the
+    /// other members.
     fn best(
         &self,
         layout: &Layout,
         zone: &str,
         leaving: Option<NodeId>,
-        others: &[Seat],
+        others: &[Member],
     ) -> Option<NodeId> {
         let nodes = self.zones.get(zone)?;
         let sibling =
-            others.iter().map(|seat| &layout.nodes[&heir(seat)]).find(|node| node.zone == zone);
+            others.iter().map(|member| &layout.nodes[&heir(member)]).find(|node| node.zone == zone);
         let crowded_lane =
             sibling.filter(|_| nodes.len() >= LANES_FROM_NODES).map(|node| node.lane);
         let draw = u64::from(layout.next_segment.0);
-        let seated = others.iter().flat_map(Seat::segments).map(|it| &layout.nodes[&it.node]);
+        let placed = others.iter().flat_map(Member::segments).map(|it| &layout.nodes[&it.node]);
         let taken: Vec<&str> =
-            seated.filter(|node| node.zone == zone).map(|node| &*node.name).collect();
+            placed.filter(|node| node.zone == zone).map(|node| &*node.name).collect();
         let free = nodes.iter().filter(|(node, _)| {
             Some(*node) != leaving && !taken.contains(&&*layout.nodes[node].name)
         });

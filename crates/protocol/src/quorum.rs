@@ -5,27 +5,27 @@ use std::collections::VecDeque;
 use ledgerline_log::{GroupId, Lsn};
 use rustc_hash::FxHashMap;
 
-use crate::layout::{COPIES, Seats, WRITE_QUORUM};
+use crate::layout::{COPIES, Members, WRITE_QUORUM};
 use crate::message::Progress;
 use crate::{Layout, NodeId, SegmentId};
 
-/// Which of a group's seats are changing hands.
-pub type SeatSet = [bool; COPIES];
+/// Which of a group's members are being replaced.
+pub type MemberSet = [bool; COPIES];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Group {
-    seats: Seats,
-    /// Complete points by seat, as acknowledged in this epoch.
+    members: Members,
+    /// Complete points by member, as acknowledged in this epoch.
     voters: [Lsn; COPIES],
-    newcomers: [Lsn; COPIES],
-    /// While set, a quorum is four of the old set *and* four of the new. Every seat named has a
-    /// newcomer.
-    change: Option<SeatSet>,
+    learners: [Lsn; COPIES],
+    /// While set, a quorum is four of the old set *and* four of the new. Every member named has a
+    /// learner.
+    change: Option<MemberSet>,
 }
 
 impl Group {
-    /// The highest value that a write quorum has reached, given each seat's voter's and newcomer's.
-    fn agreed<T: Ord + Copy>(&self, voters: [T; COPIES], newcomer: impl Fn(usize) -> T) -> T {
+    /// The highest value that a write quorum has reached, given each member's voter's and learner's.
+    fn agreed<T: Ord + Copy>(&self, voters: [T; COPIES], learner: impl Fn(usize) -> T) -> T {
         let fourth = |mut values: [T; COPIES]| {
             values.sort_unstable();
             values[COPIES - WRITE_QUORUM]
@@ -33,20 +33,21 @@ impl Group {
         let old = fourth(voters);
         self.change.map_or(old, |changing| {
             old.min(fourth(std::array::from_fn(
-                |i| if changing[i] { newcomer(i) } else { voters[i] },
+                |i| if changing[i] { learner(i) } else { voters[i] },
             )))
         })
     }
 
+    /// The last slice that a write quorum of this group has on disk.
     fn held(&self) -> Lsn {
-        self.agreed(self.voters, |seat| self.newcomers[seat])
+        self.agreed(self.voters, |index| self.learners[index])
     }
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Place {
+struct SegmentPlace {
     group: GroupId,
-    seat: u8,
+    index: u8,
     voting: bool,
     node: NodeId,
 }
@@ -61,7 +62,7 @@ struct Pending {
 #[derive(Clone, Debug, Default)]
 pub struct Quorum {
     groups: Vec<Group>,
-    places: FxHashMap<SegmentId, Place>,
+    places: FxHashMap<SegmentId, SegmentPlace>,
     pending: VecDeque<Pending>,
     /// How many groups of the oldest pending batch are known to hold it. Reset whenever the way of
     /// counting changes, so that a batch becomes durable under one rule.
@@ -69,31 +70,34 @@ pub struct Quorum {
 }
 
 impl Quorum {
-    /// Counts by a *recorded* layout from now on. A change ends when its group's seats differ.
+    /// Counts by a *recorded* layout from now on. A change ends when its group's members differ.
     pub fn set_layout(&mut self, layout: &Layout) {
         let known = |segment: SegmentId| self.complete(segment);
         let groups: Vec<Group> = layout
             .iter()
-            .map(|(id, seats)| Group {
-                seats: *seats,
-                voters: seats.map(|seat| known(seat.voter.id)),
-                newcomers: seats.map(|seat| seat.newcomer.map_or(Lsn::ZERO, |new| known(new.id))),
+            .map(|(id, members)| Group {
+                members: *members,
+                voters: members.map(|member| known(member.voter.id)),
+                learners: members
+                    .map(|member| member.learner.map_or(Lsn::ZERO, |new| known(new.id))),
                 change: self
                     .groups
                     .get(id.index())
-                    .filter(|old| old.seats == *seats)
+                    .filter(|old| old.members == *members)
                     .and_then(|old| old.change),
             })
             .collect();
         self.groups = groups;
         self.counted = 0;
         self.places.clear();
-        for (group, seats) in layout.iter() {
-            for (seat, members) in (0..).zip(seats) {
-                for segment in members.segments() {
-                    let voting = segment == members.voter;
-                    self.places
-                        .insert(segment.id, Place { group, seat, voting, node: segment.node });
+        for (group, members) in layout.iter() {
+            for (index, member) in (0..).zip(members) {
+                for segment in member.segments() {
+                    let voting = segment == member.voter;
+                    self.places.insert(
+                        segment.id,
+                        SegmentPlace { group, index, voting, node: segment.node },
+                    );
                 }
             }
         }
@@ -102,29 +106,30 @@ impl Quorum {
     pub fn complete(&self, segment: SegmentId) -> Lsn {
         self.places.get(&segment).map_or(Lsn::ZERO, |place| {
             let group = &self.groups[place.group.index()];
-            (if place.voting { &group.voters } else { &group.newcomers })[usize::from(place.seat)]
+            (if place.voting { &group.voters } else { &group.learners })[usize::from(place.index)]
         })
     }
 
-    /// The caller has checked that the acknowledgment is of this view and of a sound boot.
+    /// Notes a segment's complete point. The caller has checked that the acknowledgment is of this
+    /// view and of a sound boot.
     pub fn handle_progress(&mut self, from: NodeId, progress: Progress) {
         if let Some(place) = self.places.get(&progress.segment).filter(|place| place.node == from) {
             let group = &mut self.groups[place.group.index()];
-            let points = if place.voting { &mut group.voters } else { &mut group.newcomers };
-            let point = &mut points[usize::from(place.seat)];
+            let points = if place.voting { &mut group.voters } else { &mut group.learners };
+            let point = &mut points[usize::from(place.index)];
             *point = progress.complete.max(*point);
         }
     }
 
-    /// The node's disk is gone, and with it whatever it acknowledged.
+    /// Forgets all that a node acknowledged, because its disk is gone.
     pub fn forget(&mut self, node: NodeId) {
         for group in &mut self.groups {
-            for (index, seat) in group.seats.iter().enumerate() {
-                if seat.voter.node == node {
+            for (index, member) in group.members.iter().enumerate() {
+                if member.voter.node == node {
                     group.voters[index] = Lsn::ZERO;
                 }
-                if seat.newcomer.is_some_and(|new| new.node == node) {
-                    group.newcomers[index] = Lsn::ZERO;
+                if member.learner.is_some_and(|new| new.node == node) {
+                    group.learners[index] = Lsn::ZERO;
                 }
             }
         }
@@ -133,11 +138,15 @@ impl Quorum {
 
     /// Starts counting both sets, or, given `None`, goes back to the old one. Going back is only
     /// sound if the new set was never sent to the metadata store.
-    pub fn set_change(&mut self, group: GroupId, change: Option<SeatSet>) {
+    pub fn set_change(&mut self, group: GroupId, change: Option<MemberSet>) {
         let group = &mut self.groups[group.index()];
         let named = change.unwrap_or_default();
         assert!(
-            group.seats.iter().zip(named).all(|(seat, named)| !named || seat.newcomer.is_some())
+            group
+                .members
+                .iter()
+                .zip(named)
+                .all(|(member, named)| !named || member.learner.is_some())
         );
         group.change = change;
         self.counted = 0;
@@ -178,9 +187,9 @@ impl Quorum {
     /// every group, so none had finished fencing when that round was sent (R10).
     pub fn confirmed_round(&self, round_of: impl Fn(NodeId) -> u64) -> u64 {
         let confirmed = |group: &Group| {
-            let newcomer =
-                |seat: usize| group.seats[seat].newcomer.map_or(0, |new| round_of(new.node));
-            group.agreed(group.seats.map(|seat| round_of(seat.voter.node)), newcomer)
+            let learner =
+                |index: usize| group.members[index].learner.map_or(0, |new| round_of(new.node));
+            group.agreed(group.members.map(|member| round_of(member.voter.node)), learner)
         };
         self.groups.iter().map(confirmed).max().unwrap_or(0)
     }

@@ -8,6 +8,9 @@
 //!   where they cost nothing and can still be dropped.
 //! - A late read is *hedged*, that is, also sent to another copy, but only within a budget.
 //! - Once every copy has been asked, the read backs off before it starts again.
+//!
+//! A *probe* asks only whether the page may hold a key (R14). Probes have a queue and a bound of
+//! their own, and keep to the copy that has their filters.
 
 mod budget;
 mod source;
@@ -18,15 +21,16 @@ use std::time::Duration;
 
 use budget::HedgeBudget;
 use ledgerline_host::{Instant, jitter};
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, ReadError};
-use ledgerline_log::{GroupId, Lsn, Page};
+use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint};
 use rustc_hash::FxHashMap;
 pub use source::MAX_OUTSTANDING;
 use source::Source;
 
 use crate::NodeId;
 use crate::feed::Map;
-use crate::layout::{COPIES, Seats};
+use crate::layout::{COPIES, Members};
 use crate::message::{ReadPage, Refusal};
 use crate::placement::scramble;
 
@@ -44,20 +48,82 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 /// random, so that reads which failed together do not return together.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MOST_BACKOFF_DOUBLINGS: u32 = 4;
+/// A probe keeps to this many copies, which is as many as a group has in one zone.
+const PROBED_COPIES: usize = 2;
+/// A probe at a node that is answering others is not hedged before this, since another copy would most
+/// likely have to read its disk. One that takes longer is waiting for a slow disk itself.
+const PROBE_PATIENCE: Duration = Duration::from_millis(8);
+/// A probe stays with a copy that reads avoid for no longer than this, since that one has the filters.
+const PROBE_LOYALTY: Duration = Duration::from_millis(50);
 /// How often all reads are searched for those that have timed out or been abandoned.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Whoever waits for the answer to a probe. The methods are as those of a page's `Recipient`.
+pub trait Prober: Send {
+    fn is_waiting(&self) -> bool;
+    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>);
+}
+
+pub enum Wanted {
+    Page(PageRequest),
+    Probe { page: PageId, key: KeyHash, at: ReadPoint, prober: Box<dyn Prober> },
+}
+
+impl Wanted {
+    fn place(&self) -> (PageId, &ReadPoint) {
+        match self {
+            Self::Page(PageRequest { page, at, .. }) | Self::Probe { page, at, .. } => (*page, at),
+        }
+    }
+
+    fn key(&self) -> Option<KeyHash> {
+        match self {
+            Self::Page(_) => None,
+            Self::Probe { key, .. } => Some(*key),
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        match self {
+            Self::Page(request) => request.recipient.is_waiting(),
+            Self::Probe { prober, .. } => prober.is_waiting(),
+        }
+    }
+}
+
+/// What a copy has answered. Only a probe ever ends with `MayHold`.
+pub enum Fetched {
+    Page(Page),
+    MayHold(bool),
+}
+
 /// A read that has ended. The driver tells its recipient, outside any lock.
 pub struct Finished {
-    pub request: PageRequest,
-    pub outcome: Result<Page, ReadError>,
+    pub request: Wanted,
+    pub outcome: Result<Fetched, ReadError>,
     pub waited: Duration,
+}
+
+impl Finished {
+    pub fn deliver(self) {
+        match self.request {
+            Wanted::Page(request) => request.recipient.receive(self.outcome.map(|it| match it {
+                Fetched::Page(page) => page,
+                Fetched::MayHold(_) => unreachable!("a read of a page ends only with a page"),
+            })),
+            Wanted::Probe { prober, .. } => prober.receive(self.outcome.map(|it| match it {
+                Fetched::Page(page) => !page.is_empty(),
+                Fetched::MayHold(may_hold) => may_hold,
+            })),
+        }
+    }
 }
 
 /// What the driver is to do after [`Reads::poll`].
 #[derive(Default)]
 pub struct Actions {
-    pub sends: Vec<(NodeId, ReadPage)>,
+    /// The requests to send. Those with a key are probes.
+    pub sends: Vec<(NodeId, ReadPage, Option<KeyHash>)>,
     pub finished: Vec<Finished>,
     /// How many of `sends` are for a read that is still outstanding at another copy.
     pub hedges: u64,
@@ -71,13 +137,16 @@ pub struct Reads {
     copies: Vec<[usize; COPIES]>,
     sources: Vec<Source>,
     places: FxHashMap<NodeId, usize>,
-    /// Each is in one queue, or in `backing_off`, or has one request that a source watches.
+    /// The reads that have not ended, by id. Each is in one queue, or in `backing_off`, or has one
+    /// request that a source watches.
     reads: FxHashMap<u64, Read>,
     last_id: u64,
     /// The urgent reads, and those that have been sent before. May name reads that have ended.
     first_queue: VecDeque<u64>,
     /// The other reads that wait for room at a copy. May name reads that have ended.
     second_queue: VecDeque<u64>,
+    /// The probes that have not been sent yet. May name reads that have ended.
+    probe_queue: VecDeque<u64>,
     backing_off: BTreeSet<(Instant, u64)>,
     budget: HedgeBudget,
     /// The moving average of the time from a request to the answer that ended its read.
@@ -87,14 +156,14 @@ pub struct Reads {
 }
 
 struct Read {
-    request: PageRequest,
+    request: Wanted,
     began: Instant,
     /// The group's last slice at the read point. Zero until the read is first sent.
     upto: Lsn,
     /// A bit for each of the group's copies that has been asked since the last backoff.
     asked: u8,
     backoffs: u32,
-    /// It has been queued again because its last request is late.
+    /// The read has been queued again because its last request is late.
     is_late: bool,
     /// Some copy has folded past the read point.
     too_old: bool,
@@ -109,8 +178,8 @@ enum Choice {
 }
 
 impl Reads {
-    /// Requests are numbered from `last_id` on. It should be random, so that an answer to an earlier
-    /// process is not taken for one to this.
+    /// Makes an empty set of reads. Requests are numbered from `last_id` on. It should be random,
+    /// so that an answer to an earlier process is not taken for one to this.
     pub fn new(zone: String, last_id: u64) -> Self {
         Self {
             zone,
@@ -122,6 +191,7 @@ impl Reads {
             last_id,
             first_queue: VecDeque::new(),
             second_queue: VecDeque::new(),
+            probe_queue: VecDeque::new(),
             backing_off: BTreeSet::new(),
             budget: HedgeBudget::default(),
             usual_latency: LEAST_PATIENCE,
@@ -146,7 +216,9 @@ impl Reads {
 
     /// Whether some read is waiting to be sent.
     pub fn has_queued(&self) -> bool {
-        !self.first_queue.is_empty() || !self.second_queue.is_empty()
+        !self.first_queue.is_empty()
+            || !self.second_queue.is_empty()
+            || !self.probe_queue.is_empty()
     }
 
     pub fn handle_map(&mut self, map: Arc<Map>) {
@@ -162,8 +234,8 @@ impl Reads {
         self.places = layout.nodes.keys().copied().zip(0..).collect();
         // Among equals the order goes by group, so that each segment's files are warm in one node's
         // memory rather than in two.
-        let in_order = |(group, seats): (GroupId, &Seats)| {
-            let mut copies = seats.map(|seat| self.places[&seat.voter.node]);
+        let in_order = |(group, members): (GroupId, &Members)| {
+            let mut copies = members.map(|member| self.places[&member.voter.node]);
             copies.sort_by_key(|&place| {
                 let source = &self.sources[place];
                 (!source.is_near, scramble(source.node, group.0.into()))
@@ -182,9 +254,13 @@ impl Reads {
         sources.into_iter().map(|source| source.node).collect()
     }
 
-    pub fn handle_request(&mut self, now: Instant, request: PageRequest) {
+    pub fn handle_request(&mut self, now: Instant, request: Wanted) {
         self.last_id += 1;
-        let queue = if request.is_urgent { &mut self.first_queue } else { &mut self.second_queue };
+        let queue = match request {
+            Wanted::Page(PageRequest { is_urgent: true, .. }) => &mut self.first_queue,
+            Wanted::Page(_) => &mut self.second_queue,
+            Wanted::Probe { .. } => &mut self.probe_queue,
+        };
         queue.push_back(self.last_id);
         let read = Read {
             request,
@@ -198,23 +274,28 @@ impl Reads {
         self.reads.insert(self.last_id, read);
     }
 
-    /// Gives the read, if this answer ends it.
+    /// Takes in a copy's answer, and returns the read if that ends it.
     pub fn handle_answer(
         &mut self,
         now: Instant,
         from: NodeId,
         id: u64,
-        answer: Result<Page, Refusal>,
+        answer: Result<Fetched, Refusal>,
     ) -> Option<Finished> {
         let source = &mut self.sources[*self.places.get(&from)?];
         let sent = source.note_answer(now, id);
         let read = self.reads.get_mut(&id)?;
+        let is_apt = |fetched: &Fetched| match (fetched, &read.request) {
+            (Fetched::Page(page), Wanted::Page(_)) => page.lsn() <= read.upto,
+            (Fetched::MayHold(_), Wanted::Probe { .. }) => true,
+            _ => false,
+        };
         match answer {
-            Ok(page) if page.lsn() <= read.upto => {
+            Ok(fetched) if is_apt(&fetched) => {
                 let latency = now.since(sent.map_or(read.began, |sent| sent.at));
                 self.usual_latency = (self.usual_latency * 63 + latency.min(MOST_PATIENCE)) / 64;
                 self.budget.earn_for_read();
-                return self.finish(now, id, Ok(page));
+                return self.finish(now, id, Ok(fetched));
             }
             Err(Refusal::TooOld) => read.too_old = true,
             Ok(_) | Err(Refusal::TryAnother) => source.note_refusal(now),
@@ -225,8 +306,8 @@ impl Reads {
         None
     }
 
-    /// The node will answer none of the requests that it has been sent: its link is down, or it
-    /// has dropped them.
+    /// Notes that the node will answer none of the requests that it has been sent: its link is
+    /// down, or it has dropped them.
     pub fn handle_loss(&mut self, now: Instant, node: NodeId) {
         if let Some(&place) = self.places.get(&node) {
             let source = &mut self.sources[place];
@@ -235,7 +316,8 @@ impl Reads {
         }
     }
 
-    /// Says when to call this again, if no read begins and no answer comes before then.
+    /// Expires, hedges and sends reads. Says when to call this again, if no read begins and no
+    /// answer comes before then.
     pub fn poll(&mut self, now: Instant, actions: &mut Actions) -> Option<Instant> {
         if now >= self.next_expiry {
             self.expire(now, actions);
@@ -254,6 +336,14 @@ impl Reads {
         {
             self.first_queue.pop_front().or_else(|| self.second_queue.pop_front());
         }
+        // A probe that waits to be sent again goes before those that are new.
+        let retried = self.first_queue.front().and_then(|id| self.reads.get(id));
+        let is_held_back = retried.is_some_and(|read| read.request.key().is_some());
+        while let Some(&id) = self.probe_queue.front().filter(|_| !is_held_back)
+            && self.try_send(now, id, actions)
+        {
+            self.probe_queue.pop_front();
+        }
         let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
         (!self.reads.is_empty()).then(|| self.next_lateness_check.min(next_retry))
     }
@@ -266,7 +356,7 @@ impl Reads {
         &mut self,
         now: Instant,
         id: u64,
-        outcome: Result<Page, ReadError>,
+        outcome: Result<Fetched, ReadError>,
     ) -> Option<Finished> {
         let Read { request, began, .. } = self.reads.remove(&id)?;
         Some(Finished { request, outcome, waited: now.since(began) })
@@ -276,12 +366,13 @@ impl Reads {
         self.next_expiry = now + EXPIRY_INTERVAL;
         let geometry = self.map.as_ref().map(|map| map.layout.geometry);
         let has_expired = |_: &u64, read: &mut Read| {
-            now.since(read.began) >= READ_TIMEOUT || !read.request.recipient.is_waiting()
+            now.since(read.began) >= READ_TIMEOUT || !read.request.is_waiting()
         };
         for (_, Read { request, began, .. }) in self.reads.extract_if(has_expired) {
             let waited = now.since(began);
             let error = if waited >= READ_TIMEOUT {
-                ReadError::Unavailable(geometry.map_or(GroupId(0), |it| it.group_of(request.page)))
+                let (page, _) = request.place();
+                ReadError::Unavailable(geometry.map_or(GroupId(0), |it| it.group_of(page)))
             } else {
                 ReadError::Abandoned
             };
@@ -304,14 +395,17 @@ impl Reads {
                 };
                 // Each further copy is given longer, since the delay is then probably ours.
                 let is_late = now.since(sent.at) >= patience * read.asked.count_ones();
+                let is_probe = read.request.key().is_some();
                 let may_hedge = is_late
                     && match silence {
                         Some(silence) if silence >= patience + MOST_SILENCE => true,
                         Some(_) => self.budget.spend_on_silent_node(),
+                        None if is_probe && now.since(sent.at) < PROBE_PATIENCE => false,
                         None => self.budget.spend_on_slow_answer(),
                     };
                 if may_hedge {
-                    (sent.is_watched, read.is_late) = (false, true);
+                    sent.is_watched = false;
+                    read.is_late = true;
                     self.first_queue.push_back(sent.id);
                 } else {
                     self.next_lateness_check = now + patience / 2;
@@ -320,37 +414,43 @@ impl Reads {
         }
     }
 
-    /// False if the read has to stay at the head of its queue.
+    /// Sends a read to a copy, has it back off, or ends it. Returns false if the read has to stay
+    /// at the head of its queue.
     fn try_send(&mut self, now: Instant, id: u64, actions: &mut Actions) -> bool {
         let Some(read) = self.reads.get_mut(&id) else { return true };
         let Some(map) = &self.map else { return false };
-        let (page, geometry) = (read.request.page, map.layout.geometry);
-        let group = geometry.group_of(page);
-        read.upto = read.request.at.0.of(group);
+        let ((page, at), key) = (read.request.place(), read.request.key());
+        let group = map.layout.geometry.group_of(page);
+        read.upto = at.0.of(group);
 
         let choice = match self.copies.get(group.index()) {
-            Some(copies) => choose(now, copies.map(|place| &self.sources[place]), read.asked),
+            Some(copies) => choose(now, copies.map(|place| &self.sources[place]), read),
             // The map is older than the read point.
             None => Choice::AllAsked,
         };
         let outcome = match choice {
-            _ if !read.request.recipient.is_waiting() => Err(ReadError::Abandoned),
-            _ if read.upto == Lsn::ZERO => Ok(Page::zeroed()),
+            _ if !read.request.is_waiting() => Err(ReadError::Abandoned),
+            _ if read.upto == Lsn::ZERO => Ok(Fetched::Page(Page::zeroed())),
             Choice::AllBusy => return false,
             Choice::AllAsked if read.too_old => Err(ReadError::TooOld),
             Choice::AllAsked => {
                 let pause = FIRST_BACKOFF * (1 << read.backoffs.min(MOST_BACKOFF_DOUBLINGS));
                 let random = scramble(NodeId(id), read.backoffs.into());
                 self.backing_off.insert((now + jitter(pause, random), id));
-                (read.asked, read.backoffs) = (0, read.backoffs + 1);
+                read.asked = 0;
+                read.backoffs += 1;
                 return true;
             }
             Choice::Copy(rank) => {
                 let source = &mut self.sources[self.copies[group.index()][rank]];
-                source.note_request(now, id);
+                source.note_request(now, id, key.is_some());
                 read.asked |= 1 << rank;
                 actions.hedges += u64::from(std::mem::take(&mut read.is_late));
-                actions.sends.push((source.node, ReadPage { id, group, page, upto: read.upto }));
+                actions.sends.push((
+                    source.node,
+                    ReadPage { id, group, page, upto: read.upto },
+                    key,
+                ));
                 self.next_lateness_check = self.next_lateness_check.min(now + self.patience());
                 return true;
             }
@@ -360,17 +460,36 @@ impl Reads {
     }
 }
 
-/// The least loaded of the copies that have not been asked. It is better to wait for room at a node
-/// that answers than to be sent to a silent one, so those are asked only if there is no other.
-fn choose(now: Instant, copies: [&Source; COPIES], asked: u8) -> Choice {
-    let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| asked >> rank & 1 == 0);
+/// Chooses the least loaded of the copies that have not been asked. It is better to wait for room
+/// at a node that answers than to be sent to a silent one, so those are asked only if there is no
+/// other.
+fn choose(now: Instant, copies: [&Source; COPIES], read: &Read) -> Choice {
+    let is_probe = read.request.key().is_some();
+    if is_probe && let Some(choice) = choose_for_probe(now, copies, read.asked) {
+        return choice;
+    }
+    let unasked = || copies.into_iter().enumerate().filter(|(rank, _)| read.asked >> rank & 1 == 0);
     let some_answer = unasked().any(|(_, source)| source.is_worth_asking());
-    let usable = unasked()
-        .filter(|(_, source)| source.has_room() && (source.is_worth_asking() || !some_answer));
-    match usable.min_by_key(|(rank, source)| source.cost(now, *rank == 0)) {
+    let usable = unasked().filter(|(_, source)| {
+        source.has_room(is_probe) && (source.is_worth_asking() || !some_answer)
+    });
+    match usable.min_by_key(|(rank, source)| source.cost(now, *rank)) {
         Some((rank, _)) => Choice::Copy(rank),
         None if some_answer => Choice::AllBusy,
         // A group with no copy that answers must not hold up the reads of other groups.
         None => Choice::AllAsked,
     }
+}
+
+/// Chooses a copy for a probe, or returns `None` if the first two are silent or have been asked. Each copy that is
+/// probed has to read the page from its disk once, to make a filter of its own. To spread an
+/// overload would therefore add to it, so a probe keeps to those two, and to the first while that
+/// has room.
+fn choose_for_probe(now: Instant, copies: [&Source; COPIES], asked: u8) -> Option<Choice> {
+    let is_usable = |&rank: &usize| asked >> rank & 1 == 0 && copies[rank].is_worth_asking();
+    let answering = || (0..PROBED_COPIES).filter(is_usable);
+    answering().next()?;
+    let with_room = answering().filter(|&rank| copies[rank].has_room(true));
+    let best = with_room.min_by_key(|&rank| copies[rank].is_avoided(now + PROBE_LOYALTY));
+    Some(best.map_or(Choice::AllBusy, Choice::Copy))
 }

@@ -6,13 +6,13 @@
 //!
 //! Disks may be lost, up to three of each group (P1). A cut that only those knew of had opened no
 //! epoch, since a commit or a lease takes four nodes that know it; so it can be forgotten, provided
-//! that they never return. They are therefore condemned, and keep their seats until repair.
+//! that they never return. They are therefore condemned, and stay members until repair.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
 
-use crate::layout::{COPIES, COPIES_PER_ZONE, READ_QUORUM, Seat, Seats, Segment, WRITE_QUORUM};
+use crate::layout::{COPIES, COPIES_PER_ZONE, Member, Members, READ_QUORUM, Segment, WRITE_QUORUM};
 use crate::message::{Assign, Description};
 use crate::metadata::{Claimant, Registration, VolumeState, boots_before};
 use crate::{Layout, NodeId, SegmentId, placement};
@@ -51,16 +51,19 @@ pub enum Unsafe {
     #[error("no disk holds any segment")]
     NoVolume,
     #[error("{0} and {1} belong to different clusters, or disagree on where an epoch was cut")]
-    Strangers(String, String),
+    HistoriesDiffer(String, String),
     #[error("two disks are both called {0}")]
     Twins(String),
     #[error("the disk of the node at {0} is missing; if it is gone for good, say so with --lost")]
     Missing(String),
     #[error("group {} has lost more than three disks, and perhaps commits with them", .0.0)]
     TooManyLost(GroupId),
-    #[error("two disks or more are missing in every zone, and may have held all copies of a group")]
+    #[error(
+        "two disks or more are missing in every zone, and may have held all copies of a group; \
+         if repair had already emptied a node, delete it from the configuration"
+    )]
     GroupMayBeLost,
-    #[error("a seat in group {} was changing hands, and the disks cannot say who has it", .0.0)]
+    #[error("a member of group {} was being replaced, and the disks cannot say which copy votes", .0.0)]
     Changing(GroupId),
 }
 
@@ -70,8 +73,8 @@ pub fn succeed(state: &VolumeState) -> VolumeState {
     let mut next = state.clone();
     next.epoch = Epoch(state.epoch.0 + GAP);
     next.layout.version += u64::from(GAP);
-    // Replicas ask at the old address, and so learn at once that the epoch has no holder.
-    next.holder.nonce = !state.holder.nonce;
+    // Replicas ask at the old address, and so learn at once that the epoch has no leader.
+    next.leader.nonce = !state.leader.nonce;
     next
 }
 
@@ -84,7 +87,9 @@ pub fn check_absent<'a>(zones: impl Iterator<Item = &'a str>) -> Result<(), Unsa
     if full_zones * COPIES_PER_ZONE >= COPIES { Err(Unsafe::GroupMayBeLost) } else { Ok(()) }
 }
 
+/// Works out metadata from which recovery is safe, from the disks' accounts, or says why it cannot.
 pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt, Unsafe> {
+    // Find the latest assignment and the longest history, with which every disk must agree.
     let assigned =
         || witnesses.iter().filter_map(|it| Some((it, it.description.assignment.as_ref()?)));
     let (_, latest) = assigned().max_by_key(|(_, assign)| assign.id).ok_or(Unsafe::NoVolume)?;
@@ -94,9 +99,10 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     let agrees = |it: &Description| {
         it.cluster == longest.cluster && longest.history.cuts().starts_with(it.history.cuts())
     };
-    if let Some(stranger) = descriptions.find(|it| !agrees(it)) {
-        return Err(Unsafe::Strangers(stranger.name.clone(), longest.name.clone()));
+    if let Some(other) = descriptions.find(|it| !agrees(it)) {
+        return Err(Unsafe::HistoriesDiffer(other.name.clone(), longest.name.clone()));
     }
+    // Every disk that some node names must be present, or have been declared lost.
     let addresses: BTreeMap<NodeId, String> =
         assigned().flat_map(|(_, assign)| assign.addresses.clone()).collect();
     check_absent(lost_nodes.iter().map(|node| &node.zone[..]))?;
@@ -107,6 +113,7 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         lost.insert(*id, node.ok_or_else(|| Unsafe::Missing(address.clone()))?);
     }
 
+    // Resume the numbering far above what was seen, and settle each group's members.
     let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
     let segments = assigned().flat_map(|(_, assign)| &assign.segments);
     let highest_segment = segments.map(|it| it.segment.0).max().ok_or(Unsafe::NoVolume)?;
@@ -121,14 +128,15 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         if group != GroupId(number) {
             return Err(Unsafe::Changing(GroupId(number)));
         }
-        let seats = claims.settle(group, &lost, &mut layout)?;
-        layout.groups.push(seats);
+        let members = claims.settle(group, &lost, &mut layout)?;
+        layout.groups.push(members);
     }
     // Groups are added a stripe at a time.
     let groups = layout.groups.len() as u32;
     if !groups.is_multiple_of(layout.geometry.stripe_groups) {
         return Err(Unsafe::TooManyLost(GroupId(groups)));
     }
+    // Register the nodes, and condemn the lost disks.
     let mut registrations = BTreeMap::new();
     for Witness { id, description: Description { name, zone, .. }, .. } in witnesses {
         // A node that nobody names has no segments, and registers again when it starts.
@@ -144,8 +152,9 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         placement::enrol(&mut layout, name, &entry);
         registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
     }
-    let (holder, history) = (Claimant::default(), longest.history.clone());
-    let state = VolumeState { epoch, holder, history, layout, marks: BTreeMap::new() };
+    let leader = Claimant::default();
+    let history = longest.history.clone();
+    let state = VolumeState { epoch, leader, history, layout, marks: BTreeMap::new() };
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 
@@ -162,11 +171,12 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         vouched_boot: None,
         lost_commits: None,
         old_metadata: None,
+        archive: None,
     }
 }
 
 /// A segment that says that it votes.
-struct Member<'a> {
+struct FoundCopy<'a> {
     name: &'a str,
     zone: &'a str,
     voter: Segment,
@@ -177,10 +187,10 @@ struct Member<'a> {
 /// What the disks say of one group.
 #[derive(Default)]
 struct Claims<'a> {
-    members: Vec<Member<'a>>,
-    /// The highest complete point of its newcomers.
-    on_newcomers: Lsn,
-    /// Every node that some segment takes for a voter or a newcomer.
+    copies: Vec<FoundCopy<'a>>,
+    /// The highest complete point of its learners.
+    on_learners: Lsn,
+    /// Every node that some segment takes for a voter or a learner.
     named: BTreeSet<NodeId>,
 }
 
@@ -196,9 +206,15 @@ fn gather_claims<'a>(
             if segment.voting {
                 let voter = Segment { id: segment.segment, node: witness.id };
                 let Description { name, zone, .. } = &witness.description;
-                claims.members.push(Member { name, zone, voter, peers: &segment.peers, complete });
+                claims.copies.push(FoundCopy {
+                    name,
+                    zone,
+                    voter,
+                    peers: &segment.peers,
+                    complete,
+                });
             } else {
-                claims.on_newcomers = claims.on_newcomers.max(complete);
+                claims.on_learners = claims.on_learners.max(complete);
             }
         }
     }
@@ -206,40 +222,38 @@ fn gather_claims<'a>(
 }
 
 impl Claims<'_> {
-    /// The group's seats: the segments that say that they vote, if each names the others, and lost
-    /// disks in the seats that remain.
+    /// The group's members: the segments that say that they vote, if each names the others, and lost
+    /// disks for the members that remain.
     ///
-    /// Newcomers are dropped. One may have been seated without any node hearing of it, and then
+    /// Learners are dropped. One may have been promoted without any node hearing of it, and then
     /// counted for commits; so at most two voters may lack anything that it holds, and any three
-    /// replies then show all of that. What a lost newcomer held is unknown, but every commit is on
-    /// some disk that is left, so the fullest of those stands in for it. A change needs its newcomer
+    /// replies then show all of that. What a lost learner held is unknown, but every commit is on
+    /// some disk that is left, so the fullest of those stands in for it. A change needs its learner
     /// to have been assigned, so there is no other kind.
     fn settle(
         &self,
         group: GroupId,
         lost: &BTreeMap<NodeId, &LostNode>,
         layout: &mut Layout,
-    ) -> Result<Seats, Unsafe> {
-        let members = &self.members;
+    ) -> Result<Members, Unsafe> {
+        let copies = &self.copies;
         let lost_peers: Vec<_> = lost.iter().filter(|(id, _)| self.named.contains(id)).collect();
         if lost_peers.len() > COPIES - READ_QUORUM {
             return Err(Unsafe::TooManyLost(group));
         }
-        let mut needed = self.on_newcomers;
-        if members.len() + lost_peers.len() > COPIES {
-            needed = members.iter().map(|it| it.complete).fold(needed, Lsn::max);
+        let mut needed = self.on_learners;
+        if copies.len() + lost_peers.len() > COPIES {
+            needed = copies.iter().map(|it| it.complete).fold(needed, Lsn::max);
         }
-        let names_the_others = |member: &Member<'_>| {
-            members
-                .iter()
-                .all(|it| it.voter == member.voter || member.peers.contains(&it.voter.node))
+        let names_the_others = |copy: &FoundCopy<'_>| {
+            copies.iter().all(|it| it.voter == copy.voter || copy.peers.contains(&it.voter.node))
         };
-        let lacking = members.iter().filter(|it| it.complete < needed).count();
-        if !members.iter().all(names_the_others) || lacking > COPIES - WRITE_QUORUM {
+        let lacking = copies.iter().filter(|it| it.complete < needed).count();
+        if !copies.iter().all(names_the_others) || lacking > COPIES - WRITE_QUORUM {
             return Err(Unsafe::Changing(group));
         }
 
-        let mut voters: Vec<_> = members.iter().map(|it| (it.zone, it.voter, it.name)).collect();
+        let mut voters: Vec<_> = copies.iter().map(|it| (it.zone, it.voter, it.name)).collect();
         for (&id, node) in lost_peers {
             let in_zone = voters.iter().filter(|(zone, ..)| *zone == node.zone).count();
             if in_zone < COPIES_PER_ZONE && voters.iter().all(|(.., name)| *name != node.name) {
@@ -248,8 +262,8 @@ impl Claims<'_> {
         }
         voters.sort_by_key(|&(zone, voter, _)| (zone, voter.id));
         let is_even = voters.chunk_by(|a, b| a.0 == b.0).all(|zone| zone.len() == COPIES_PER_ZONE);
-        let seats: Vec<_> =
-            voters.iter().map(|&(_, voter, _)| Seat { voter, newcomer: None }).collect();
-        Seats::try_from(seats).ok().filter(|_| is_even).ok_or(Unsafe::Changing(group))
+        let members: Vec<_> =
+            voters.iter().map(|&(_, voter, _)| Member { voter, learner: None }).collect();
+        Members::try_from(members).ok().filter(|_| is_even).ok_or(Unsafe::Changing(group))
     }
 }

@@ -11,7 +11,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Reports, find_cut};
-use crate::layout::{COPIES, READ_QUORUM, Seats};
+use crate::layout::{COPIES, Members, READ_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
@@ -21,7 +21,7 @@ use crate::{History, Layout, NodeId};
 /// How long to wait for further reports when some come from doubtful disks (R9).
 const DOUBT_GRACE: Duration = Duration::from_millis(200);
 
-/// What recovery reads of its holder.
+/// What recovery reads of its leader.
 #[derive(Clone, Copy)]
 pub struct Facts<'a> {
     pub layout: &'a Layout,
@@ -62,7 +62,8 @@ pub enum Shortfall {
 }
 
 impl Recovery {
-    /// `no_lease` is for a new volume, and for a writer that handed over and gave its lease up.
+    /// Begins a recovery. `no_lease` is for a new volume, and for a writer that handed over and
+    /// gave its lease up.
     pub fn new(now: Instant, no_lease: bool) -> Self {
         Self { step: Step::fencing(), attempt: 0, leases_end: no_lease.then_some(now) }
     }
@@ -73,7 +74,8 @@ impl Recovery {
             .then_some(self.attempt)
     }
 
-    /// The caller has checked that the report is of this view and of a sound boot.
+    /// Takes in a node's answer to the fence. The caller has checked that the report is of this
+    /// view and of a sound boot.
     pub fn handle_report(&mut self, from: NodeId, report: Report) {
         if let Step::Fencing { reports, .. } = &mut self.step
             && report.attempt == self.attempt
@@ -99,7 +101,11 @@ impl Recovery {
                 // A node that has started again is asked again: only its latest boot can be vouched for.
                 reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
-                    facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
+                    facts
+                        .layout
+                        .groups
+                        .iter()
+                        .map(|members| Tally::of(members, reports, facts.roster))
                 };
                 if tallies().any(|tally| tally.shortfall().is_some()) {
                     *enough_since = None;
@@ -167,8 +173,9 @@ impl Recovery {
     /// The groups that fencing is waiting for.
     pub fn unfenced(&self, facts: Facts<'_>) -> BTreeMap<GroupId, Shortfall> {
         let Step::Fencing { reports, .. } = &self.step else { return BTreeMap::new() };
-        let judge =
-            |(group, seats)| Some((group, Tally::of(seats, reports, facts.roster).shortfall()?));
+        let judge = |(group, members)| {
+            Some((group, Tally::of(members, reports, facts.roster).shortfall()?))
+        };
         facts.layout.iter().filter_map(judge).collect()
     }
 }
@@ -179,15 +186,16 @@ impl Step {
     }
 }
 
-/// One group's reports. Newcomers are not counted: they have no vote (R8).
+/// One group's reports. Learners are not counted: they have no vote (R8).
 struct Tally {
     replies: usize,
     doubtful: bool,
 }
 
 impl Tally {
-    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
-        let replied = || seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+    fn of(members: &Members, reports: &Reports, roster: &Roster) -> Self {
+        let replied =
+            || members.iter().filter_map(|member| reports.get_key_value(&member.voter.node));
         let doubtful =
             replied().any(|(&node, report)| roster.is_doubtful(node, report.boot.number));
         Self { replies: replied().count(), doubtful }
@@ -212,7 +220,8 @@ pub fn short_groups<'a>(cut: &'a Tails, facts: Facts<'a>) -> impl Iterator<Item 
 }
 
 fn has_source(now: Instant, group: GroupId, upto: Lsn, facts: Facts<'_>) -> bool {
-    let mut segments = facts.layout.groups[group.index()].iter().flat_map(|seat| seat.segments());
+    let mut segments =
+        facts.layout.groups[group.index()].iter().flat_map(|member| member.segments());
     segments.any(|segment| {
         facts.quorum.complete(segment.id) >= upto && facts.roster.answers(now, segment.node)
     })

@@ -10,20 +10,24 @@ use bytes::Bytes;
 use ledgerline_host::Instant;
 use rustc_hash::FxHashMap;
 
-use crate::message::{Ask, Branch, Request};
+use crate::message::{Branch, Request, RequestBody};
 use crate::placement::scramble;
 use crate::roster::Roster;
 use crate::{Layout, NodeId, View, codec};
 
 /// The largest fleet that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
 const DIRECT_UP_TO_NODES: usize = 24;
-/// A lane with more nodes than this gets a second level of relays.
+/// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
+/// share that is still larger gets a second level of them.
 const FLAT_UP_TO_NODES: usize = 20;
+/// Bounds a lane's relays. With this many, a batch costs the writer no more messages than a fleet
+/// that it sends to directly.
+const MAX_RELAYS_PER_LANE: usize = 3;
 /// The duty passes round this many nodes of a branch, so that their connections stay warm.
 const CANDIDATES: usize = 3;
 /// A node that its relays have brought nothing from for this long is tried directly as well.
 const REACHED_WITHIN: Duration = Duration::from_millis(300);
-/// To a holder that is slow to read, every node looks unreached. Were all then sent to directly,
+/// To a leader that is slow to read, every node looks unreached. Were all then sent to directly,
 /// their answers would keep it so. Nodes therefore take turns, about this many at a time.
 const BYPASSED_AT_ONCE: usize = 50;
 const BYPASS_TURN: Duration = Duration::from_millis(250);
@@ -32,6 +36,8 @@ const BYPASS_TURN: Duration = Duration::from_millis(250);
 pub enum FanOut {
     #[default]
     Auto,
+    /// As `Auto`, with another size for the largest fleet that is sent to directly.
+    RelaysAbove(usize),
     Direct,
     Relays,
 }
@@ -60,19 +66,20 @@ pub struct Relays {
 }
 
 impl Relays {
-    /// `None` if this fleet is better sent to directly.
+    /// Arranges the fleet into trees of relays, or returns `None` if it is better sent to directly.
     pub fn plan(now: Instant, fan_out: FanOut, layout: &Layout) -> Option<Self> {
         match fan_out {
             FanOut::Direct => return None,
             FanOut::Auto if layout.nodes.len() <= DIRECT_UP_TO_NODES => return None,
-            FanOut::Auto | FanOut::Relays => {}
+            FanOut::RelaysAbove(nodes) if layout.nodes.len() <= nodes => return None,
+            FanOut::Auto | FanOut::RelaysAbove(_) | FanOut::Relays => {}
         }
         let mut lanes: BTreeMap<(&str, u8), Vec<NodeId>> = BTreeMap::new();
         for (&id, node) in &layout.nodes {
             lanes.entry((&node.zone, node.lane)).or_default().push(id);
         }
         let mut relays = Self::default();
-        for nodes in lanes.values() {
+        for nodes in lanes.values().flat_map(|lane| shares(lane)) {
             let root = relays.add(now, nodes, None);
             if nodes.len() > FLAT_UP_TO_NODES {
                 // Reversed, so that the lane's relay is not also a branch's.
@@ -104,7 +111,7 @@ impl Relays {
         index
     }
 
-    /// A reply of `node` came back through its relays, so they work.
+    /// Notes that a reply of `node` came back through its relays, so they work.
     pub fn handle_relayed(&mut self, now: Instant, node: NodeId) {
         let Some((leaf, reached)) = self.leaves.get_mut(&node) else { return };
         *reached = now;
@@ -143,8 +150,8 @@ impl Relays {
             && scramble(node, 0) % turns == turn % turns
     }
 
-    /// Packs one frame for each of many nodes into one for each lane. `expecting` is when they were
-    /// sent, if they will be answered.
+    /// Packs one frame for each of many nodes into one for each first relay. `expecting` is when they
+    /// were sent, if they will be answered.
     pub fn route(
         &mut self,
         layout: &Layout,
@@ -182,7 +189,13 @@ impl Relays {
             address: layout.nodes[&node].address.clone(),
             frame,
         };
-        let body = Ask::Relay(parts.into_iter().map(branch).collect());
+        let body = RequestBody::Relay(parts.into_iter().map(branch).collect());
         Some((tree.relay, codec::encode(&Request { to: tree.relay, view: View::default(), body })))
     }
+}
+
+/// The parts of a lane, each of which the writer reaches with one message.
+fn shares(lane: &[NodeId]) -> impl Iterator<Item = &[NodeId]> {
+    let relays = lane.len().div_ceil(FLAT_UP_TO_NODES).min(MAX_RELAYS_PER_LANE);
+    lane.chunks(lane.len().div_ceil(relays))
 }

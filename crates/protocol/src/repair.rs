@@ -1,4 +1,4 @@
-//! Which seats get a newcomer, and when: at once where commits are waiting, and otherwise only
+//! Which members get a learner, and when: at once where commits are waiting, and otherwise only
 //! after a grace, so that a node that is briefly away is caught up rather than replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,14 +7,14 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
 
-use crate::layout::{Seat, WRITE_QUORUM};
+use crate::layout::{Member, WRITE_QUORUM};
 use crate::membership::Changes;
 use crate::metadata::Registration;
 use crate::placement::{self, Placer};
 use crate::roster::{Condition, Roster};
 use crate::{Layout, NodeId};
 
-/// How long a group that cannot commit waits for its voters, and any group for a silent newcomer.
+/// How long a group that cannot commit waits for its voters, and any group for a silent learner.
 /// Longer than a restart takes.
 pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
@@ -65,15 +65,15 @@ impl Repair {
                 }
             }
         }
-        let seated: BTreeSet<NodeId> = next
+        let placed: BTreeSet<NodeId> = next
             .groups
             .iter()
             .flatten()
-            .flat_map(Seat::segments)
+            .flat_map(Member::segments)
             .map(|segment| segment.node)
             .collect();
         next.nodes.retain(|id, node| {
-            seated.contains(id)
+            placed.contains(id)
                 || registrations.get(&node.name).is_some_and(|entry| entry.id == *id)
         });
     }
@@ -90,7 +90,7 @@ impl Repair {
         roster.condition(now, node) == Condition::Up && !self.is_leaving(now, roster, node)
     }
 
-    /// Adds newcomers to `next` where they are needed, and withdraws those that no longer are.
+    /// Adds learners to `next` where they are needed, and withdraws those that no longer are.
     pub fn plan(&self, now: Instant, next: &mut Layout, roster: &Roster, changes: &Changes) {
         let usable = |node| self.is_usable(now, roster, node);
         let mut placer = Placer::new(next, usable);
@@ -98,17 +98,20 @@ impl Repair {
         let last_resort = Placer::new(next, |node| roster.condition(now, node) == Condition::Up);
         let settled = now.since(self.last_arrival) > ARRIVALS_SETTLE;
         let overloaded = if settled { placer.overloaded() } else { Vec::new() };
-        let mut moves = next.groups.iter().flatten().filter(|seat| seat.newcomer.is_some()).count();
+        let mut moves =
+            next.groups.iter().flatten().filter(|member| member.learner.is_some()).count();
 
+        // Go through the members of each group that is not in the middle of a change.
         for group in
             (0..next.groups.len()).filter(|&group| !changes.contains(GroupId(group as u32)))
         {
-            let conditions = next.groups[group].map(|seat| roster.condition(now, seat.voter.node));
+            let conditions =
+                next.groups[group].map(|member| roster.condition(now, member.voter.node));
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
             let stalled = up < WRITE_QUORUM;
             for (index, condition) in conditions.into_iter().enumerate() {
-                let Seat { voter, newcomer } = next.groups[group][index];
-                if let Some(new) = newcomer {
+                let Member { voter, learner } = next.groups[group][index];
+                if let Some(new) = learner {
                     let lost = match roster.condition(now, new.node) {
                         Condition::Up => false,
                         Condition::Away(time) => time > URGENT_GRACE,
@@ -118,7 +121,7 @@ impl Repair {
                         usable(voter.node) && placer.load(new.node) >= placer.load(voter.node) + 2;
                     if lost || needless {
                         placer.shift(Some(new.node), voter.node);
-                        next.groups[group][index].newcomer = None;
+                        next.groups[group][index].learner = None;
                     }
                     continue;
                 }
@@ -135,14 +138,16 @@ impl Repair {
                 if !must_go && !may_go {
                     continue;
                 }
-                let seats = &next.groups[group];
+                let members = &next.groups[group];
                 let needed = stalled && condition != Condition::Up;
-                let successor = (placer.successor(next, seats, index))
-                    .or_else(|| needed.then(|| last_resort.successor(next, seats, index)).flatten())
+                let successor = (placer.successor(next, members, index))
+                    .or_else(|| {
+                        needed.then(|| last_resort.successor(next, members, index)).flatten()
+                    })
                     .filter(|&node| must_go || placer.load(voter.node) >= placer.load(node) + 2);
                 if let Some(node) = successor {
                     placer.shift(Some(voter.node), node);
-                    next.groups[group][index].newcomer = Some(next.new_segment(node));
+                    next.groups[group][index].learner = Some(next.new_segment(node));
                     moves += 1;
                 }
             }

@@ -38,15 +38,16 @@ pub struct Retention {
     limit_bytes: u64,
     is_a_disk_full: bool,
     durable_bytes: u64,
-    /// In order, and none below the horizon.
+    /// Points in the log, in order. None is below the horizon.
     marks: VecDeque<Mark>,
-    /// It never falls.
+    /// The point below which snapshots have been ended. It never falls.
     horizon: Lsn,
 }
 
 impl Retention {
     pub fn new(limit_bytes: u64) -> Self {
-        let (marks, horizon) = (VecDeque::new(), Lsn::ZERO);
+        let marks = VecDeque::new();
+        let horizon = Lsn::ZERO;
         Self { limit_bytes, is_a_disk_full: false, durable_bytes: 0, marks, horizon }
     }
 

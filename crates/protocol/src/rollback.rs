@@ -52,7 +52,7 @@ impl Revision {
         Self::new(state.epoch, &state.history, state.layout.version)
     }
 
-    /// The higher of each part.
+    /// Returns the higher of each part.
     pub fn join(self, other: Self) -> Self {
         Self {
             epoch: self.epoch.max(other.epoch),
@@ -63,7 +63,8 @@ impl Revision {
 }
 
 impl OldMetadata {
-    /// `seen` must have been known before the read of `stored` began.
+    /// Says whether `stored` holds less than was `seen`, which must have been known before the read
+    /// of `stored` began.
     pub fn find(seen: Revision, stored: &VolumeState) -> Option<Self> {
         let stored = Revision::of(stored);
         (stored.join(seen) != stored).then_some(Self { stored, seen })

@@ -1,4 +1,4 @@
-//! What the epoch's holder knows of each storage node: whether it answers, and whether its disk can
+//! What the epoch's leader knows of each storage node: whether it answers, and whether its disk can
 //! be believed (R9).
 
 use std::collections::BTreeMap;
@@ -9,20 +9,23 @@ use rustc_hash::FxHashMap;
 
 use crate::message::{Ack, AssignmentId, Boot, Health};
 use crate::metadata::{Mark, Registration};
-use crate::{Layout, NodeId};
+use crate::{BootNumber, JournalPosition, Layout, NodeId};
 
-/// Twenty missed heartbeats. Until then a node is sent every slice.
+/// A node counts as up for this long after it answered, which is twenty heartbeats. Until then a
+/// node is sent every slice.
 pub const UP_WITHIN: Duration = Duration::from_secs(1);
-/// Until then a node is told that we hear it, which is what keeps replicas from taking over. So a
-/// holder that can send but not receive is replaced this much later than a silent one.
+/// For this long after it answered, a node is told that we hear it, which is what keeps replicas
+/// from taking over. So a leader that can send but not receive is replaced this much later than a
+/// silent one.
 const JUST_NOW: Duration = Duration::from_millis(300);
-/// A disk is slow if its fsync takes this long, and [`SLOW_FACTOR`] times the fleet's median.
+/// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the fleet's median.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contact {
-    /// Starts as the recorded mark, and covers every acknowledgment counted since.
+    /// The node's mark. It starts as the recorded mark, and covers every acknowledgment counted
+    /// since.
     pub mark: Mark,
     pub heard: Option<Instant>,
     pub round: u64,
@@ -31,11 +34,11 @@ pub struct Contact {
     pub slow_since: Option<Instant>,
     pub full_since: Option<Instant>,
     pub draining: bool,
-    /// For good.
+    /// The disk has lost its vote for good (R9).
     pub condemned: bool,
     /// Another disk has started under this node's name. This one may yet be put back.
     pub superseded: bool,
-    pub vouched_boot: Option<u64>,
+    pub vouched_boot: Option<BootNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +64,9 @@ pub struct Roster {
     contacts: FxHashMap<NodeId, Contact>,
     /// Silence before this is ours, not the nodes': we had not begun, or were paused.
     attentive_since: Instant,
-    /// Set once the cut is recorded. All that matters of earlier epochs is then on four copies,
-    /// and we remember the rest, so a boot that passes our check has lost nothing.
+    /// Whether a boot that passes our check counts as checked. This is set once the cut is
+    /// recorded. All that matters of earlier epochs is then on four copies, and we remember the
+    /// rest, so a boot that passes our check has lost nothing.
     vouching: bool,
 }
 
@@ -99,7 +103,13 @@ impl Roster {
     }
 
     /// Judges a boot against the mark, and raises the mark to `position` if it is sound.
-    pub fn check(&mut self, now: Instant, node: NodeId, boot: Boot, position: u64) -> Verdict {
+    pub fn check(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        boot: Boot,
+        position: JournalPosition,
+    ) -> Verdict {
         let Some(contact) = self.contacts.get_mut(&node) else { return Verdict::Outdated };
         if boot.number < contact.mark.boot {
             return Verdict::Outdated;
@@ -160,7 +170,7 @@ impl Roster {
     }
 
     /// Whether this boot might have lost its last second without anyone having been able to tell.
-    pub fn is_doubtful(&self, node: NodeId, boot: u64) -> bool {
+    pub fn is_doubtful(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_none_or(|contact| {
             let checked = contact.mark.checked && contact.mark.boot == boot;
             !checked && contact.vouched_boot != Some(boot)
@@ -168,7 +178,7 @@ impl Roster {
     }
 
     /// Whether this is the latest boot that we know, of a disk that is not condemned.
-    pub fn is_current(&self, node: NodeId, boot: u64) -> bool {
+    pub fn is_current(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)
     }
 
@@ -184,7 +194,8 @@ impl Roster {
         self.answers(now, node) && heard.is_some_and(|heard| now.since(heard) < JUST_NOW)
     }
 
-    /// Of the nodes that have said. No limit while none has.
+    /// Returns the size of the smallest journal that any node has reported, or `u64::MAX` while
+    /// none has.
     pub fn smallest_journal(&self) -> u64 {
         let sizes = self.contacts.values().map(|contact| contact.health.journal_bytes);
         sizes.filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)

@@ -12,7 +12,7 @@ use ledgerline_log::{GroupId, PageId};
 use rustc_hash::FxHashMap;
 
 use crate::batching::Batch;
-use crate::layout::{Seat, Segment};
+use crate::layout::{Member, Segment};
 use crate::message::Shipment;
 use crate::quorum::Quorum;
 use crate::{Layout, NodeId};
@@ -49,11 +49,12 @@ struct InFlight {
 
 #[derive(Clone, Debug)]
 pub struct Shipping {
-    /// In log order. The quorum expects exactly these.
+    /// The batches that are not yet durable, in log order. The quorum expects exactly these.
     in_flight: VecDeque<InFlight>,
     /// How many of those, at the back, have not been sent yet.
     unsent: usize,
-    /// The weight of the others. Within `window`, unless there is only one.
+    /// The weight of the batches that have been sent. It is within `window`, unless there is only
+    /// one.
     sent_weight: u64,
     window: u64,
     /// When the batch that is out alone, for being larger than the window, was sent.
@@ -65,7 +66,7 @@ pub struct Shipping {
 }
 
 impl Shipping {
-    /// `journal_bytes` is the size of the smallest journal.
+    /// Begins to ship the batches after `cut`. `journal_bytes` is the size of the smallest journal.
     pub fn new(cut: Tails, journal_bytes: u64) -> Self {
         let (mean_wait, longest_wait) = Default::default();
         Self {
@@ -109,7 +110,8 @@ impl Shipping {
             self.in_flight.pop_front().expect("it was expected");
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
-        (self.sent_weight, self.oversize_since) = (self.sent_weight.saturating_sub(weight), None);
+        self.sent_weight = self.sent_weight.saturating_sub(weight);
+        self.oversize_since = None;
         self.durable.lsn = lsn;
         for group in groups {
             self.durable.set(group, lsn);
@@ -127,7 +129,8 @@ impl Shipping {
         layout: &Layout,
         takes: impl Fn(NodeId) -> bool,
     ) -> Option<Parcels> {
-        let (mut parcels, mut bytes) = (Parcels::default(), 0);
+        let mut parcels = Parcels::default();
+        let mut bytes = 0;
         for flight in self.in_flight.range_mut(self.in_flight.len() - self.unsent..) {
             let parcel_is_full = bytes > 0 && bytes + flight.batch.encoded_len() > PARCEL_BYTES;
             let window_is_full =
@@ -154,10 +157,15 @@ impl Shipping {
         quorum: &Quorum,
         takes: impl Fn(NodeId) -> bool,
     ) -> (Parcels, bool) {
-        let (patience, sent) = (self.patience(), self.in_flight.len() - self.unsent);
-        let (mut parcels, mut bytes, mut ahead, mut again) = (Parcels::default(), 0, 0, false);
+        let patience = self.patience();
+        let sent = self.in_flight.len() - self.unsent;
+        let mut parcels = Parcels::default();
+        let mut bytes = 0;
+        let mut ahead = 0;
+        let mut again = false;
         for flight in self.in_flight.range_mut(..sent) {
-            let (lsn, length) = (flight.batch.header.lsn, flight.batch.encoded_len());
+            let lsn = flight.batch.header.lsn;
+            let length = flight.batch.encoded_len();
             ahead += length as u64;
             let allowed = MOST_PATIENCE.min(patience * (1 << flight.resends.min(4)));
             if now.since(flight.sent) < allowed + Duration::from_nanos(ahead * NANOS_PER_BYTE) {
@@ -168,7 +176,8 @@ impl Shipping {
             }
             bytes += length;
             again |= flight.resends > 0;
-            (flight.sent, flight.resends) = (now, flight.resends + 1);
+            flight.sent = now;
+            flight.resends += 1;
             pack(&flight.batch, layout, &mut parcels, |group, segment| {
                 quorum.complete(segment.id) < lsn
                     && !quorum.holds(group, lsn)
@@ -207,7 +216,8 @@ impl Shipping {
     }
 }
 
-/// A slice of a group that the layout does not have yet waits, and goes out as a late one.
+/// Adds a batch's slices to the parcels of the segments that are `wanted`. A slice of a group that
+/// the layout does not have yet waits, and goes out as a late one.
 fn pack(
     batch: &Batch,
     layout: &Layout,
@@ -219,7 +229,7 @@ fn pack(
     let mut shares: FxHashMap<NodeId, Vec<u8>> = FxHashMap::default();
     for (group, slice) in batch.slices() {
         let segments =
-            layout.groups.get(group.index()).into_iter().flatten().flat_map(Seat::segments);
+            layout.groups.get(group.index()).into_iter().flatten().flat_map(Member::segments);
         for segment in segments.filter(|&segment| wanted(group, segment)) {
             shares
                 .entry(segment.node)

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::archiving::Survey;
 use crate::layout::Segment;
 use crate::message::Health;
 use crate::rollback::OldMetadata;
@@ -26,18 +27,18 @@ pub enum Role {
 pub struct NodeStatus {
     pub name: String,
     pub role: Role,
-    /// The highest that the node knows of.
+    /// The highest epoch that the node knows of.
     pub epoch: Epoch,
-    /// A writer that holds its lease and whose commits are not stalled, or a replica that is fresh
-    /// and reaches storage.
+    /// Whether the node is a writer that holds its lease and whose commits are not stalled, or a
+    /// replica that is fresh and reaches storage.
     pub serving: bool,
     /// On a replica: how long ago the writer was where the replica is now.
     pub lag: Option<Duration>,
-    /// On the writer.
+    /// The replicas that follow this node, if it is the writer.
     pub replicas: Vec<ReplicaStatus>,
-    /// On the epoch's holder.
+    /// The state of the storage fleet, if this node is the epoch's leader.
     pub fleet: Option<FleetStatus>,
-    /// On a replica that would take over if it could.
+    /// What keeps this replica from taking over, if it would but cannot.
     pub blockage: Option<Blockage>,
     /// While this is set, the node neither writes to the metadata store nor claims an epoch (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
@@ -52,7 +53,7 @@ pub struct NodeStatus {
     pub storage_unreachable: bool,
     #[serde(default)]
     pub last_resort: bool,
-    /// On the writer, for all the database nodes.
+    /// The oldest snapshot of any database node, if this node is the writer.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub oldest_snapshot: Option<OldestSnapshot>,
 }
@@ -63,9 +64,9 @@ pub struct OldestSnapshot {
     /// The database node that has it.
     pub node: String,
     pub age: Duration,
-    /// For one copy.
+    /// The log that the snapshot holds back, for one copy.
     pub log_bytes: u64,
-    /// It is ended when it holds more than this.
+    /// The snapshot is ended when it holds back more log than this.
     pub limit_bytes: u64,
 }
 
@@ -83,23 +84,44 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetStatus {
-    /// `None` once the volume is open.
+    /// The step that recovery is at, or `None` once the volume is open.
     pub recovery_step: Option<String>,
     pub durable: Lsn,
     pub floor: Lsn,
     pub relays: bool,
     /// Each group's reachable voting segments.
     pub copies: Vec<u8>,
-    /// By name. A name appears twice while a lost disk's segments are being replaced.
+    /// The storage nodes, sorted by name. A name appears twice while a lost disk's segments are
+    /// being replaced.
     pub storage: Vec<StorageStatus>,
     pub blockage: Option<Blockage>,
     /// How far the volume can grow without the metadata store, beyond this epoch's highest page.
+    /// At zero, writes that could grow it are refused until the store answers.
     #[serde(default)]
     pub headroom_bytes: u64,
     /// Some group could commit only by filling a disk that is nearly full, so nothing may grow the
     /// volume.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub short_of_room: bool,
+    /// The state of continuous backup, if any storage node has an archive.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub archive: Option<ArchiveStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The durable point of the newest manifest.
+    pub archived: Lsn,
+    /// Commits that were acknowledged within this time may not be in the archive.
+    pub lag: Duration,
+    /// When the last round that this leader published began, in microseconds since 1970 by its clock.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub published_as_of: Option<i64>,
+    /// Some group's log has a gap, so `archived` cannot be restored until it has a new base.
+    pub has_open_gap: bool,
+    pub survey: Option<Survey>,
+    /// Why archiving is held up, if it is.
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,7 +137,8 @@ pub struct StorageStatus {
     pub segments: u32,
     pub segments_behind: u32,
     /// Segments being built here.
-    pub newcomers: u32,
+    #[serde(rename = "newcomers")]
+    pub learners: u32,
     pub health: Health,
 }
 
@@ -126,7 +149,7 @@ pub enum StorageState {
         silent_for: Duration,
     },
     DiskFull,
-    /// Found empty, old or damaged.
+    /// The disk was found empty, old or damaged.
     DiskLost,
 }
 
@@ -148,7 +171,7 @@ pub enum Reason {
 }
 
 impl Blockage {
-    /// `None` if no group is short.
+    /// Describes what `groups` are waiting for, or returns `None` if there are none.
     pub fn new(
         reason: Reason,
         layout: &Layout,
@@ -158,7 +181,7 @@ impl Blockage {
         let mut nodes = BTreeSet::new();
         for &group in &groups {
             let voters =
-                layout.groups.get(group.index()).into_iter().flatten().map(|seat| seat.voter);
+                layout.groups.get(group.index()).into_iter().flatten().map(|member| member.voter);
             nodes.extend(
                 voters
                     .filter(|&voter| missing(group, voter))
@@ -187,7 +210,8 @@ impl fmt::Display for Blockage {
             }
         };
         let groups = abridge(self.groups.iter().map(|group| group.0.to_string()));
-        write!(f, "{waiting} in {} groups ({groups})", self.groups.len())?;
+        let plural = if self.groups.len() == 1 { "" } else { "s" };
+        write!(f, "{waiting} in {} group{plural} ({groups})", self.groups.len())?;
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }

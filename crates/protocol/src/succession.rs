@@ -17,7 +17,7 @@ const MOST_EVIDENCE: Duration = Duration::from_secs(600);
 /// A replica that is further behind is struggling, and would make a poor writer.
 const MOST_LAG: Duration = Duration::from_millis(500);
 
-/// Kept by a node across its epochs.
+/// Decides when a writer should hand over. A node keeps it across its epochs.
 #[derive(Clone, Debug)]
 pub struct Succession {
     /// Each replica that is better than this writer, and since when it has been without a break.
@@ -60,7 +60,8 @@ impl Succession {
         }
         let successor = successor?.clone();
         self.better_since.clear();
-        (self.evidence, self.handed_over) = (MOST_EVIDENCE.min(self.evidence * 2), now);
+        self.evidence = MOST_EVIDENCE.min(self.evidence * 2);
+        self.handed_over = now;
         let why = match writer.metadata_unreachable {
             true => "this node cannot reach the metadata store",
             false => "this node is a writer of last resort",

@@ -67,10 +67,19 @@ pub const FEATURES: &[Feature] = &[
     feature(temporary_table, 0.15, 5, Place::Anywhere),
     feature(trigger, 0.12, 3, Place::Anywhere),
     feature(privilege, 0.03, 3, Place::Anywhere),
+    feature(notify, 0.15, 8, Place::Anywhere),
 ];
 
 /// Added to each schedule in which something runs with restricted rights.
 pub const PRIVILEGES: Feature = feature(privilege, 1.0, 3, Place::Anywhere);
+
+/// The features of a schedule that is about replacing an index under its readers. An index, a query
+/// and a write must then line up, which hardly ever happens among all the other features.
+pub const AROUND_AN_INDEX: &[Feature] = &[
+    feature(select_by_index, 1.0, 3, Place::Anywhere),
+    feature(update_own_table, 1.0, 5, Place::Anywhere),
+    feature(replace_index, 1.0, 6, Place::Alone),
+];
 
 /// What a schedule may start with, and the share of schedules that do.
 pub const BEGINNINGS: &[(Drawer, f64)] = &[
@@ -96,6 +105,13 @@ const INDEXES: &[(&str, &str, &str)] = &[
 
 fn select(draw: &mut Draw) -> Action {
     let (table, predicate) = (draw.table(), draw.predicate());
+    let sql = format!("select {COLUMNS} from {table}{predicate}");
+    draw.action(sql, Effect::Reads(table, Some(predicate)))
+}
+
+/// Reads the table that other sessions write, through the index of [`create_index_on_k`].
+fn select_by_index(draw: &mut Draw) -> Action {
+    let (table, predicate) = (draw.own_and_other_table().1, Predicate::K(draw.k()));
     let sql = format!("select {COLUMNS} from {table}{predicate}");
     draw.action(sql, Effect::Reads(table, Some(predicate)))
 }
@@ -172,6 +188,11 @@ fn update(draw: &mut Draw) -> Action {
     };
     let predicate = if one_row { draw.one_row() } else { draw.predicate() };
     update_with(draw, table, &assignment, predicate)
+}
+
+fn update_own_table(draw: &mut Draw) -> Action {
+    let (table, id) = (draw.own_and_other_table().0, 1 + draw.below(2));
+    update_with(draw, table, "k = (k + 1) % 3", Predicate::Id(id))
 }
 
 fn change_key(draw: &mut Draw) -> Action {
@@ -291,6 +312,21 @@ fn set_constraints(draw: &mut Draw) -> Action {
 
 fn create_index(draw: &mut Draw) -> Action {
     create_index_with(draw, "")
+}
+
+pub fn create_index_on_k(draw: &mut Draw, table: Table) -> Action {
+    let sql = format!("create index if not exists {table}_k on {table} (k)");
+    draw.action(sql, Effect::Defines).not_replayed()
+}
+
+fn replace_index(draw: &mut Draw) -> Action {
+    let (table, option) = (draw.own_and_other_table().0, draw.one_of(&["", "concurrently "]));
+    let sql = match draw.below(4) {
+        0 => return create_index_on_k(draw, table),
+        1 => format!("drop index {option}if exists {table}_k"),
+        _ => format!("reindex index {option}{table}_k"),
+    };
+    draw.action(sql, Effect::Defines).not_replayed()
 }
 
 fn create_index_with(draw: &mut Draw, option: &str) -> Action {
@@ -424,6 +460,15 @@ fn sequence(draw: &mut Draw) -> Action {
         _ => ("select nextval('n')", Effect::Shows),
     };
     draw.action(sql.into(), effect).not_replayed()
+}
+
+fn notify(draw: &mut Draw) -> Action {
+    draw.action(notification(draw.label()), Effect::Shows).not_replayed()
+}
+
+/// The statement by which the action with this label tells the runner's observer of itself.
+pub fn notification(label: i32) -> String {
+    format!("select count(pg_notify('{SCHEMA}', '{label}'))")
 }
 
 fn enumeration(draw: &mut Draw) -> Action {

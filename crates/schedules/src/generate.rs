@@ -13,6 +13,9 @@ use crate::action::{Action, Effect, Predicate, Row, Table};
 use crate::features::{self, BEGINNINGS, FEATURES, Feature, Place};
 use crate::schedule::{Block, Command, Handler, Level, MAX_SESSIONS, Step, session_name};
 
+/// One seed in this many makes a schedule of [`features::AROUND_AN_INDEX`].
+const SEEDS_PER_INDEX_SCHEDULE: u64 = 19;
+
 /// The source of a feature's choices. Values come from small ranges, so that sessions collide.
 pub struct Draw {
     rng: StdRng,
@@ -69,6 +72,11 @@ impl Draw {
     pub fn table(&mut self) -> Table {
         self.table = if self.chance(self.parent_share) { Table::Parent } else { Table::Child };
         self.table
+    }
+
+    /// Divides the tables between the sessions, for writers that should conflict only by their reads.
+    pub fn own_and_other_table(&self) -> (Table, Table) {
+        (Table::BOTH[self.session % 2], Table::BOTH[(self.session + 1) % 2])
     }
 
     pub fn id(&mut self) -> i32 {
@@ -161,9 +169,26 @@ struct Mix {
     restricted_session: Option<usize>,
     /// The chance that a step is from the same session as the one before.
     stay: f64,
+    /// Whether each table starts with the index on `k`, and with nothing else.
+    is_around_an_index: bool,
 }
 
 impl Mix {
+    fn around_an_index() -> Mix {
+        Mix {
+            features: features::AROUND_AN_INDEX.iter().collect(),
+            levels: &[Level::Serializable],
+            begin: 0.3,
+            end: 0.2,
+            savepoint: 0.0,
+            do_block: 0.0,
+            restricted: 0.0,
+            restricted_session: None,
+            stay: 0.3,
+            is_around_an_index: true,
+        }
+    }
+
     fn draw(draw: &mut Draw) -> Mix {
         use Level::*;
         let mut features = Vec::new();
@@ -194,6 +219,7 @@ impl Mix {
             restricted,
             restricted_session,
             stay: draw.one_of(&[0.0, 0.4, 0.7]),
+            is_around_an_index: false,
         }
     }
 }
@@ -221,7 +247,11 @@ pub fn generate(seed: u64) -> Vec<Step> {
         rng,
     };
     let sessions = draw.one_of(&[2, 2, 3, 3, 4]);
-    let mix = Mix::draw(&mut draw);
+    let mix = if seed.is_multiple_of(SEEDS_PER_INDEX_SCHEDULE) {
+        Mix::around_an_index()
+    } else {
+        Mix::draw(&mut draw)
+    };
     let mut generator = Generator { draw, mix, open: [None; MAX_SESSIONS], steps: Vec::new() };
     generator.begin(sessions);
     for _ in 0..12 + generator.draw.below(24) {
@@ -259,9 +289,13 @@ impl Generator {
             }
         }
         draw.is_filling = false;
-        for &(beginning, share) in BEGINNINGS {
-            if draw.chance(share) {
-                actions.push(beginning(draw));
+        if self.mix.is_around_an_index {
+            actions.extend(Table::BOTH.map(|table| features::create_index_on_k(draw, table)));
+        } else {
+            for &(beginning, share) in BEGINNINGS {
+                if draw.chance(share) {
+                    actions.push(beginning(draw));
+                }
             }
         }
         if self.mix.restricted > 0.0 || self.mix.restricted_session.is_some() {

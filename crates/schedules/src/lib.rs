@@ -1,5 +1,7 @@
 //! Generates schedules of concurrent sessions, runs them on a server through the PostgreSQL
-//! protocol alone, checks what came back, and shrinks each failure. See the README.
+//! protocol alone, checks what came back, and shrinks each failure.
+//!
+#![doc = include_str!("../README.md")]
 
 mod action;
 pub mod campaign;

@@ -77,6 +77,8 @@ struct Session {
     in_transaction: bool,
     /// Whether it has run anything since it was last reset.
     used: bool,
+    /// The payloads of the notifications that it has been sent.
+    heard: Vec<String>,
 }
 
 impl Session {
@@ -84,7 +86,14 @@ impl Session {
         let mut connection = Connection::open(target, &target.addresses[0]).await?;
         let sql = format!("set search_path = {SCHEMA}; select pg_backend_pid()");
         let pid = connection.query(&sql).await?.concat().concat();
-        Ok(Session { connection, pid, partial: None, in_transaction: false, used: false })
+        Ok(Session {
+            connection,
+            pid,
+            partial: None,
+            in_transaction: false,
+            used: false,
+            heard: Vec::new(),
+        })
     }
 
     async fn send(&mut self, sql: &str) -> Result<()> {
@@ -101,6 +110,11 @@ impl Session {
                 b'D' => {
                     let row = text_row(&body).context("a malformed row")?.join(",");
                     answer.results.last_mut().context("a row without a description")?.push(row);
+                }
+                b'A' => {
+                    let payload = body.get(4..).and_then(|it| it.split(|&byte| byte == 0).nth(1));
+                    let payload = payload.context("a malformed notification")?;
+                    self.heard.push(String::from_utf8_lossy(payload).into());
                 }
                 b'E' => answer.error = Some(ServerError::parse(&body)),
                 b'N' => {
@@ -162,6 +176,7 @@ impl Runner {
             // The role may be left from an earlier run.
             observer.ask(&format!("create role {role}")).await?;
         }
+        observer.must(&format!("listen {SCHEMA}")).await?;
         let found =
             observer.must("select from pg_proc where proname = 'ledgerline_verify'").await?;
         let mut sessions = Vec::new();
@@ -197,7 +212,15 @@ impl Runner {
              grant usage on schema {SCHEMA} to public; revoke {STAFF} from {USER}; {}; {option}",
             setup()
         );
-        self.observer.must(&sql).await.map(drop)
+        self.observer.must(&sql).await?;
+        self.observer.heard.clear();
+        Ok(())
+    }
+
+    /// The payloads of the notifications that have been committed since the last reset.
+    pub async fn take_notifications(&mut self) -> Result<Vec<String>> {
+        self.observer.must("select").await?;
+        Ok(std::mem::take(&mut self.observer.heard))
     }
 
     /// Rolls back every session, each as soon as it stops waiting for the others.
@@ -311,7 +334,7 @@ impl Runner {
     }
 }
 
-/// Writes out a run in the format of `crates/server/tests/schedules`. The rows that came back are
+/// Writes out a run in the format of `crates/sql/tests/schedules`. The rows that came back are
 /// only comments, since they may be the wrong ones.
 pub fn transcript(requests: &[Request]) -> String {
     let mut lines = Vec::new();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::overload::Backlog;
 use crate::replies::Replies;
-use crate::requests::{Fields, Frame, take_frame, violation};
+use crate::requests::{Fields, Frame, kind, take_frame, violation};
 use crate::socket::Socket;
 
 /// A read asks for more each time that one was filled, so only busy connections have big buffers.
@@ -27,7 +27,7 @@ const PIECE_BYTES: usize = 32 << 10;
 pub struct Client<'a> {
     socket: &'a Mutex<Socket>,
     input: BytesMut,
-    /// For the largest message since the input buffer was last freed.
+    /// This charge covers the largest message since the input buffer was last freed.
     input_memory: Charge,
     read_size: usize,
     /// The input buffer has been grown, and is freed once the client falls silent.
@@ -35,13 +35,14 @@ pub struct Client<'a> {
     pub backlog: Backlog<'a>,
     /// Written, and not yet in the outbox.
     pub replies: Replies,
-    /// For the largest piece of a result since the client last fell silent. The outbox holds no
-    /// more than one, for as long as the client does not read it.
+    /// This charge covers the largest piece of a result since the client last fell silent. The
+    /// outbox holds no more than one, for as long as the client does not read it.
     output_memory: Charge,
     pub statement_timeout: Option<Duration>,
-    /// Since the task last had to wait for the client.
+    /// This counts the requests since the task last had to wait for the client.
     pub requests_this_turn: u32,
-    /// It has gone, or has sent something after which no byte of its can be trusted.
+    /// This is true once the client has gone, or has sent something after which none of its bytes
+    /// can be trusted.
     pub is_broken: bool,
 }
 
@@ -68,7 +69,7 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// `None` once the client has gone.
+    /// Polls for the client's next message. Gives `None` once the client has gone.
     #[inline]
     pub fn poll_frame(&mut self, task: &mut Context) -> Poll<Result<Option<Frame>>> {
         loop {
@@ -84,7 +85,8 @@ impl<'a> Client<'a> {
             let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
             match read {
                 Poll::Ready(Ok(count)) if count == self.read_size => {
-                    (self.read_size, self.has_grown) = (LARGEST_READ.min(count * 4), true);
+                    self.read_size = LARGEST_READ.min(count * 4);
+                    self.has_grown = true;
                     self.backlog.grew(Instant::now());
                 }
                 Poll::Ready(Ok(1..)) => self.backlog.emptied(),
@@ -134,7 +136,7 @@ impl<'a> Client<'a> {
         self.socket.lock().outbox.timed_request = crate::stages::sample_request();
     }
 
-    /// If not, the task is woken once the outbox has.
+    /// Says whether the outbox has room for more replies. If not, the task is woken once it has.
     #[inline]
     pub fn has_room(&mut self) -> bool {
         let mut socket = self.socket.lock();
@@ -142,7 +144,8 @@ impl<'a> Client<'a> {
         !socket.wants_room
     }
 
-    /// If there is no memory for the replies, takes back what was written from `start` on.
+    /// Charges the replies to the memory budget. If there is no memory for them, takes back what
+    /// was written from `start` on.
     #[inline]
     fn charge_for_replies(&mut self, start: usize) -> Result<()> {
         let beyond_a_piece = self.replies.0.len().saturating_sub(2 * PIECE_BYTES);
@@ -160,7 +163,7 @@ impl<'a> Client<'a> {
         set.add_buffer(&self.replies.0, self.replies.0.capacity());
     }
 
-    /// Whether the oldest reply in the outbox has yet to become durable.
+    /// Says whether the oldest reply in the outbox has yet to become durable.
     #[inline]
     pub fn has_held_reply(&self) -> bool {
         self.socket.lock().outbox.is_blocked()
@@ -195,6 +198,10 @@ impl Output for Client<'_> {
 
     fn notice(&mut self, notice: &Notice) {
         self.replies.report(b'N', notice.severity.as_str(), &notice.fields);
+    }
+
+    fn notification(&mut self, sender: i32, channel: &str, payload: &str) {
+        self.replies.notification(sender, channel, payload);
     }
 
     #[inline]
@@ -234,17 +241,17 @@ impl Output for Client<'_> {
                 ));
             };
             match kind {
-                b'd' => {
+                kind::COPY_DATA => {
                     data.extend_from_slice(&body);
                     return Ok(true);
                 }
-                b'c' => return Ok(false),
-                b'f' => {
+                kind::COPY_DONE => return Ok(false),
+                kind::COPY_FAIL => {
                     let reason = self.decoded(Fields(&body).string())?;
                     return Err(error!(QUERY_CANCELED, "COPY from stdin failed: {reason}"));
                 }
                 // Drivers send these after every Execute, before they know that it is a COPY.
-                b'H' | b'S' => {}
+                kind::FLUSH | kind::SYNC => {}
                 _ => {
                     return self.decoded(Err(violation(format_args!(
                         "unexpected message type {kind} during COPY"

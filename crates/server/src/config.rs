@@ -1,4 +1,4 @@
-//! What an operator decides about the client door.
+//! What an operator decides about the port for clients.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -10,9 +10,12 @@ pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub superuser: Superuser,
-    /// Logged-in connections. Beyond it, new ones get 53300.
+    /// The superuser logs in with the password above, whichever the volume has. This is for a node
+    /// that serves another cluster's archive.
+    pub superuser_password_overrides: bool,
+    /// At most this many connections may be logged in. Beyond it, new ones get 53300.
     pub max_connections: usize,
-    /// From accept to the end of authentication.
+    /// How long a client has from being accepted to the end of its authentication.
     pub login_timeout: Duration,
     /// The most event loops to use. Each has a thread.
     pub threads: usize,
@@ -41,6 +44,7 @@ impl Config {
             listen,
             tls: None,
             superuser,
+            superuser_password_overrides: false,
             max_connections: 10_000,
             login_timeout: Duration::from_secs(10),
             threads: cores.min(4).max(cores / 2),

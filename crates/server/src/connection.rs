@@ -8,25 +8,26 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ledgerline_host::real::Place;
-use ledgerline_sql::panics::{self, Panic};
+use ledgerline_host::real::PendingSlot;
 use ledgerline_sql::session::{Formats, Interrupt, Session};
+use ledgerline_value::panics::{self, Panic};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::balancer::LoopAssignment;
+use crate::busy_poll::Promptness;
 use crate::client::Client;
-use crate::login::{self, Visitor};
-use crate::loops::{Odometer, Sitter};
+use crate::login::{self, Handshake};
+use crate::loops::{ConnectionTask, RequestCount};
 use crate::outbox::Outbox;
 use crate::prefetch::Prefetcher;
-use crate::requests::{Fields, Frame, Target};
-use crate::seating::Seat;
+use crate::requests::{Fields, Frame, Target, kind};
 use crate::socket::Socket;
 use crate::{Shared, overload};
 
@@ -37,71 +38,101 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// Closing with bytes unread resets the connection, and the client may lose our last message.
 const LINGER: Duration = Duration::from_secs(1);
 
+/// The type bytes of the replies that have no body.
+const PARSE_COMPLETE: u8 = b'1';
+const BIND_COMPLETE: u8 = b'2';
+const CLOSE_COMPLETE: u8 = b'3';
+
 struct Connection<'a> {
     session: Session,
     client: Client<'a>,
-    home: &'a Seat,
-    odometer: &'a Odometer,
+    assignment: &'a LoopAssignment,
+    request_count: &'a RequestCount,
     prefetcher: Prefetcher,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
 }
 
+/// Logs a client in, and then gives its connection a task on the assigned loop. The client keeps
+/// `slot` until it has logged in, unless a crowd of other unauthenticated clients pushes it out.
 pub async fn serve(
     stream: TcpStream,
     peer: SocketAddr,
-    place: Place,
+    slot: PendingSlot,
     shared: &Arc<Shared>,
-    home: &Arc<Seat>,
+    assignment: &Arc<LoopAssignment>,
 ) {
-    let admitted =
-        Box::pin(timeout(shared.config.login_timeout, login::admit(stream, peer, shared, home)));
-    let Some(Ok(Some((visitor, session)))) = place.during(admitted).await else { return };
-    let odometer = Arc::new(Odometer::default());
-    let connection =
-        converse(visitor, Box::new(session), shared.clone(), home.clone(), odometer.clone());
-    let (seat, slow_lane) = (home.clone(), shared.loops.slow_lane.clone());
-    Sitter { connection: Box::pin(connection), odometer, seat, slow_lane }.sit();
+    let admitted = Box::pin(timeout(
+        shared.config.login_timeout,
+        login::admit(stream, peer, shared, assignment),
+    ));
+    let Some(Ok(Some((handshake, session)))) = slot.during(admitted).await else { return };
+    let request_count = Arc::new(RequestCount::default());
+    let connection = converse(
+        handshake,
+        Box::new(session),
+        shared.clone(),
+        assignment.clone(),
+        request_count.clone(),
+    );
+    let assignment = assignment.clone();
+    let slow_pool = shared.loops.slow_pool.clone();
+    ConnectionTask { connection: Box::pin(connection), request_count, assignment, slow_pool }
+        .spawn();
 }
 
+/// Serves a client that has logged in, until it leaves or its session is ended.
 async fn converse(
-    visitor: Visitor,
+    handshake: Handshake,
     session: Box<Session>,
     shared: Arc<Shared>,
-    home: Arc<Seat>,
-    odometer: Arc<Odometer>,
+    assignment: Arc<LoopAssignment>,
+    request_count: Arc<RequestCount>,
 ) {
     let backend = session.backend().clone();
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.
     let socket = Mutex::new(Socket::new(
-        visitor.stream,
-        Outbox::new(backend.clone(), home.clone(), shared.stages.clone()),
+        handshake.stream,
+        Outbox::new(backend.clone(), assignment.clone(), shared.stages.clone()),
     ));
     {
         let client = Client::new(
             &socket,
-            visitor.input,
+            handshake.input,
             backend.client.account(),
-            visitor.replies,
+            handshake.replies,
             shared.pressure.backlog(),
         );
         let mut connection = Connection {
             session: *session,
             client,
-            home: &home,
-            odometer: &odometer,
+            assignment: &assignment,
+            request_count: &request_count,
             prefetcher: Prefetcher::default(),
             is_skipping: false,
         };
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
+        let mut promptness = Promptness::default();
+        // Each poll runs requests until they have to wait, and then sends the replies that may leave.
         poll_fn(|task| {
+            promptness.note_wake_up();
             backend.watch(task.waker());
+            // A long statement reads nothing from the socket, so it is asked now and then to look
+            // whether its client is still there.
             if backend.take_doubt() && socket.lock().has_ended(task) {
                 backend.interrupt(Interrupt::Terminate);
             }
             let polled = interrupts.during(|| requests.as_mut().poll(task));
-            socket.lock().send(task);
+            let mut socket = socket.lock();
+            let has_sent = socket.send(task);
+            // Whatever delays this client now delays all who wait for its lock.
+            if backend.client.blocks_others() {
+                socket.outbox.hurry();
+                if has_sent {
+                    promptness.expect_request(&assignment.events.busy_poll);
+                }
+            }
             polled
         })
         .await;
@@ -109,6 +140,7 @@ async fn converse(
     Box::pin(close(socket.into_inner())).await;
 }
 
+/// Sends the last replies, and closes the socket in a way that lets the client read them.
 async fn close(mut socket: Socket) {
     let drained = poll_fn(|task| {
         socket.send(task);
@@ -124,22 +156,24 @@ async fn close(mut socket: Socket) {
 }
 
 impl Connection<'_> {
+    /// Handles messages until the connection ends. A request is all the messages up to the next
+    /// Query, Sync or FunctionCall, which the server answers with ReadyForQuery.
     async fn run(&mut self) {
         self.ready();
         let mut is_between_requests = true;
         loop {
             let frame = match self.next_frame().await {
-                Ok(Some(frame)) if frame.kind != b'X' => frame,
+                Ok(Some(frame)) if frame.kind != kind::TERMINATE => frame,
                 Ok(_) => return,
                 Err(error) => {
                     self.fail(error, true);
                     return;
                 }
             };
-            if self.is_skipping && frame.kind != b'S' {
+            if self.is_skipping && frame.kind != kind::SYNC {
                 continue;
             }
-            let ends_request = matches!(frame.kind, b'Q' | b'S' | b'F');
+            let ends_request = matches!(frame.kind, kind::QUERY | kind::SYNC | kind::FUNCTION_CALL);
             if std::mem::replace(&mut is_between_requests, ends_request) {
                 self.client.begin_request();
             }
@@ -151,20 +185,27 @@ impl Connection<'_> {
                 self.is_skipping = !ends_request;
             }
             if ends_request {
+                if self.session.takes_notifications() {
+                    Box::pin(self.session.send_notifications(&mut self.client)).await;
+                }
                 self.ready();
-            } else if frame.kind == b'H' || self.is_skipping || self.client.has_much_to_say() {
+            } else if frame.kind == kind::FLUSH || self.is_skipping || self.client.has_much_to_say()
+            {
                 self.queue_replies();
             }
         }
     }
 
+    /// Waits for the next message, and for room for its replies. Gives `None` if the client has gone,
+    /// and an error if the session has been terminated or idle for too long.
     async fn next_frame(&mut self) -> Result<Option<Frame>> {
         if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
             self.client.requests_this_turn = 0;
             self.client.backlog.grew(std::time::Instant::now());
             tokio::task::yield_now().await;
         }
-        let (idle_limit, mut idle) = (self.session.idle_limit(), None);
+        let idle_limit = self.session.idle_limit();
+        let mut idle = None;
         let in_transaction = self.session.in_transaction();
         poll_fn(|task| {
             self.prefetcher.after_wait();
@@ -178,6 +219,9 @@ impl Connection<'_> {
             }
             let polled = self.client.poll_frame(task);
             if polled.is_pending() {
+                if self.session.takes_notifications() {
+                    self.send_notifications_while_idle(task);
+                }
                 self.prefetcher.before_wait(&self.session, &self.client);
             }
             // A client that waits for a reply is not idle.
@@ -195,26 +239,44 @@ impl Connection<'_> {
         .await
     }
 
+    /// Queues the notifications that are durable, unless the client is in the middle of a request
+    /// whose replies it has not asked for yet.
+    #[cold]
+    fn send_notifications_while_idle(&mut self, task: &mut Context) {
+        if self.client.replies.0.is_empty() {
+            self.session.poll_notifications(task, &mut self.client);
+            if !self.client.replies.0.is_empty() {
+                self.queue_replies();
+            }
+        }
+    }
+
+    /// Decodes one message, passes it to the session, and encodes its replies. Nothing is sent from
+    /// here: the replies wait in `client.replies` until [`Self::queue_replies`] takes them.
     async fn handle(&mut self, frame: &Frame) -> Result<()> {
-        let (session, client, fields) = (&mut self.session, &mut self.client, Fields(&frame.body));
+        let session = &mut self.session;
+        let client = &mut self.client;
+        let fields = Fields(&frame.body);
         client.statement_timeout = session.statement_timeout();
-        let starts_work = matches!(frame.kind, b'Q' | b'B')
-            || (frame.kind == b'P' && frame.body.first() == Some(&0));
+        // An overloaded server refuses new transactions, but still prepares named statements. An
+        // unnamed one, whose name is just the terminating zero, is about to be run.
+        let starts_work = matches!(frame.kind, kind::QUERY | kind::BIND)
+            || (frame.kind == kind::PARSE && frame.body.first() == Some(&0));
         if starts_work && client.backlog.must_refuse() && !session.in_transaction() {
             return Err(overload::refusal());
         }
         match frame.kind {
-            b'Q' => {
-                self.home.counters.statements.fetch_add(1, Relaxed);
+            kind::QUERY => {
+                self.assignment.counters.statements.fetch_add(1, Relaxed);
                 let text = client.decoded(fields.query())?;
                 session.query(text, client).await?;
             }
-            b'P' => {
+            kind::PARSE => {
                 let (name, text, types) = client.decoded(fields.parse())?;
                 session.parse(name, text, &types).await?;
-                client.replies.bare(b'1');
+                client.replies.bare(PARSE_COMPLETE);
             }
-            b'B' => {
+            kind::BIND => {
                 let bind = client.decoded(fields.bind())?;
                 session
                     .bind(
@@ -225,9 +287,9 @@ impl Connection<'_> {
                         bind.result_formats,
                     )
                     .await?;
-                client.replies.bare(b'2');
+                client.replies.bare(BIND_COMPLETE);
             }
-            b'D' => match client.decoded(fields.target())? {
+            kind::DESCRIBE => match client.decoded(fields.target())? {
                 Target::Portal(name) => client.replies.columns(session.describe_portal(name)?),
                 Target::Statement(name) => {
                     let (types, columns) = session.describe_statement(name).await?;
@@ -235,29 +297,30 @@ impl Connection<'_> {
                     client.replies.columns(columns.as_deref().zip(Some(&Formats::default())));
                 }
             },
-            b'E' => {
-                self.home.counters.statements.fetch_add(1, Relaxed);
+            kind::EXECUTE => {
+                self.assignment.counters.statements.fetch_add(1, Relaxed);
                 let (portal, max_rows) = client.decoded(fields.execute())?;
                 session.execute(portal, max_rows, client).await?;
             }
-            b'C' => {
+            kind::CLOSE => {
                 match client.decoded(fields.target())? {
                     Target::Portal(name) => session.close_portal(name),
                     Target::Statement(name) => session.close_statement(name),
                 }
-                client.replies.bare(b'3');
+                client.replies.bare(CLOSE_COMPLETE);
             }
-            b'S' => {
+            kind::SYNC => {
                 self.is_skipping = false;
                 session.sync().await?;
             }
-            b'F' => return Err(SqlError::unsupported("the function call message")),
-            // Flush is the caller's. The rest is what remains of a COPY that has failed.
+            kind::FUNCTION_CALL => return Err(SqlError::unsupported("the function call message")),
+            // The caller handles Flush. Any other message here is left over from a COPY that failed.
             _ => {}
         }
         Ok(())
     }
 
+    /// Turns a panic in a statement into an error for its client.
     #[cold]
     fn recover(&mut self, panic: &Panic) -> SqlError {
         tracing::error!(
@@ -267,20 +330,20 @@ impl Connection<'_> {
             backtrace = %panic.backtrace,
             "a statement panicked, and has failed"
         );
-        self.home.counters.panics.fetch_add(1, Relaxed);
+        self.assignment.counters.panics.fetch_add(1, Relaxed);
         self.client.replies.drop_unfinished();
         self.session.recover(panic)
     }
 
-    /// Says whether the connection must end.
+    /// Reports an error to the client. Says whether the connection must end.
     #[cold]
     fn fail(&mut self, error: SqlError, is_fatal: bool) -> bool {
         self.session.send_notices(&mut self.client);
         let failure = self.session.fail(error);
         let is_refusal = [state::INSUFFICIENT_RESOURCES, state::CANNOT_CONNECT_NOW]
             .contains(&failure.error.state);
-        self.home.counters.errors.fetch_add(1, Relaxed);
-        self.home.counters.refusals.fetch_add(is_refusal.into(), Relaxed);
+        self.assignment.counters.errors.fetch_add(1, Relaxed);
+        self.assignment.counters.refusals.fetch_add(is_refusal.into(), Relaxed);
         let is_fatal = is_fatal || failure.is_fatal;
         self.client.replies.error(&failure.error, is_fatal);
         if is_fatal {
@@ -289,6 +352,7 @@ impl Connection<'_> {
         is_fatal
     }
 
+    /// Ends a request with ReadyForQuery, after any notices and changed settings.
     #[inline]
     fn ready(&mut self) {
         self.session.send_notices(&mut self.client);
@@ -297,10 +361,10 @@ impl Connection<'_> {
         replies.ready(self.session.block());
         self.queue_replies();
         self.client.requests_this_turn += 1;
-        self.home.note_request(self.session.in_transaction());
-        self.odometer.advance();
+        self.request_count.increment();
     }
 
+    /// Moves the replies so far to the outbox, which holds them until what they reveal is durable (R2).
     #[inline]
     fn queue_replies(&mut self) {
         self.client.queue_replies(self.session.take_clearance());

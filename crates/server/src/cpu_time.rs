@@ -31,7 +31,7 @@ pub struct CpuMeter {
 struct Threads {
     /// Each one's `schedstat`, with what that said when it was last read.
     living: Vec<(File, CpuTime)>,
-    /// `None` until the kernel has given an account of some thread.
+    /// The total is `None` until the kernel has given an account of some thread.
     total: Option<CpuTime>,
 }
 
@@ -50,7 +50,7 @@ impl CpuMeter {
         self.awake_micros.fetch_add(time.as_micros() as u64, Relaxed);
     }
 
-    /// The total since the loop started.
+    /// Returns the total since the loop started.
     pub fn read(&self) -> CpuTime {
         self.threads.lock().read().unwrap_or_else(|| CpuTime {
             ran: Duration::from_micros(self.awake_micros.load(Relaxed)),

@@ -19,13 +19,13 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
-use ledgerline_sql::STACK_BYTES;
+use ledgerline_value::stack::STACK_BYTES;
 use parking_lot::{Condvar, Mutex};
 use slab::Slab;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::busy_poll::BusyPoll;
 use crate::cpu_time::CpuMeter;
-use crate::naps::Naps;
 use crate::watchdog::Alarm;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
@@ -39,16 +39,16 @@ const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 thread_local! {
     /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
     static POLLING: Cell<(usize, u8)> = const { Cell::new((0, 0)) };
-    /// Set while this thread is inside its reactor's wait for events.
+    /// This is set while this thread is inside its reactor's wait for events.
     static IS_PARKED: Cell<bool> = const { Cell::new(false) };
-    /// What to wake as that wait ends. Waking it sooner would cost a system call, since the reactor
-    /// takes itself to be asleep while it hands out events.
+    /// This is what to wake as that wait ends. Waking it sooner would cost a system call, since the
+    /// reactor takes itself to be asleep while it hands out events.
     static WAKE_ON_UNPARK: Cell<Option<Waker>> = const { Cell::new(None) };
 }
 
 pub struct EventLoop {
     name: &'static str,
-    /// `None` only while it is dropped.
+    /// The reactor is `None` only while the loop is being dropped.
     reactor: Option<Runtime>,
     queue: Mutex<Queue>,
     /// Rises as each poll starts and as it ends, so it is odd during one. Whoever makes it even
@@ -62,7 +62,7 @@ pub struct EventLoop {
     tasks: Mutex<Slab<Option<Waker>>>,
     alarm: Arc<Alarm>,
     pub cpu: CpuMeter,
-    pub naps: Naps,
+    pub busy_poll: BusyPoll,
 }
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ struct Queue {
     ready: VecDeque<Runnable>,
     /// These wait until the sockets have been looked at, so that new requests go ahead of them.
     yielded: Vec<Runnable>,
-    /// Set while the loop waits for events with nothing to run.
+    /// This is set while the loop waits for events with nothing to run.
     sleeper: Option<Waker>,
     is_closed: bool,
 }
@@ -107,13 +107,13 @@ impl EventLoop {
             tasks: Mutex::default(),
             alarm,
             cpu: CpuMeter::default(),
-            naps: Naps::default(),
+            busy_poll: BusyPoll::default(),
         });
         event_loop.add_spare(&mut event_loop.spares.lock())?;
         Ok(event_loop)
     }
 
-    /// For registering sockets.
+    /// Returns the runtime with which this loop's sockets must be registered.
     pub fn handle(&self) -> &Handle {
         self.reactor().handle()
     }
@@ -154,12 +154,12 @@ impl EventLoop {
         self.drop_queued_tasks();
     }
 
-    /// The number of the present turn, which is odd while a task is being polled.
+    /// Returns the number of the present turn, which is odd while a task is being polled.
     pub fn turn(&self) -> u64 {
         self.turn.load(SeqCst)
     }
 
-    /// Whether some thread is in a poll that has cost it the loop.
+    /// Says whether some thread is in a poll that has cost it the loop.
     pub fn is_overrun(&self) -> bool {
         self.overrunning.load(SeqCst) > 0
     }
@@ -225,7 +225,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// True once this spare thread has the loop, and false if it should end.
+    /// Waits, on a spare thread, for the loop to need a thread. Returns true once this one has the
+    /// loop, and false if it should end.
     fn wait_for_vacancy(&self) -> bool {
         let mut spares = self.spares.lock();
         let is_idle = |spares: &mut Spares| !spares.is_vacant && !spares.is_closed;
@@ -250,11 +251,7 @@ impl EventLoop {
                     return;
                 }
             }
-            let awake = woke.elapsed();
-            self.cpu.note_awake(awake);
-            if self.queue.lock().is_idle() {
-                self.naps.take(awake);
-            }
+            self.cpu.note_awake(woke.elapsed());
         }
     }
 
@@ -286,7 +283,7 @@ impl EventLoop {
                     return Poll::Ready(!*is_closed);
                 }
             }
-            if queue.is_idle() {
+            if queue.is_idle() && !self.busy_poll.is_due() {
                 queue.sleeper = Some(task.waker().clone());
             } else {
                 // The reactor then looks for events without waiting for any.

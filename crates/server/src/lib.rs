@@ -1,7 +1,9 @@
-//! The door that PostgreSQL clients come through: sockets, login and the wire protocol.
+//! The port for PostgreSQL clients: sockets, login and the wire protocol.
 //!
-//! README.md argues why no reply can leave too early.
+#![doc = include_str!("../README.md")]
 
+mod balancer;
+mod busy_poll;
 mod client;
 mod config;
 mod connection;
@@ -11,13 +13,11 @@ mod gate;
 mod listener;
 mod login;
 mod loops;
-mod naps;
 mod outbox;
 mod overload;
 mod prefetch;
 mod replies;
 mod requests;
-mod seating;
 mod socket;
 mod stages;
 mod stats;
@@ -30,16 +30,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use config::{Config, Superuser, Tls};
+use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::catalog;
-pub use ledgerline_sql::panics::install_hook as install_panic_hook;
-use ledgerline_sql::session::{Interrupt, Node};
+use ledgerline_sql::session::{Interrupt, SharedState};
+pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 use tokio::task::JoinHandle;
 
-/// The settings for an engine whose keys are SQL's.
+/// Returns the settings for an engine whose keys are SQL's.
 pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
-    ledgerline_engine::Config { cache_bytes, first_column: ledgerline_value::key::first_column }
+    let first_column = ledgerline_value::key::first_column;
+    ledgerline_engine::Config { first_column, ..ledgerline_engine::Config::with_cache(cache_bytes) }
 }
 
 /// How long a shutdown waits for statements to stop and for their replies to be sent.
@@ -56,12 +57,12 @@ pub struct Server {
     _threads: loops::Threads,
 }
 
-/// What every connection of one server can reach.
+/// Holds what every connection of one server can reach.
 struct Shared {
     config: Config,
-    node: Arc<Node>,
+    node: Arc<SharedState>,
     loops: loops::Loops,
-    door: login::Door,
+    authenticator: login::Authenticator,
     gate: gate::Gate,
     pressure: overload::Pressure,
     stages: Arc<stages::StageTimes>,
@@ -75,15 +76,15 @@ impl Server {
         let stages = Arc::new(stages::StageTimes::new(&engine.host().metrics));
         let listener = listener::bind(config.listen)?;
         let address = listener.local_addr()?;
-        let door = login::Door::new(config.tls.as_ref());
-        let node = Node::new(engine, config.max_connections);
+        let authenticator = login::Authenticator::new(&config);
+        let node = SharedState::new(engine, config.max_connections);
         let (threads, loops) = loops::start(config.threads.max(1), node.clone())?;
         let shared = Arc::new(Shared {
             node,
             pressure: overload::Pressure::new(config.threads),
             config,
             loops,
-            door,
+            authenticator,
             gate: gate::Gate::default(),
             stages,
             has_catalog: AtomicBool::new(false),
@@ -119,6 +120,12 @@ impl Server {
         self.shared.gate.set(reason);
     }
 
+    /// Gives the superuser of a restored volume the password of this node's configuration.
+    pub async fn adopt_superuser(&self) -> ledgerline_value::Result<()> {
+        let Superuser { name, password } = &self.shared.config.superuser;
+        catalog::adopt_superuser(&self.shared.node.engine, name, password).await
+    }
+
     /// Stops accepting, sends the replies already earned, and closes every connection.
     pub async fn shutdown(&self) {
         self.accepting.abort();
@@ -127,7 +134,7 @@ impl Server {
             backend.interrupt(Interrupt::Terminate);
         }
         let closed = async {
-            while self.shared.loops.seating.connections() > 0 {
+            while self.shared.loops.balancer.connections() > 0 {
                 tokio::time::sleep(SHUTDOWN_POLL).await;
             }
         };
@@ -137,20 +144,23 @@ impl Server {
 
 impl Shared {
     fn stats(&self) -> Stats {
-        let (connections, loops) = (self.node.connections() as u64, self.loops.seating.width());
+        let connections = self.node.connections() as u64;
+        let loops = self.loops.balancer.width();
         let mut stats = Stats { connections, loops_in_use: loops as u64, ..Stats::default() };
-        self.loops.seating.loops.iter().for_each(|each| each.counters.add_to(&mut stats));
+        self.loops.balancer.loops.iter().for_each(|each| each.counters.add_to(&mut stats));
         stats
     }
 
-    /// A busy connection does not read its socket, so it would run, and keep its locks, for a
-    /// client that has gone. And an idle one does not run, so it would hold storage's floor down.
+    /// Reminds each session that has grown old, once a second. A busy connection does not read its
+    /// socket, so it would run, and keep its locks, for a client that has gone. And an idle one
+    /// does not run, so it would hold storage's floor down, or go on listening to a deposed writer.
     async fn remind_old_sessions(self: Arc<Self>) {
         const INTERVAL: Duration = Duration::from_secs(1);
         loop {
             let earlier = ledgerline_value::datetime::now();
             tokio::time::sleep(INTERVAL).await;
             self.node.backends().iter().for_each(|it| it.remind_if_older_than(earlier));
+            self.node.end_deposed_listeners();
         }
     }
 

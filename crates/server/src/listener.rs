@@ -5,15 +5,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::real::Lobby;
+use ledgerline_host::real::PendingConnections;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::{Shared, connection};
 
-/// After a failover every client of the old writer arrives at once.
+/// The queue of connections to accept is long, because after a failover every client of the old
+/// writer arrives at once.
 const BACKLOG: i32 = 8192;
-/// Bounds what strangers can make us hold, and leaves room for all of those clients.
+/// Bounds what unauthenticated clients can make us hold, and leaves room for all of those clients.
 const MAX_LOGINS: usize = 10_000;
 /// Out of file descriptors, say. Trying again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
@@ -31,7 +32,7 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
-    let lobby = Lobby::new(MAX_LOGINS);
+    let pending = PendingConnections::new(MAX_LOGINS);
     loop {
         let accepted =
             listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
@@ -43,14 +44,15 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
-        let place = lobby.enter(peer.ip());
-        let (seat, shared) = (shared.loops.seating.seat_for_login(), shared.clone());
-        seat.events.clone().spawn(async move {
+        let slot = pending.enter(peer.ip());
+        let assignment = shared.loops.balancer.assign_for_login();
+        let shared = shared.clone();
+        assignment.events.clone().spawn(async move {
             let tuned = stream
                 .set_nodelay(true)
                 .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));
             if let Ok(stream) = tuned.and_then(|()| TcpStream::from_std(stream)) {
-                connection::serve(stream, peer, place, &shared, &seat).await;
+                connection::serve(stream, peer, slot, &shared, &assignment).await;
             }
         });
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
-use ledgerline_sql::catalog::ScramVerifier;
+use ledgerline_catalog::ScramVerifier;
 use ledgerline_sql::session::{Interrupt, Session};
 use ledgerline_value::{Result, SqlError, bail, error};
 use parking_lot::Mutex;
@@ -17,12 +17,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::balancer::{LoopAssignment, MovableStream};
 use crate::loops::Loop;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
-use crate::seating::{Seat, SeatedStream};
 use crate::socket::Stream;
-use crate::{Shared, Tls};
+use crate::{Config, Shared, Superuser};
 
 // What a first message has in place of a protocol version.
 const CANCEL_REQUEST: i32 = 80877102;
@@ -34,19 +34,22 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 
-/// Every failed login is counted, but a stranger must not be able to fill the log.
+/// Every failed login is counted, but an outsider must not be able to fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-pub struct Door {
+/// Holds what all logins share: the server's certificate, and its side of SCRAM.
+pub struct Authenticator {
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
     /// Makes up a steady salt for each name that is no role's.
     decoy_key: RandomState,
+    /// A role, and the verifier to use in place of its own.
+    overridden: Option<(String, ScramVerifier)>,
     last_warning: Mutex<Option<Instant>>,
 }
 
 /// A client that has not logged in yet.
-pub struct Visitor {
+pub struct Handshake {
     pub stream: Box<dyn Stream>,
     pub input: BytesMut,
     pub replies: Replies,
@@ -60,18 +63,28 @@ struct Startup {
     settings: Vec<(String, String)>,
 }
 
-impl Door {
-    pub fn new(tls: Option<&Tls>) -> Door {
+impl Authenticator {
+    pub fn new(config: &Config) -> Authenticator {
+        let (tls, Superuser { name, password }) = (config.tls.as_ref(), &config.superuser);
+        let overridden = (config.superuser_password_overrides)
+            .then(|| (name.clone(), ScramVerifier::from_password(password, rand::random())));
         let mut scram = ScramServerAuth::new();
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
         if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
             tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
         }
         let tls = tls.map(|tls| TlsAcceptor::from(tls.server.clone()));
-        Door { tls, scram, decoy_key: RandomState::new(), last_warning: Mutex::default() }
+        Authenticator {
+            tls,
+            scram,
+            decoy_key: RandomState::new(),
+            overridden,
+            last_warning: Mutex::default(),
+        }
     }
 
-    /// The role is left out, since people type passwords in its place.
+    /// Logs a failed login, unless one was logged lately. The role is left out, since people type
+    /// passwords in its place.
     fn warn_of_failure(&self, peer: SocketAddr) {
         let mut last = self.last_warning.lock();
         if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
@@ -80,8 +93,11 @@ impl Door {
         }
     }
 
-    /// A role that does not exist fails as late, and in the same way, as a wrong password.
+    /// Returns the role's SCRAM secret, or a decoy if it has none. A role that does not exist fails
+    /// as late, and in the same way, as a wrong password.
     fn secret(&self, user: &str, verifier: Option<ScramVerifier>) -> ScramSecret {
+        let overridden = self.overridden.as_ref().filter(|(role, _)| role == user);
+        let verifier = overridden.map(|(_, verifier)| verifier.clone()).or(verifier);
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {
                 iterations: SCRAM_ITERATIONS as u32,
@@ -91,58 +107,63 @@ impl Door {
                 stored_key: rand::random(),
                 server_key: rand::random(),
             });
-        let (stored_key, server_key) = (stored_key.to_vec(), server_key.to_vec());
+        let stored_key = stored_key.to_vec();
+        let server_key = server_key.to_vec();
         ScramSecret::Verifier { salt, iterations: iterations as usize, stored_key, server_key }
     }
 }
 
-/// `None` if the client has been turned away, or only came to cancel.
+/// Takes a new connection through TLS and login. Gives `None` if the client has been turned away,
+/// or only came to cancel.
 pub async fn admit(
     stream: TcpStream,
     peer: SocketAddr,
     shared: &Shared,
-    home: &Arc<Seat>,
-) -> Option<(Visitor, Session)> {
+    assignment: &Arc<LoopAssignment>,
+) -> Option<(Handshake, Session)> {
+    // A client may begin TLS at once, without asking first. Its first byte shows that.
     let mut first = [0];
     stream.peek(&mut first).await.ok()?;
-    let mut visitor = Visitor {
-        stream: Box::new(SeatedStream::new(stream, home.clone())),
+    let mut handshake = Handshake {
+        stream: Box::new(MovableStream::new(stream, assignment.clone())),
         input: BytesMut::new(),
         replies: Replies::default(),
         is_secure: false,
     };
     if first == [TLS_HANDSHAKE] {
-        visitor = visitor.secure(shared.door.tls.as_ref()?).await?;
+        handshake = handshake.secure(shared.authenticator.tls.as_ref()?).await?;
     }
+    // Answer requests for encryption until a startup message or a cancel request comes.
     let mut requests = 0;
     let outcome = loop {
-        let mut packet = match visitor.first_message().await {
+        let mut packet = match handshake.first_message().await {
             Ok(packet) => packet,
             Err(error) => break Err(error),
         };
         requests += 1;
-        match (packet.get_i32(), &shared.door.tls) {
+        match (packet.get_i32(), &shared.authenticator.tls) {
             (CANCEL_REQUEST, _) => return cancel(shared, Fields(&packet)).and(None),
-            (TLS_REQUEST, Some(tls)) if !visitor.is_secure => {
-                visitor.stream.write_all(b"S").await.ok()?;
-                visitor = visitor.secure(tls).await?;
+            (TLS_REQUEST, Some(tls)) if !handshake.is_secure => {
+                handshake.stream.write_all(b"S").await.ok()?;
+                handshake = handshake.secure(tls).await?;
             }
             (TLS_REQUEST | GSS_REQUEST, _) if requests <= 2 => {
-                visitor.replies.0.push(b'N');
-                visitor.flush().await.ok()?;
+                handshake.replies.0.push(b'N');
+                handshake.flush().await.ok()?;
             }
             (version, _) => {
-                break visitor.log_in(version, Fields(&packet), peer, shared, home).await;
+                break handshake.log_in(version, Fields(&packet), peer, shared, assignment).await;
             }
         }
     };
+    // Tell a client that is turned away why, before its connection is closed.
     match outcome {
-        Ok(session) => Some((visitor, session)),
+        Ok(session) => Some((handshake, session)),
         Err(error) => {
             tracing::debug!(%peer, %error, "a client was turned away");
-            visitor.replies.error(&error, true);
-            visitor.flush().await.ok()?;
-            visitor.stream.shutdown().await.ok().and(None)
+            handshake.replies.error(&error, true);
+            handshake.flush().await.ok()?;
+            handshake.stream.shutdown().await.ok().and(None)
         }
     }
 }
@@ -168,13 +189,13 @@ fn lost(error: io::Error) -> SqlError {
     error!(CONNECTION_FAILURE, "the connection was lost: {error}")
 }
 
-impl Visitor {
-    async fn secure(self, tls: &TlsAcceptor) -> Option<Visitor> {
+impl Handshake {
+    async fn secure(self, tls: &TlsAcceptor) -> Option<Handshake> {
         // Bytes sent before the handshake would pass for having come through it.
         if !self.input.is_empty() {
             return None;
         }
-        Some(Visitor {
+        Some(Handshake {
             stream: Box::new(tls.accept(self.stream).await.ok()?),
             is_secure: true,
             ..self
@@ -194,7 +215,8 @@ impl Visitor {
         }
     }
 
-    /// One that has no type byte. It has at least four bytes.
+    /// Reads a message that has no type byte, as a client's first ones do. It has at least four
+    /// bytes.
     async fn first_message(&mut self) -> Result<BytesMut> {
         loop {
             match self.input.first_chunk().map(|length| u32::from_be_bytes(*length) as usize) {
@@ -227,7 +249,7 @@ impl Visitor {
         fields: Fields<'_>,
         peer: SocketAddr,
         shared: &Shared,
-        home: &Loop,
+        assignment: &Loop,
     ) -> Result<Session> {
         let startup = self.read_startup(version, fields)?;
         if !self.is_secure && shared.config.tls.as_ref().is_some_and(|tls| tls.required) {
@@ -241,10 +263,10 @@ impl Visitor {
             session.verifier(&startup.user).await
         };
         let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
-        let secret = shared.door.secret(&startup.user, verifier);
-        if !self.authenticate(shared.door.scram.clone(), secret).await? {
-            home.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
-            shared.door.warn_of_failure(peer);
+        let secret = shared.authenticator.secret(&startup.user, verifier);
+        if !self.authenticate(shared.authenticator.scram.clone(), secret).await? {
+            assignment.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
+            shared.authenticator.warn_of_failure(peer);
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
         }
         self.replies.authentication(0, &[]);
@@ -259,14 +281,16 @@ impl Visitor {
     }
 
     fn read_startup(&mut self, version: i32, mut fields: Fields) -> Result<Startup> {
-        let (major, minor) = (version >> 16, version & 0xffff);
+        let major = version >> 16;
+        let minor = version & 0xffff;
         if major != 3 {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "unsupported frontend protocol {major}.{minor}: server supports 3.0"
             );
         }
-        let (mut startup, mut unknown) = (Startup::default(), Vec::new());
+        let mut startup = Startup::default();
+        let mut unknown = Vec::new();
         while let Some(name) = Some(fields.string()?).filter(|name| !name.is_empty()) {
             match (name, fields.string()?) {
                 ("user", user) => startup.user = user.to_owned(),
@@ -294,7 +318,7 @@ impl Visitor {
         fields.end(startup)
     }
 
-    /// Whether the client knows the password.
+    /// Checks whether the client knows the password.
     async fn authenticate(
         &mut self,
         mut scram: ScramServerAuth,
@@ -320,7 +344,8 @@ impl Visitor {
 
 /// libpq's `options`: `-c name=value` or `--name=value`, with a backslash before a space in a word.
 fn split_options(options: &str) -> Result<Vec<(String, String)>> {
-    let (mut words, mut characters) = (vec![String::new()], options.chars());
+    let mut words = vec![String::new()];
+    let mut characters = options.chars();
     while let Some(character) = characters.next() {
         let last = words.len() - 1;
         match character {

@@ -1,4 +1,4 @@
-//! The threads that run connections: one event loop each, and a slow lane for long statements.
+//! The threads that run connections: one event loop each, and a slow pool for long statements.
 
 use std::future::poll_fn;
 use std::io;
@@ -8,16 +8,16 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use ledgerline_sql::STACK_BYTES;
-use ledgerline_sql::session::Node;
+use ledgerline_sql::session::SharedState;
+use ledgerline_value::stack::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::balancer::{Balancer, LoopAssignment};
 use crate::event_loop::EventLoop;
-use crate::seating::{Seat, Seating};
 use crate::stats::Counters;
 use crate::watchdog::{self, Alarm};
 
-/// A request that has had this much of its loop's time moves to the slow lane. It takes several
+/// A request that has had this much of its loop's time moves to the slow pool. It takes several
 /// turns, since one long turn may only mean that the thread was preempted.
 const LONG_REQUEST: Duration = Duration::from_millis(1);
 
@@ -30,18 +30,18 @@ pub struct Threads {
 }
 
 pub struct Loops {
-    pub seating: Arc<Seating>,
-    pub slow_lane: SlowLane,
-    /// For accepting, and for other chores that no request may hold up.
+    pub balancer: Arc<Balancer>,
+    pub slow_pool: SlowPool,
+    /// This runtime accepts connections, and does other chores that no request may hold up.
     pub chores: Handle,
 }
 
 /// Threads that steal no work from each other: a request that yields would otherwise go on, nearly
 /// every time, on a core whose caches know nothing of it.
 #[derive(Clone)]
-pub struct SlowLane(Arc<[Arc<EventLoop>]>);
+pub struct SlowPool(Arc<[Arc<EventLoop>]>);
 
-impl SlowLane {
+impl SlowPool {
     fn emptiest(&self) -> Arc<EventLoop> {
         let emptiest = self.0.iter().min_by_key(|event_loop| event_loop.task_count());
         emptiest.expect("there is at least one loop").clone()
@@ -55,9 +55,9 @@ pub struct Loop {
 
 /// Counts a connection's finished requests, for whoever polls it.
 #[derive(Default)]
-pub struct Odometer(AtomicU32);
+pub struct RequestCount(AtomicU32);
 
-pub fn start(count: usize, node: Arc<Node>) -> io::Result<(Threads, Loops)> {
+pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops)> {
     let mut threads = Threads::default();
     for name in ["sql", "sql-slow"] {
         for _ in 0..count {
@@ -68,22 +68,22 @@ pub fn start(count: usize, node: Arc<Node>) -> io::Result<(Threads, Loops)> {
     let (fast, slow) = threads.loops.split_at(count);
     let with_counters =
         |events: &Arc<EventLoop>| Loop { events: events.clone(), counters: Counters::default() };
-    let seating = Seating::new(fast.iter().map(with_counters).collect());
-    let slow_lane = SlowLane(slow.into());
+    let balancer = Balancer::new(fast.iter().map(with_counters).collect());
+    let slow_pool = SlowPool(slow.into());
 
-    let mut door = Builder::new_multi_thread();
-    door.worker_threads(1).thread_name("sql-door").thread_stack_size(STACK_BYTES).enable_all();
-    let chores = threads.chores.insert(door.build()?).handle().clone();
-    chores.spawn(seating.clone().govern());
-    Ok((threads, Loops { seating, slow_lane, chores }))
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("sql-accept").thread_stack_size(STACK_BYTES).enable_all();
+    let chores = threads.chores.insert(builder.build()?).handle().clone();
+    chores.spawn(balancer.clone().govern());
+    Ok((threads, Loops { balancer, slow_pool, chores }))
 }
 
 /// A connection, with what it takes to poll it in the right place.
-pub struct Sitter {
+pub struct ConnectionTask {
     pub connection: BoxFuture<'static, ()>,
-    pub odometer: Arc<Odometer>,
-    pub seat: Arc<Seat>,
-    pub slow_lane: SlowLane,
+    pub request_count: Arc<RequestCount>,
+    pub assignment: Arc<LoopAssignment>,
+    pub slow_pool: SlowPool,
 }
 
 enum Leave {
@@ -92,30 +92,30 @@ enum Leave {
     Slow,
 }
 
-impl Sitter {
-    /// Runs the connection on its seat's loop, but lends it to the slow lane for the rest of any
+impl ConnectionTask {
+    /// Runs the connection on its assigned loop, but lends it to the slow pool for the rest of any
     /// long request. Its socket stays with the loop, which goes on passing it readiness.
-    pub fn sit(mut self) {
-        self.seat.events.clone().spawn(async move {
+    pub fn spawn(mut self) {
+        self.assignment.events.clone().spawn(async move {
             match self.run_on_loop().await {
                 Leave::Closed => {}
-                Leave::Moved => self.sit(),
-                Leave::Slow => self.slow_lane.emptiest().spawn(self.finish_request()),
+                Leave::Moved => self.spawn(),
+                Leave::Slow => self.slow_pool.emptiest().spawn(self.finish_request()),
             }
         });
     }
 
     async fn run_on_loop(&mut self) -> Leave {
-        let (mut request, mut spent) = (self.odometer.read(), Duration::ZERO);
+        let (mut request, mut spent) = (self.request_count.read(), Duration::ZERO);
         poll_fn(|task| {
-            if self.seat.moves() {
+            if self.assignment.moves() {
                 return Poll::Ready(Leave::Moved);
             }
             let started = Instant::now();
             if self.connection.as_mut().poll(task).is_ready() {
                 return Poll::Ready(Leave::Closed);
             }
-            let same = std::mem::replace(&mut request, self.odometer.read()) == request;
+            let same = std::mem::replace(&mut request, self.request_count.read()) == request;
             spent =
                 if same { spent + started.elapsed().min(LONG_REQUEST / 3) } else { Duration::ZERO };
             if spent > LONG_REQUEST { Poll::Ready(Leave::Slow) } else { Poll::Pending }
@@ -124,20 +124,20 @@ impl Sitter {
     }
 
     async fn finish_request(mut self) {
-        let request = self.odometer.read();
+        let request = self.request_count.read();
         let finishing = poll_fn(|task| match self.connection.as_mut().poll(task) {
-            Poll::Pending if self.odometer.read() == request => Poll::Pending,
+            Poll::Pending if self.request_count.read() == request => Poll::Pending,
             polled => Poll::Ready(polled.is_pending()),
         });
         if finishing.await {
-            self.sit();
+            self.spawn();
         }
     }
 }
 
-impl Odometer {
+impl RequestCount {
     #[inline]
-    pub fn advance(&self) {
+    pub fn increment(&self) {
         self.0.store(self.read().wrapping_add(1), Relaxed);
     }
 

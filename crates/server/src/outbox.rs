@@ -7,56 +7,72 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use ledgerline_catalog::engine_error;
 use ledgerline_engine::Error;
 use ledgerline_log::prefetch::WorkingSet;
-use ledgerline_sql::engine_error;
 use ledgerline_sql::session::{Backend, Clearance, Interrupt};
 use ledgerline_value::{Result, SqlError, error};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::balancer::LoopAssignment;
 use crate::replies::Replies;
-use crate::seating::Seat;
 use crate::stages::StageTimes;
 
 /// A connection that holds this much runs no further request. It is some 1,500 short replies.
 const MAX_HELD_BYTES: usize = 128 << 10;
 /// An empty buffer that is larger is freed.
 const MAX_IDLE_BYTES: usize = 16 << 10;
-/// A cancel that finds a reply held lets it come if it soon will. Giving up costs the connection.
-const CANCEL_GRACE: Duration = Duration::from_millis(500);
+/// A cancel or a timeout that finds a reply held lets it come if it soon will, since giving up costs
+/// the connection. Either is promised to take effect within 100 ms.
+const CANCEL_GRACE: Duration = Duration::from_millis(75);
+/// A session that is being ended loses its connection in any case, but should learn its commit's outcome.
+const TERMINATION_GRACE: Duration = Duration::from_millis(500);
 
+/// One connection's encoded replies, in order, from when they are written until the socket has
+/// taken them.
 pub struct Outbox {
     /// Invariant: `sent <= cleared <= bytes.len()`, and `holds` covers exactly what is past `cleared`.
     bytes: Vec<u8>,
+    /// The bytes before this have been written to the socket.
     sent: usize,
     /// Only the bytes before this may be written to the socket.
     cleared: usize,
+    /// The runs of replies that wait for a ticket, oldest first.
     holds: VecDeque<Hold>,
-    /// For the first hold.
+    /// The wait for the first hold's ticket. It is made only if that ticket is found not ready.
     waiting: Option<BoxFuture<'static, Result<(), Error>>>,
+    /// Fires at the first hold's `give_up`.
     timer: Option<Pin<Box<Sleep>>>,
     /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
     is_sealed: bool,
     backend: Arc<Backend>,
-    home: Arc<Seat>,
+    assignment: Arc<LoopAssignment>,
     stages: Arc<StageTimes>,
-    /// When the running request began, if it is in the sample whose stages are timed.
+    /// This is when the running request began, if it is in the sample whose stages are timed.
     pub timed_request: Option<std::time::Instant>,
-    /// When the reply to such a request's commit was cleared, until it has been written.
+    /// This is when the reply to such a request's commit was cleared, until it has been written.
     timed_reply: Option<Instant>,
 }
 
+/// A run of `length` bytes of replies, which may leave once its clearance's ticket is ready.
 struct Hold {
     length: usize,
     clearance: Clearance,
     since: Instant,
+    /// This is when a statement timeout or a cancel ends the wait, and with it the connection.
     give_up: Option<Instant>,
+    /// This says whether the reply answers a commit that is in the sample whose stages are timed.
     is_timed: bool,
 }
 
 impl Outbox {
-    pub fn new(backend: Arc<Backend>, home: Arc<Seat>, stages: Arc<StageTimes>) -> Self {
-        let (bytes, holds) = (Vec::new(), VecDeque::new());
+    pub fn new(
+        backend: Arc<Backend>,
+        assignment: Arc<LoopAssignment>,
+        stages: Arc<StageTimes>,
+    ) -> Self {
+        let bytes = Vec::new();
+        let holds = VecDeque::new();
         Self {
             bytes,
             sent: 0,
@@ -66,16 +82,18 @@ impl Outbox {
             timer: None,
             is_sealed: false,
             backend,
-            home,
+            assignment,
             stages,
             timed_request: None,
             timed_reply: None,
         }
     }
 
-    /// Takes all of `replies`, to leave after those before them and once `clearance` allows.
+    /// Takes all of `replies`. They will leave after those before them, once `clearance`'s ticket
+    /// is ready. If that takes the statement past its `timeout`, the connection is ended instead.
     pub fn push(&mut self, replies: &mut Replies, clearance: Clearance, timeout: Option<Duration>) {
         let length = replies.0.len();
+        let deadline = timeout.and_then(|_| self.backend.take_last_deadline());
         if self.is_sealed {
             return replies.0.clear();
         } else if self.bytes.is_empty() {
@@ -98,7 +116,9 @@ impl Outbox {
                 length,
                 clearance,
                 since,
-                give_up: timeout.map(|limit| since + limit),
+                give_up: timeout.map(|limit| {
+                    deadline.map_or(since + limit, Instant::from_std).max(since + CANCEL_GRACE)
+                }),
                 is_timed: began.is_some(),
             });
         }
@@ -113,16 +133,23 @@ impl Outbox {
         self.bytes.is_empty()
     }
 
-    /// Whether the first of the held replies must go on waiting.
+    /// Says whether the first of the held replies must go on waiting.
     #[inline]
     pub fn is_blocked(&self) -> bool {
         self.holds.front().is_some_and(|hold| hold.clearance.ticket.check().is_none())
     }
 
+    /// Has the commits that the held replies depend on shipped ahead of the usual batching.
+    pub fn hurry(&self) {
+        if let Some(last) = self.holds.back() {
+            last.clearance.ticket.hurry();
+        }
+    }
+
     pub fn add_working_set(&self, set: &mut WorkingSet) {
         set.add_buffer(&self.bytes, self.bytes.capacity());
         set.add_buffer(self.holds.as_slices().0, self.holds.capacity());
-        set.add_arc(&self.home);
+        set.add_arc(&self.assignment);
     }
 
     /// The bytes that may be sent now. The task is woken when there may be more.
@@ -131,7 +158,8 @@ impl Outbox {
         while let Some(Poll::Ready(verdict)) =
             (!self.holds.is_empty()).then(|| self.poll_first(task))
         {
-            (self.waiting, self.timer) = (None, None);
+            self.waiting = None;
+            self.timer = None;
             match verdict {
                 Ok(()) => self.clear_first(),
                 Err(error) => self.abandon(error),
@@ -140,6 +168,8 @@ impl Outbox {
         &self.bytes[self.sent..self.cleared]
     }
 
+    /// Polls the oldest hold. It is ready with `Ok` when its replies may leave, and with an error
+    /// when they never will: the ticket failed, or a timeout or an interrupt ended the wait.
     fn poll_first(&mut self, task: &mut Context) -> Poll<Result<()>> {
         let first = &mut self.holds[0];
         let ticket = &first.clearance.ticket;
@@ -151,23 +181,40 @@ impl Outbox {
             waiting.as_mut().poll(task)
         });
         if verdict.is_ready() {
-            return verdict.map_err(engine_error);
+            return verdict.map_err(|error| match error {
+                Error::Deposed => self.unless_terminated(engine_error(error)),
+                _ => engine_error(error),
+            });
         }
         if self.backend.check_interrupt().is_err() {
-            let soon = Instant::now() + CANCEL_GRACE;
+            let grace = if self.backend.is_terminated() { TERMINATION_GRACE } else { CANCEL_GRACE };
+            let soon = Instant::now() + grace;
             first.give_up = Some(first.give_up.map_or(soon, |at| at.min(soon)));
         }
         let Some(at) = first.give_up else { return Poll::Pending };
         self.timer.take_if(|timer| timer.deadline() != at);
         ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(at))).as_mut().poll(task));
-        Poll::Ready(Err(error!(QUERY_CANCELED, "canceled while waiting for storage")))
+        let canceled = error!(QUERY_CANCELED, "canceled while waiting for storage");
+        Poll::Ready(Err(self.unless_terminated(canceled)))
     }
 
+    /// Gives the reason why the session is being ended, if it is, and otherwise `error`. A client
+    /// that is told of a cancel or a conflict would not think to connect to another node.
+    #[cold]
+    fn unless_terminated(&self, error: SqlError) -> SqlError {
+        self.backend
+            .check_interrupt()
+            .err()
+            .filter(|_| self.backend.is_terminated())
+            .unwrap_or(error)
+    }
+
+    /// Lets the oldest hold's bytes be sent, and records how long they waited.
     fn clear_first(&mut self) {
         let Some(hold) = self.holds.pop_front() else { return };
         self.cleared += hold.length;
         if hold.clearance.has_commit {
-            self.home.counters.record_commit(hold.since.elapsed());
+            self.assignment.counters.record_commit(hold.since.elapsed());
         }
         if hold.is_timed
             && let Some(durable_for) = hold.clearance.ticket.durable_for()
@@ -196,7 +243,7 @@ impl Outbox {
         self.seal();
     }
 
-    /// The socket has failed.
+    /// Drops every reply and ends the session, because the socket has failed.
     #[cold]
     pub fn discard(&mut self) {
         self.bytes.clear();
@@ -206,10 +253,12 @@ impl Outbox {
 
     fn seal(&mut self) {
         self.holds.clear();
-        (self.cleared, self.is_sealed) = (self.bytes.len(), true);
+        self.cleared = self.bytes.len();
+        self.is_sealed = true;
         self.backend.interrupt(Interrupt::Terminate);
     }
 
+    /// Records that the socket took `count` of the bytes from [`Outbox::sendable`].
     #[inline]
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;

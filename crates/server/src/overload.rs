@@ -38,7 +38,7 @@ impl Pressure {
 }
 
 impl Backlog<'_> {
-    /// A read left bytes in the socket, or a turn left requests in the buffer.
+    /// Notes that a read left bytes in the socket, or a turn left requests in the buffer.
     pub fn grew(&mut self, now: Instant) {
         if now - *self.since.get_or_insert(now) > MAX_BACKLOG && !self.is_behind {
             self.is_behind = true;
@@ -77,7 +77,8 @@ mod tests {
 
     #[test]
     fn a_lone_bulk_load_is_served_but_a_crowd_is_refused_until_it_catches_up() {
-        let (pressure, start) = (Pressure::new(4), Instant::now());
+        let pressure = Pressure::new(4);
+        let start = Instant::now();
         let [mut first, mut second] = [pressure.backlog(), pressure.backlog()];
         first.grew(start);
         second.grew(start);

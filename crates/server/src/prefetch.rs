@@ -13,12 +13,12 @@ const WAITS_BETWEEN_SURVEYS: u32 = 16;
 
 #[derive(Default)]
 pub struct Prefetcher {
-    /// What it takes to send a reply, or to read a request.
+    /// This is what it takes to send a reply, or to read a request.
     wire: WorkingSet,
-    /// What else it takes to run one.
+    /// This is what else it takes to run one.
     session: WorkingSet,
     waits: u32,
-    /// Set from [`Prefetcher::before_wait`] until the next [`Prefetcher::after_wait`].
+    /// This is set from [`Prefetcher::before_wait`] until the next [`Prefetcher::after_wait`].
     is_waiting: bool,
     /// A reply is held for storage, so the next wake-up is probably only for sending that.
     expects_to_send: bool,

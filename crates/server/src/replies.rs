@@ -47,6 +47,13 @@ impl Replies {
         });
     }
 
+    pub fn notification(&mut self, sender: i32, channel: &str, payload: &str) {
+        self.message(b'A', |body| {
+            body.extend(sender.to_be_bytes());
+            [channel, payload].into_iter().for_each(|text| put_string(body, text));
+        });
+    }
+
     #[inline]
     pub fn ready(&mut self, block: Block) {
         let status = match block {
@@ -64,7 +71,8 @@ impl Replies {
         });
     }
 
-    /// `None` for a statement that gives no rows.
+    /// Describes a result's columns to the client. `columns` is `None` for a statement that gives
+    /// no rows.
     pub fn columns(&mut self, columns: Option<(&[ResultColumn], &Formats)>) {
         let Some((columns, formats)) = columns else { return self.bare(b'n') };
         self.message(b'T', |body| {
@@ -89,7 +97,8 @@ impl Replies {
         formats: &Formats,
         row: &[Value],
     ) -> Result<()> {
-        let (before, mut result) = (self.0.len(), Ok(()));
+        let before = self.0.len();
+        let mut result = Ok(());
         self.message(b'D', |body| result = put_row(body, env, columns, formats, row));
         result.inspect_err(|_| self.0.truncate(before))
     }
@@ -162,7 +171,8 @@ fn put_row(
     formats: &Formats,
     row: &[Value],
 ) -> Result<()> {
-    /// As in PostgreSQL. It keeps a message's length within its 31 bits.
+    /// A row may have this many bytes, as in PostgreSQL. The limit keeps a message's length within
+    /// its 31 bits.
     const MAX_ROW_BYTES: usize = 1 << 30;
     let row_start = body.len();
     body.extend((row.len() as u16).to_be_bytes());
@@ -172,7 +182,7 @@ fn put_row(
         match value {
             Value::Null => continue,
             _ if formats.is_binary(index) => wire::write_binary(&column.ty, value, body)?,
-            _ => wire::write_text(env, value, body),
+            _ => ledgerline_sql::write_text(env, value, body)?,
         }
         if body.len() - row_start > MAX_ROW_BYTES {
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "a result row exceeds 1 GB"));

@@ -5,9 +5,28 @@ use ledgerline_sql::session::Formats;
 use ledgerline_value::{Oid, Result, SqlError, error, wire};
 use smallvec::SmallVec;
 
+/// The type bytes of a client's messages, by their names in PostgreSQL's protocol.
+pub mod kind {
+    pub const BIND: u8 = b'B';
+    pub const CLOSE: u8 = b'C';
+    pub const DESCRIBE: u8 = b'D';
+    pub const EXECUTE: u8 = b'E';
+    pub const FUNCTION_CALL: u8 = b'F';
+    pub const FLUSH: u8 = b'H';
+    pub const PARSE: u8 = b'P';
+    pub const QUERY: u8 = b'Q';
+    pub const SYNC: u8 = b'S';
+    pub const TERMINATE: u8 = b'X';
+    pub const PASSWORD: u8 = b'p';
+    pub const COPY_DATA: u8 = b'd';
+    pub const COPY_DONE: u8 = b'c';
+    pub const COPY_FAIL: u8 = b'f';
+}
+
 /// A statement with its values, or a piece of `COPY` data. The buffer grows only as bytes arrive.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
-/// For every other kind of message, and for all that a stranger can send.
+/// This limit applies to the kinds of message that may not be large, and to all that a client can
+/// send before it has logged in.
 pub const MAX_SMALL_MESSAGE_BYTES: usize = 10_000;
 
 pub struct Frame {
@@ -31,7 +50,7 @@ pub enum Target<'a> {
 /// Reads the fields of one message.
 pub struct Fields<'a>(pub &'a [u8]);
 
-/// Such an error ends the connection.
+/// Makes the error for a violation of the protocol. Such an error ends the connection.
 pub fn violation(message: impl std::fmt::Display) -> SqlError {
     error!(PROTOCOL_VIOLATION, "{message}")
 }
@@ -41,9 +60,22 @@ pub fn violation(message: impl std::fmt::Display) -> SqlError {
 pub fn take_frame(input: &mut BytesMut, logged_in: bool) -> Result<Option<Frame>> {
     let Some(&[kind, a, b, c, d]) = input.first_chunk() else { return Ok(None) };
     let limit = match kind {
-        b'p' if !logged_in => MAX_SMALL_MESSAGE_BYTES,
-        b'B' | b'P' | b'Q' | b'd' | b'F' if logged_in => MAX_MESSAGE_BYTES,
-        b'E' | b'S' | b'D' | b'C' | b'H' | b'X' | b'c' | b'f' if logged_in => {
+        kind::PASSWORD if !logged_in => MAX_SMALL_MESSAGE_BYTES,
+        kind::BIND | kind::PARSE | kind::QUERY | kind::COPY_DATA | kind::FUNCTION_CALL
+            if logged_in =>
+        {
+            MAX_MESSAGE_BYTES
+        }
+        kind::EXECUTE
+        | kind::SYNC
+        | kind::DESCRIBE
+        | kind::CLOSE
+        | kind::FLUSH
+        | kind::TERMINATE
+        | kind::COPY_DONE
+        | kind::COPY_FAIL
+            if logged_in =>
+        {
             MAX_SMALL_MESSAGE_BYTES
         }
         _ => return Err(violation(format_args!("invalid frontend message type {kind}"))),
@@ -111,7 +143,7 @@ impl<'a> Fields<'a> {
         self.end(text)
     }
 
-    /// The name, the text and the parameters' types.
+    /// Decodes a Parse message into the name, the text and the parameters' types.
     pub fn parse(mut self) -> Result<(&'a str, &'a str, SmallVec<[Oid; 8]>)> {
         let (name, text) = (self.string()?, self.string()?);
         let types = (0..self.u16()?).map(|_| Ok(self.i32()? as Oid)).collect::<Result<_>>()?;
@@ -131,13 +163,13 @@ impl<'a> Fields<'a> {
         self.end(Bind { portal, statement, param_formats, params, result_formats })
     }
 
-    /// The portal, and the most rows that it may give.
+    /// Decodes an Execute message into the portal, and the most rows that it may give.
     pub fn execute(mut self) -> Result<(&'a str, usize)> {
         let (portal, limit) = (self.string()?, self.i32()?);
         self.end((portal, if limit > 0 { limit as usize } else { usize::MAX }))
     }
 
-    /// Of a Describe or a Close.
+    /// Decodes the statement or portal that a Describe or a Close names.
     pub fn target(mut self) -> Result<Target<'a>> {
         match (self.bytes(1)?, self.string()?) {
             (b"S", name) => self.end(Target::Statement(name)),

@@ -50,7 +50,7 @@ impl Socket {
         pin!(self.stream.read_buf(&mut input.limit(most))).poll(task)
     }
 
-    /// Whether the client has closed the connection.
+    /// Says whether the client has closed the connection.
     #[cold]
     pub fn has_ended(&mut self, task: &mut Context) -> bool {
         while self.ahead.len() < MAX_READ_AHEAD {
@@ -62,10 +62,12 @@ impl Socket {
         false
     }
 
-    /// Writes all that may be written now, usually in one system call.
-    pub fn send(&mut self, task: &mut Context) {
+    /// Writes all that may be written now, usually in one system call. Says whether there was any.
+    pub fn send(&mut self, task: &mut Context) -> bool {
+        let mut has_sent = false;
         loop {
-            let (stream, bytes) = (Pin::new(&mut self.stream), self.outbox.sendable(task));
+            let stream = Pin::new(&mut self.stream);
+            let bytes = self.outbox.sendable(task);
             if bytes.is_empty() {
                 break;
             }
@@ -73,6 +75,7 @@ impl Socket {
                 Poll::Ready(Ok(count @ 1..)) => {
                     self.outbox.mark_sent(count);
                     self.needs_flush = true;
+                    has_sent = true;
                 }
                 Poll::Ready(_) => self.outbox.discard(),
                 Poll::Pending => break,
@@ -85,6 +88,7 @@ impl Socket {
             self.wants_room = false;
             task.waker().wake_by_ref();
         }
+        has_sent
     }
 
     pub fn add_working_set(&self, set: &mut WorkingSet) {

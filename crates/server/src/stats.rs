@@ -12,7 +12,7 @@ pub const WAIT_BOUNDS_MICROS: [u64; 20] = [
 /// Totals since the server started, except the first two.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
-    /// Open now.
+    /// This many connections are open now.
     pub connections: u64,
     pub loops_in_use: u64,
     pub failed_logins: u64,

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use ledgerline_sql::session::Node;
+use ledgerline_sql::session::SharedState;
 
 use crate::event_loop::EventLoop;
 
@@ -45,7 +45,11 @@ impl Alarm {
     }
 }
 
-pub fn start(loops: Vec<Arc<EventLoop>>, alarm: Arc<Alarm>, node: Arc<Node>) -> io::Result<()> {
+pub fn start(
+    loops: Vec<Arc<EventLoop>>,
+    alarm: Arc<Alarm>,
+    node: Arc<SharedState>,
+) -> io::Result<()> {
     let watchdog = move || {
         alarm.watchdog.get_or_init(thread::current);
         watch(&loops, &alarm, &node);
@@ -53,7 +57,7 @@ pub fn start(loops: Vec<Arc<EventLoop>>, alarm: Arc<Alarm>, node: Arc<Node>) -> 
     thread::Builder::new().name("sql-watchdog".into()).spawn(watchdog).map(drop)
 }
 
-fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node) {
+fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState) {
     let mut seen = vec![0; loops.len()];
     for tick in 0.. {
         if alarm.is_closed.load(SeqCst) {

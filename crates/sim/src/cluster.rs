@@ -15,6 +15,7 @@ use ledgerline_volume::{Creation, Volume};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tracing::Level;
 
+use crate::archive::Site;
 use crate::costs::PricedStore;
 use crate::events::Events;
 use crate::plan::{Load, MAX_DRIFT_PPM, Plan};
@@ -75,6 +76,8 @@ pub struct World {
     pub bystander_host: Host,
     /// Unwatched, and spared every fault but the store's own.
     pub bystander: Arc<dyn Store>,
+    /// The object store, if the plan has an archive.
+    pub archive: Option<Site>,
     pub(crate) rule: Mutex<Option<Rule>>,
     pub write_fault: Mutex<Option<WriteFault>>,
     /// Nodes of which no progress is demanded.
@@ -83,9 +86,9 @@ pub struct World {
     /// If the plan has costs: the metadata store's core, and the one that new storage nodes share.
     store_core: Processor,
     storage_core: Mutex<Processor>,
-    /// Of every process that has run.
+    /// The metrics of every process that has run.
     metrics: Mutex<Vec<Metrics>>,
-    /// By machine id.
+    /// The nodes, indexed by machine id.
     nodes: RwLock<Vec<Node>>,
 }
 
@@ -104,6 +107,7 @@ impl Cluster {
             workloads: Workloads::draw(&mut sim.rng()),
             bystander: Arc::new(embedded::Client::new(&host, META_ADDRESS)),
             bystander_host: host,
+            archive: plan.archive.map(|archive| Site::new(&sim, archive)),
             rule: Mutex::default(),
             write_fault: Mutex::default(),
             excused: Mutex::default(),
@@ -154,7 +158,7 @@ impl World {
         self.referee.lock()
     }
 
-    /// One of the product's counters, summed over every process that has run.
+    /// Returns one of the product's counters, summed over every process that has run.
     pub fn counter(&self, name: &'static str) -> u64 {
         self.metrics.lock().iter().map(|metrics| metrics.counter(name, "").get()).sum()
     }
@@ -189,16 +193,16 @@ impl World {
     }
 
     /// The node that has claimed the latest epoch, whatever has become of it.
-    pub fn holder(&self) -> Option<Node> {
+    pub fn leader(&self) -> Option<Node> {
         let state = self.recorded()?;
-        self.nodes.read().iter().find(|node| node.name() == state.holder.name).cloned()
+        self.nodes.read().iter().find(|node| node.name() == state.leader.name).cloned()
     }
 
-    /// The holder, if it has opened the latest epoch and still runs.
+    /// The leader, if it has opened the latest epoch and still runs.
     pub fn writer(&self) -> Option<Node> {
         let epoch = self.recorded()?.epoch;
         let is_open = |status: NodeStatus| status.role == Role::Writer && status.epoch == epoch;
-        self.holder().filter(|holder| holder.status().is_some_and(is_open))
+        self.leader().filter(|leader| leader.status().is_some_and(is_open))
     }
 
     /// Lets `rule` decide the fate of every message from now on.
@@ -295,6 +299,8 @@ impl World {
             advertise: node.address(),
             http_address: None,
             limits: self.plan.limits.clone(),
+            archive: self.archive.as_ref().and_then(Site::settings),
+            origins: None,
         };
         let (host, disk) = (process.host(), process.disk());
         let meta = self.store_for(node, &host);
@@ -322,11 +328,13 @@ impl World {
             creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
             fan_out,
             repair,
-            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
+            snapshot_log_bytes: (self.plan.archive.and_then(|it| it.little_held_bytes))
+                .unwrap_or(ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES),
         };
         let host = process.host();
         let volume = Volume::new(host.clone(), self.store_for(node, &host), config);
         let pages = Arc::new(WatchedPages { world: self.clone(), inner: volume.pages() });
+        // Put the plan's load above the volume: a client of bare pages, or the real engine.
         let (above, compute): (_, Arc<dyn Compute>) = match self.plan.load {
             Load::Scripted | Load::Pages(_) => {
                 let client = PageClient::start(self, &host, pages);
@@ -334,10 +342,14 @@ impl World {
             }
             Load::Transactions { connections } => {
                 let engine = Engine::new(host.clone(), self.plan.engine.clone(), pages);
+                if let Some(bytes) = self.plan.spill_bytes {
+                    engine.set_spill_bytes(bytes);
+                }
                 (0..connections).for_each(|_| Workloads::connect(self, &engine));
                 (Above::Engine(engine.clone()), engine)
             }
         };
+        // Start the volume, with a wrapper that lets the referee watch its calls.
         let watched =
             WatchedCompute::new(self.clone(), node.0.machine.clone(), process.clone(), compute);
         volume.start(Arc::new(watched)).expect("the address is free");

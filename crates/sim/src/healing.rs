@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_host::{Inbox, Link};
 use ledgerline_log::{Lsn, Page, PageId};
-use ledgerline_protocol::message::{Answer, Ask, ReadPage, Reply, Request};
+use ledgerline_protocol::message::{ReadPage, Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::{NodeId, codec};
 use ledgerline_volume::status::Role;
 use parking_lot::Mutex;
@@ -76,16 +76,16 @@ impl World {
     pub fn missing_copy(&self) -> Option<String> {
         let referee = self.referee();
         let layout = &referee.recorded()?.layout;
-        layout.iter().find_map(|(group, seats)| {
+        layout.iter().find_map(|(group, members)| {
             let tail = referee.log.tail_of(group, Lsn::MAX);
-            seats.iter().find_map(|seat| {
-                let name = &layout.nodes[&seat.voter.node].name;
-                if referee.disks_of(name).last() != Some(&seat.voter.node) {
+            members.iter().find_map(|member| {
+                let name = &layout.nodes[&member.voter.node].name;
+                if referee.disks_of(name).last() != Some(&member.voter.node) {
                     return Some(format!(
                         "{group:?} has a voter on a disk that {name} no longer has"
                     ));
                 }
-                (referee.copies.complete(seat.voter) < tail)
+                (referee.copies.complete(member.voter) < tail)
                     .then(|| format!("{name} lacks {tail} of {group:?}"))
             })
         })
@@ -132,7 +132,7 @@ impl World {
 struct Audit {
     links: BTreeMap<String, Link>,
     replies: Arc<Mutex<Vec<Reply>>>,
-    /// By request id.
+    /// The reads that were asked for, indexed by request id.
     asked: Vec<ReadPage>,
     /// The last word of each voter on each page.
     verdicts: BTreeMap<(NodeId, PageId), Result<(), String>>,
@@ -147,7 +147,7 @@ impl Audit {
             let upto = world.referee().log.tail_of(group, Lsn::MAX);
             let read = ReadPage { id: self.asked.len() as u64, group, page, upto };
             self.asked.push(read);
-            for to in state.layout.groups[group.index()].map(|seat| seat.voter.node) {
+            for to in state.layout.groups[group.index()].map(|member| member.voter.node) {
                 let Err(why) = self.verdicts.entry((to, page)).or_insert(Err("silence".into()))
                 else {
                     continue;
@@ -165,7 +165,7 @@ impl Audit {
                     world.bystander_host.network.dial(&node.address, inbox)
                 });
                 let view = state.history.view(state.epoch);
-                link.send(codec::encode(&Request { to, view, body: Ask::ReadPage(read) }));
+                link.send(codec::encode(&Request { to, view, body: RequestBody::ReadPage(read) }));
             }
         }
         complaint
@@ -173,7 +173,7 @@ impl Audit {
 
     fn check_answers(&mut self, world: &World) {
         for reply in std::mem::take(&mut *self.replies.lock()) {
-            let Answer::Page { id, page } = reply.body else { continue };
+            let ReplyBody::Page { id, page } = reply.body else { continue };
             let read = self.asked[id as usize];
             let verdict = page.map_err(|refusal| format!("{refusal:?}")).map(|bytes| {
                 let page = Page::unpack(&bytes).expect("a node sends whole pages");

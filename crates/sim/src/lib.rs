@@ -1,9 +1,14 @@
 //! Whole clusters of the shipped code on simulated machines, under faults, with a referee that
-//! checks every promise as they run. `README.md` beside this crate says what is checked and how.
+//! checks every promise as they run.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 #[macro_use]
 mod violation;
 
+pub mod archive;
 pub mod cluster;
 pub mod costs;
 pub mod events;

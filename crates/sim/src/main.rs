@@ -128,6 +128,8 @@ fn run_child(seeds: &mut Range<u64>, totals: &Mutex<Totals>) -> Result<(), Strin
         .map_err(|error| error.to_string())?;
     let (output, mut errors) =
         (child.stdout.take().expect("piped"), child.stderr.take().expect("piped"));
+    // The child prints a line for each seed that passes. A thread reads them, so that a long
+    // silence can be taken for a hang.
     let (sender, lines) = mpsc::channel();
     std::thread::spawn(move || {
         BufReader::new(output).lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
@@ -144,6 +146,7 @@ fn run_child(seeds: &mut Range<u64>, totals: &Mutex<Totals>) -> Result<(), Strin
     if hung {
         _ = child.kill();
     }
+    // If the child failed, find the reason in its standard error.
     let mut complaint = String::new();
     _ = errors.read_to_string(&mut complaint);
     let status = child.wait().map_err(|error| error.to_string())?;

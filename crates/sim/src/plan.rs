@@ -12,8 +12,11 @@ use crate::costs::Costs;
 
 /// One seed in this many has 400 groups on a few dozen nodes, and is the last of its run of seeds.
 pub const LARGE_EVERY: u64 = 200;
-/// The same for 400 groups on 1,000 nodes.
+/// One seed in this many has 400 groups on 1,000 nodes.
 pub const HUGE_EVERY: u64 = 5000;
+/// Seeds from this one on have an archive too. They are a range apart, so that every other seed is
+/// still the run that it was.
+pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 
@@ -26,6 +29,41 @@ pub enum Load {
     Pages(u64),
     /// The engine, with this many connections on each node.
     Transactions { connections: usize },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ArchivePlan {
+    pub retention: Duration,
+    pub is_encrypted: bool,
+    /// The nodes are given the archive one by one, when the volume already has data.
+    pub begins_late: bool,
+    /// The log that storage holds back for the archive, if that is so little that gaps are likely.
+    pub little_held_bytes: Option<u64>,
+}
+
+impl ArchivePlan {
+    /// Nothing expires in a run, even if clocks jump.
+    pub const LASTING: Self = Self {
+        retention: Duration::from_secs(365 * 24 * 60 * 60),
+        is_encrypted: false,
+        begins_late: false,
+        little_held_bytes: None,
+    };
+
+    fn draw(rng: &mut Rng) -> Self {
+        let lasting = Self::LASTING.retention;
+        Self {
+            retention: *rng.pick(&[
+                Duration::from_secs(3),
+                Duration::from_secs(8),
+                lasting,
+                lasting,
+            ]),
+            is_encrypted: rng.chance(0.3),
+            begins_late: rng.chance(0.2),
+            little_held_bytes: rng.chance(0.3).then(|| *rng.pick(&[16 << 10, 128 << 10])),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -41,14 +79,17 @@ pub struct Plan {
     pub repair: RepairPolicy,
     pub limits: Limits,
     pub engine: ledgerline_engine::Config,
+    /// The size at which transactions move to temporary files, if it is not the engine's default.
+    pub spill_bytes: Option<usize>,
     pub load: Load,
     /// The longest pause between two of a client's requests, outside bursts.
     pub think_time: Duration,
     pub scheduling: Scheduling,
     pub clocks_drift: bool,
     pub chaos: Duration,
-    /// Without them, work takes no time.
+    /// The time that each kind of work takes. Without costs, work takes no time.
     pub costs: Option<Costs>,
+    pub archive: Option<ArchivePlan>,
 }
 
 impl Plan {
@@ -65,12 +106,16 @@ impl Plan {
             repair: RepairPolicy::default(),
             limits: Limits::tiny(),
             engine: ledgerline_engine::Config::default(),
+            spill_bytes: std::env::var("LEDGERLINE_SPILL_BYTES")
+                .map(|bytes| bytes.parse().expect("LEDGERLINE_SPILL_BYTES is a number"))
+                .ok(),
             load: Load::Scripted,
             think_time: Duration::from_millis(200),
             scheduling: Scheduling::default(),
             clocks_drift: false,
             chaos: Duration::ZERO,
             costs: None,
+            archive: None,
         }
     }
 
@@ -88,7 +133,7 @@ impl Plan {
                 slow_grace: seconds(rng, &[1, 120]),
             },
             limits: draw_limits(rng),
-            engine: draw_engine(rng),
+            engine: draw_engine(seed, rng),
             load: if rng.chance(PAGES_CHANCE) {
                 Load::Pages(*rng.pick(&[4, 32, 400]))
             } else {
@@ -122,6 +167,7 @@ impl Plan {
             plan.group_bytes = 192 / u64::from(plan.groups) * PAGE_SIZE as u64;
         }
         plan.last_resorts = *rng.pick(&[0, 0, 1, 2]);
+        plan.archive = (seed >= FIRST_ARCHIVE_SEED).then(|| ArchivePlan::draw(rng));
         plan
     }
 
@@ -146,10 +192,19 @@ fn draw_limits(rng: &mut Rng) -> Limits {
     }
 }
 
-fn draw_engine(rng: &mut Rng) -> ledgerline_engine::Config {
+fn draw_engine(seed: u64, rng: &mut Rng) -> ledgerline_engine::Config {
+    let cache_bytes = *rng.pick(&[16, 64, 4096]) * PAGE_SIZE;
+    let always_probes = rng.chance(0.5);
+    // Some seeds force nothing, and so run the engine as a real node does.
+    let is_forced = always_probes || !seed.is_multiple_of(3);
     ledgerline_engine::Config {
-        cache_bytes: *rng.pick(&[16, 64, 4096]) * PAGE_SIZE,
+        cache_bytes,
         // The workloads' keys are mostly numbers of eight bytes.
         first_column: |key| (key.len() >= 8).then_some(8),
+        always_probes,
+        // A node with few cores has no workers, and so shares nothing.
+        always_shares: is_forced,
+        // Wide windows would leave few keys to be probed.
+        always_widens: is_forced && !always_probes,
     }
 }

@@ -20,8 +20,15 @@ pub(crate) const OPENINGS: &str = "epochs opened";
 const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
+    "archive_bases",
+    "archive_failed_requests",
+    "archive_failed_upkeep",
+    "archive_gaps",
+    "archive_merges",
     "cache_misses",
     "cache_unpacks",
+    "cache_filters",
+    "engine_probes",
     "lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",
@@ -29,6 +36,7 @@ const COUNTED_METRICS: &[&str] = &[
     "storage_bad_layers",
     "storage_condemned",
     "storage_copies",
+    "storage_copies_by_pages",
     "storage_copies_resumed",
     "storage_dropped",
     "storage_pages_folded",
@@ -39,7 +47,7 @@ const COUNTED_METRICS: &[&str] = &[
 /// How long the operator lets recovery wait for a fourth copy before vouching for the disks.
 const OPERATOR_DELAY: Duration = Duration::from_secs(3);
 
-/// Of a run that passed. One that fails panics.
+/// The summary of a run that passed. A run that fails panics instead.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
     pub fingerprint: u64,
@@ -54,6 +62,7 @@ pub fn run_seed(seed: u64, shown: Option<Level>) -> Outcome {
     cluster.events.show(Level::INFO, format_args!("{:?}", cluster.plan));
     let chaos = Chaos::new(&cluster);
     let background = select(Box::pin(chaos.supervise()), Box::pin(vouch_when_asked(&chaos)));
+    let background = select(background, Box::pin(cluster.keep_checking_archive()));
     cluster.sim.run(select(Box::pin(phases(&chaos)), background));
 
     let (referee, mut counts) = (cluster.referee(), cluster.events.counts());
@@ -78,6 +87,7 @@ async fn phases(chaos: &Chaos) {
     let world = &chaos.world;
     let (mut rng, say) =
         (world.sim.rng(), |text: &str| world.events.show(Level::WARN, format_args!("{text}")));
+    // Most runs let the cluster start in peace before the faults begin.
     if rng.chance(0.9) {
         ensure!(
             world.within(PATIENCE, || world.is_serving()).await,
@@ -86,14 +96,16 @@ async fn phases(chaos: &Chaos) {
             world.describe()
         );
     }
-    chaos.rage().await;
+    futures::join!(chaos.rage(), chaos.trouble_archive());
 
+    // Heal all but a few nodes. The cluster must make progress without them.
     let (absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
     say(&format!("HEALED, but for {absent:?}: {absence:?}"));
     world.excuse(&absent);
     absent.iter().for_each(|node| absence.begin(chaos, node));
     world.demand_progress().await;
 
+    // Heal the rest. Every group must get back to six copies.
     say("HEALED entirely");
     if world.plan.scheduling.longest_stall > LONGEST_LASTING_STALL {
         world.sim.set_scheduling(Scheduling::default());
@@ -104,6 +116,7 @@ async fn phases(chaos: &Chaos) {
     world.workloads.stop();
     world.demand_six_copies().await;
 
+    // Sometimes cut the power of every machine, and in any case check that no data is lost.
     if rng.chance(0.2) {
         say("POWER CUT, to see what the disks alone hold");
         world.all().iter().for_each(|node| node.power_off());
@@ -117,6 +130,7 @@ async fn phases(chaos: &Chaos) {
         world.demand_six_copies().await;
     }
     world.demand_all_data().await;
+    world.demand_whole_archive().await;
     let findings = world.counter("old_metadata_findings");
     ensure!(findings == 0, NoFalseAlarm, "database nodes took the metadata for an old copy");
 }
@@ -126,7 +140,7 @@ async fn phases(chaos: &Chaos) {
 enum Absence {
     PoweredOff,
     Paused,
-    /// They go on talking, and hear nothing.
+    /// The absent nodes go on talking, and hear nothing.
     Deaf,
     Mute,
 }
@@ -187,7 +201,7 @@ fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
 async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
     let is_asked = || {
-        let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
+        let blockage = world.leader().and_then(|leader| leader.status()?.fleet?.blockage);
         blockage.is_some_and(|blockage| blockage.reason == Reason::DoubtfulDisks)
     };
     loop {

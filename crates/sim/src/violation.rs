@@ -15,7 +15,7 @@ pub enum Check {
     /// R7: a cut is on four copies before it is recorded.
     CopiedBeforeRecorded,
     /// R8: a new set of voters has four copies of everything acknowledged.
-    NewcomerCaughtUp,
+    LearnerCaughtUp,
     /// R8: two voters in each zone, each on a node of its own.
     TwoInEachZone,
     /// P6: a page from storage is, byte for byte, what the log makes it.
@@ -40,8 +40,14 @@ pub enum Check {
     BoundsHold,
     /// R15: a number is the sum of just those increments that a snapshot has.
     IncrementsAddUp,
+    /// R2, R15: no commit is kept that rests on an early result or an increment that was lost.
+    RestsOnLostCommit,
     /// R13: no node reports lost commits or old metadata unless a script has brought that about.
     NoFalseAlarm,
+    /// R16, R17: what the archive gives for a batch is exactly what the log up to that batch makes.
+    ArchiveIsPrefix,
+    /// R18, R19: all that was archived within the retention can be restored, and the rest goes.
+    ArchiveKeeps,
     /// Once enough is healed, commits and reads go on.
     Progress,
     /// Once all is healed, every group has six good copies.

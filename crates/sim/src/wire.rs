@@ -3,7 +3,7 @@
 
 use ledgerline_protocol::codec;
 use ledgerline_protocol::layout::Segment;
-use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
+use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_simhost::{Envelope, Fate, MachineId};
 use tracing::Level;
 
@@ -29,14 +29,14 @@ pub struct Sent {
 pub type Rule = Box<dyn FnMut(&Sent) -> Fate + Send>;
 
 impl Sent {
-    pub fn ask(&self) -> Option<&Ask> {
+    pub fn ask(&self) -> Option<&RequestBody> {
         match &self.message {
             Message::ToStorage(request) => Some(&request.body),
             _ => None,
         }
     }
 
-    pub fn answer(&self) -> Option<&Answer> {
+    pub fn answer(&self) -> Option<&ReplyBody> {
         match &self.message {
             Message::FromStorage(reply) => Some(&reply.body),
             _ => None,
@@ -44,15 +44,16 @@ impl Sent {
     }
 
     pub fn is_between_peers(&self) -> bool {
-        matches!(self.ask(), Some(Ask::Peer(_))) || matches!(self.answer(), Some(Answer::Peer(_)))
+        matches!(self.ask(), Some(RequestBody::Peer(_)))
+            || matches!(self.answer(), Some(ReplyBody::Peer(_)))
     }
 
     fn moment(&self) -> Option<Moment> {
         match (self.ask(), self.answer()) {
-            (Some(Ask::Fence(_)), _) => Some(Moment::Fences),
-            (Some(Ask::CatchUp(_)), _) => Some(Moment::AsksToCatchUp),
-            (Some(Ask::Assign(_)), _) => Some(Moment::Assigns),
-            (_, Some(Answer::Report(_))) => Some(Moment::Reports),
+            (Some(RequestBody::Fence(_)), _) => Some(Moment::Fences),
+            (Some(RequestBody::CatchUp(_)), _) => Some(Moment::AsksToCatchUp),
+            (Some(RequestBody::Assign(_)), _) => Some(Moment::Assigns),
+            (_, Some(ReplyBody::Report(_))) => Some(Moment::Reports),
             _ => self.is_between_peers().then_some(Moment::TalksToPeer),
         }
     }
@@ -85,18 +86,18 @@ pub(crate) fn observe(world: &World, envelope: &Envelope<'_>) -> Fate {
 
 fn note_reply(world: &World, machine: MachineId, reply: &Reply) {
     let (boot, position, points): (_, _, Vec<_>) = match &reply.body {
-        Answer::Ack(ack) => (
+        ReplyBody::Ack(ack) => (
             ack.boot,
             ack.position,
             ack.segments.iter().map(|it| (it.segment, it.complete)).collect(),
         ),
-        Answer::Report(report) => {
+        ReplyBody::Report(report) => {
             let segments = report.segments.iter();
             let points =
                 segments.map(|it| (it.segment, it.above.last().copied().unwrap_or(it.settled)));
             (report.boot, report.position, points.collect())
         }
-        Answer::Relayed(frames) => {
+        ReplyBody::Relayed(frames) => {
             // A relay's word counts only for itself; the others were heard where they spoke.
             let replies = frames.iter().filter_map(|frame| codec::decode::<Reply>(frame).ok());
             let own = replies.filter(|inner| inner.from == reply.from);

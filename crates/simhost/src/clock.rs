@@ -4,7 +4,7 @@ use ledgerline_host::Instant;
 
 const MILLION: i128 = 1_000_000;
 /// 2027-01-01, in microseconds since 1970.
-const WALL_START: i64 = 1_798_761_600_000_000;
+pub const WALL_START: i64 = 1_798_761_600_000_000;
 
 pub(crate) struct Clock {
     /// The clock read `reading` at true time `since`.
@@ -29,13 +29,14 @@ impl Clock {
         WALL_START + (now / 1000) as i64 + self.wall_offset_micros
     }
 
-    /// True nanoseconds until the clock has advanced by `nanos`, rounded up.
+    /// Returns the true nanoseconds that this clock takes to advance by `nanos`, rounded up.
     pub fn true_span(&self, nanos: u64) -> u64 {
         let span = i128::from(nanos) * MILLION / (MILLION + i128::from(self.drift_ppm));
         u64::try_from(span + 1).unwrap_or(u64::MAX)
     }
 
-    /// When the clock shows `reading`, had it always run at its present rate.
+    /// Returns the true time at which the clock shows `reading`, had it always run at its present
+    /// rate.
     pub fn true_time(&self, reading: Instant) -> u64 {
         match reading.as_nanos().checked_sub(self.reading) {
             Some(ahead) => self.since.saturating_add(self.true_span(ahead)),

@@ -18,7 +18,7 @@ use crate::{MachineId, Rng, Scheduling};
 /// Each poll takes this long, so that a task that never waits cannot stop the clock.
 const POLL_NANOS: u64 = 200;
 
-/// True time, then order of registration.
+/// Events are ordered by their true time, and then by the order of their registration.
 type EventKey = (u64, u64);
 
 enum Event {
@@ -162,7 +162,7 @@ impl Executor {
         self.state.lock().ready.append(&mut set.parked.lock());
     }
 
-    /// None of the set's tasks is polled again. May be called from one of them.
+    /// Ends a set of tasks, so that none of them is polled again. One of them may call this.
     pub fn end(&self, set: &TaskSet) {
         set.alive.store(false, Relaxed);
         set.parked.lock().clear();
@@ -231,12 +231,14 @@ impl Executor {
     fn next_task(&self) -> Arc<Task> {
         loop {
             let mut state = self.state.lock();
+            // Drop orphaned futures first, without the lock, since their destructors may need it.
             if !state.orphans.is_empty() {
                 let orphans = std::mem::take(&mut state.orphans);
                 drop(state);
                 drop_futures(orphans);
                 continue;
             }
+            // Fire the next event if it is due. If no task is ready, the clock jumps to it.
             let idle = state.ready.is_empty();
             if let Some(first) = state.events.first_entry()
                 && (idle || first.key().0 <= self.now())
@@ -256,6 +258,8 @@ impl Executor {
                 continue;
             }
             assert!(!idle, "deadlock: every task waits, and no timer or message is pending");
+            // Pick a ready task at random. That of an ended process is dropped, and that of a
+            // paused one is parked.
             let choices = state.ready.len();
             let choice = state.rng.below(choices);
             let task = state.ready.swap_remove(choice);

@@ -15,7 +15,12 @@
 //!     assert_eq!(machine.start().disk().list().await.unwrap(), ["journal"]);
 //! });
 //! ```
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod bucket;
 mod clock;
 mod disk;
 mod executor;
@@ -25,6 +30,8 @@ mod processor;
 mod rng;
 mod sim;
 
+pub use bucket::{Bucket, BucketConditions};
+pub use clock::WALL_START;
 pub use disk::{DiskConditions, DiskImage, Drive, FailedSync};
 pub use machine::{Machine, MachineId, Process};
 pub use net::{Envelope, Fate, Net, NetConditions, NetCosts};

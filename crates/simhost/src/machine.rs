@@ -116,7 +116,7 @@ impl Machine {
         self.0.state.lock().process.clone()
     }
 
-    /// True for a paused process too.
+    /// Returns whether the machine has a process, even a paused one.
     pub fn is_running(&self) -> bool {
         self.0.state.lock().process.is_some()
     }
@@ -126,8 +126,8 @@ impl Machine {
         self.0.state.lock().halted.clone()
     }
 
-    /// As `kill -9`: peers see their links break, and unsynced writes stay in the page cache,
-    /// readable by the next process and still unsynced.
+    /// Ends the process as `kill -9` does: peers see their links break, and unsynced writes stay in
+    /// the page cache, readable by the next process and still unsynced.
     pub fn kill(&self) {
         let process = self.0.state.lock().process.take();
         if let Some(process) = process {
@@ -143,7 +143,7 @@ impl Machine {
         self.0.drive.lose_power();
     }
 
-    /// As `SIGSTOP`. The clock runs on, and messages pile up.
+    /// Pauses the process as `SIGSTOP` does. The clock runs on, and messages pile up.
     pub fn pause(&self) {
         if let Some(process) = self.process() {
             self.0.executor.pause(&process.runtime.tasks);

@@ -7,12 +7,13 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
 
 use crate::executor::{Executor, TaskSet};
-use crate::{Machine, MachineId, Net, Rng};
+use crate::{Bucket, Machine, MachineId, Net, Rng};
 
 /// How an operating system keeps threads waiting for a processor.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Scheduling {
-    /// That a woken task is held up before it runs, while the rest of its process goes on.
+    /// The chance that a woken task is held up before it runs, while the rest of its process goes
+    /// on.
     pub stall_chance: f64,
     pub longest_stall: Duration,
 }
@@ -56,6 +57,11 @@ impl Sim {
         machine
     }
 
+    /// A new, empty object store, which answers at once until it is given conditions.
+    pub fn bucket(&self) -> Bucket {
+        Bucket::new(self.0.executor.clone(), self.rng())
+    }
+
     pub fn machines(&self) -> Vec<Machine> {
         self.0.machines.lock().clone()
     }
@@ -83,7 +89,7 @@ impl Sim {
         self.0.rng.lock().fork()
     }
 
-    /// True time since the world began, which no machine can read.
+    /// Returns the true time since the world began, which no machine can read.
     pub fn now(&self) -> Duration {
         Duration::from_nanos(self.0.executor.now())
     }

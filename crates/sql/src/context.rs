@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction};
+use ledgerline_catalog::{
+    Catalog, CatalogCache, EngineResult, Namer, Oid, SearchPath, is_temporary,
+};
+use ledgerline_engine::{Counter, Isolation, Snapshot, Transaction};
 use ledgerline_memory::Account;
-use ledgerline_value::{self as value, Result, SqlError, error, state};
+use ledgerline_planner::PlanEnv;
+use ledgerline_value::{self as value, Result, state};
 
-use crate::catalog::{Catalog, CatalogCache, Namer, Oid, SearchPath};
-use crate::table::{ActionPlans, Deferred, TablesInUse};
+use crate::exec::modify::{ActionPlans, Deferred, TablesInUse};
 
-/// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
+/// All that a statement can reach: the transaction, the catalog and the session. A connection has
+/// one for its whole life, and restarts `txn` for each transaction.
 pub struct Context {
     pub txn: Transaction,
     pub catalog: Arc<Catalog>,
@@ -25,11 +29,12 @@ pub struct Context {
 /// What the executor keeps between the statements of a connection.
 #[derive(Default)]
 pub struct ExecState {
-    pub drawn: crate::catalog::sequence::Drawn,
-    /// In a `READ ONLY` transaction.
+    /// The sequence values that this session has drawn, which `currval` gives.
+    pub drawn: crate::sequence::Drawn,
+    /// Whether the transaction is `READ ONLY`.
     pub read_only: bool,
     /// Set by the executor while it calls a stable or immutable function, whose statements read
-    /// with their caller's snapshot and may not write.
+    /// with their caller's snapshot and may not write, or a system function that takes a snapshot.
     pub pinned: Option<Snapshot>,
     pub(crate) deferred: Deferred,
     pub(crate) tables_in_use: TablesInUse,
@@ -41,7 +46,9 @@ pub struct ExecState {
     pub(crate) transaction_id: Option<i64>,
     /// The enum labels that the transaction has added and may not use yet: their types and ranks.
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
-    /// In rows scanned, since the task last yielded or the transaction began.
+    /// The snapshots that the transaction has exported.
+    pub(crate) exports: Vec<crate::session::Export>,
+    /// The work done since the task last yielded or the transaction began, counted in rows scanned.
     work: usize,
     /// Each statement that may have a scan open holds a clone.
     open: Arc<()>,
@@ -52,14 +59,17 @@ impl ExecState {
     pub fn reset(&mut self) {
         self.pinned = None;
         self.work = 0;
-        (self.trigger_depth, self.transaction_id) = (0, None);
+        self.trigger_depth = 0;
+        self.transaction_id = None;
         self.new_labels.clear();
+        self.exports.clear();
         self.deferred.end_transaction();
     }
 
     /// Forgets all but the values that `currval` gives.
     pub(crate) fn keep_lasting(&mut self) {
-        let (drawn, open) = (std::mem::take(&mut self.drawn), self.open.clone());
+        let drawn = std::mem::take(&mut self.drawn);
+        let open = self.open.clone();
         *self = ExecState { drawn, open, ..ExecState::default() };
     }
 
@@ -87,7 +97,7 @@ impl Context {
         }
     }
 
-    /// What memory that a client can make grow is charged to.
+    /// The account that is charged for any memory which this session's client can make grow.
     #[inline]
     pub(crate) fn account(&self) -> &Arc<Account> {
         self.txn.client().account()
@@ -98,21 +108,47 @@ impl Context {
         self.snapshot_with_catalog().await.map(drop)
     }
 
-    /// The same, and gives a statement's snapshot for which that catalog is right.
+    /// Takes a statement's snapshot, and brings `catalog` and `path` into line with it.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
-        let generation = self.catalog.generation();
         if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
             self.txn.use_seniority().await.sql()?;
         }
-        let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
-        if self.catalog.generation() != generation {
-            self.resolve_path();
-            self.confirm_temporaries()?;
+        let snapshot = self.txn.statement().sql()?;
+        if !self.catalog.is_current(&snapshot) {
+            return Box::pin(self.reload_catalog(snapshot)).await;
         }
         Ok(snapshot)
     }
 
-    /// No other transaction has this number, and one that asks later gets a higher one.
+    /// Builds the catalog for `snapshot` again, with the newest overlays that fit it. Returns the
+    /// snapshot whose catalog it is, which at READ COMMITTED may be a later one.
+    pub(crate) async fn reload_catalog(&mut self, mut snapshot: Snapshot) -> Result<Snapshot> {
+        self.confirm_temporaries()?;
+        let generation = self.catalog.generation();
+        let overlaid = self.overlaid_schemas();
+        while let Err(error) =
+            self.catalogs.reload(&mut self.txn, &snapshot, &mut self.catalog, &overlaid).await
+        {
+            if error.state != state::SERIALIZATION_FAILURE {
+                return Err(error);
+            }
+            // A commit since the snapshot has discarded the version of an overlay that fitted it.
+            // Above READ COMMITTED no later snapshot can be had.
+            let later = self.txn.statement().sql()?;
+            if later.catalog_version() == snapshot.catalog_version() {
+                return Err(error);
+            }
+            self.session.check_interrupt()?;
+            snapshot = later;
+        }
+        if self.catalog.generation() != generation {
+            self.resolve_path();
+        }
+        Ok(snapshot)
+    }
+
+    /// The transaction's number, which is drawn at the first call. No other transaction has it, and
+    /// one that asks later gets a higher one.
     pub(crate) async fn transaction_id(&mut self) -> Result<i64> {
         /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
         const TRANSACTION_IDS: u64 = (1 << 32) + 1;
@@ -125,19 +161,42 @@ impl Context {
 
     /// Call when the catalog, the current role or the `search_path` setting has changed.
     pub fn resolve_path(&mut self) {
-        let (names, temporary) = (&self.session.settings.search_path, self.temporary_schema());
+        let names = &self.session.settings.search_path;
+        let temporary = self.temporary_schema();
         self.path = self.catalog.search_path(self.session.role(), names, temporary);
         self.update_scope();
         self.env.names = Some(Arc::new(self.namer()));
     }
 
+    /// What `ask` gives if the session has `catalog` in place of its own.
+    pub(crate) fn with_catalog<T>(
+        &mut self,
+        catalog: Arc<Catalog>,
+        ask: impl FnOnce(&Context) -> T,
+    ) -> T {
+        let own = std::mem::replace(&mut self.catalog, catalog);
+        self.resolve_path();
+        let answer = ask(self);
+        self.catalog = own;
+        self.resolve_path();
+        answer
+    }
+
     /// Whether a `READ ONLY` transaction forbids writing to this relation: all but temporary ones.
     pub(crate) fn is_read_only(&self, relation: Oid) -> bool {
-        self.exec.read_only
-            && !self
-                .catalog
-                .relation(relation)
-                .is_some_and(|it| self.catalog.is_temporary(it.schema))
+        self.exec.read_only && !is_temporary(relation)
+    }
+
+    /// What the binder and the planner may know of this session.
+    #[inline]
+    pub(crate) fn plan_env(&self) -> PlanEnv<'_> {
+        PlanEnv {
+            catalog: &self.catalog,
+            path: &self.path,
+            eval: &self.env,
+            uncommitted_labels: &self.exec.new_labels,
+            system_functions: crate::pg_catalog::functions,
+        }
     }
 
     /// Names objects as this session would.
@@ -146,30 +205,37 @@ impl Context {
     }
 
     /// Like [`Context::refresh_catalog`], but does not take the transaction's snapshot.
-    pub async fn glance_at_catalog(&mut self) -> Result<()> {
-        if self.txn.isolation() == Isolation::ReadCommitted || self.txn.has_writes() {
+    pub async fn peek_at_catalog(&mut self) -> Result<()> {
+        let has_snapshot = self.txn.has_writes() || self.catalog.is_changed();
+        if self.txn.isolation() == Isolation::ReadCommitted || has_snapshot {
             return self.refresh_catalog().await;
         }
         let mut aside = self.txn.client().engine().connect(0).begin(Isolation::ReadCommitted);
-        self.catalogs.refresh(&mut aside, &mut self.catalog).await?;
+        let snapshot = aside.statement().sql()?;
+        if !self.catalog.is_current(&snapshot) {
+            let overlaid = self.overlaid_schemas();
+            self.catalogs.reload(&mut aside, &snapshot, &mut self.catalog, &overlaid).await?;
+        }
         self.resolve_path();
+        self.confirm_temporaries()?;
         aside.rollback().wait().await.sql()
     }
 
     /// Lets other tasks run if this one has had its turn, and notices a cancel. Call it once for
     /// each pass of any loop that a client can make long.
     #[inline]
-    pub async fn breathe(&mut self) -> Result<()> {
+    pub async fn maybe_yield(&mut self) -> Result<()> {
         /// A pass is taken to cost as much as writing a row.
         const PASS_ROWS: usize = 16;
         self.spend(PASS_ROWS).await
     }
 
-    /// The same, for work that is counted in rows scanned. It is counted and not timed, so that a
-    /// short transaction never yields while it holds a lock, however long the machine stalled it.
+    /// Counts work that cost as much as scanning `rows` rows, yields once there has been a turn's
+    /// worth, and notices a cancel. Work is counted and not timed, so that a short transaction
+    /// never yields while it holds a lock, however long the machine stalled it.
     #[inline]
     pub(crate) async fn spend(&mut self, rows: usize) -> Result<()> {
-        /// Some 100 µs.
+        /// A task yields after this much work, which takes some 100 µs.
         const TURN_ROWS: usize = 4096;
         self.exec.work += rows;
         if self.exec.work >= TURN_ROWS {
@@ -178,53 +244,4 @@ impl Context {
         }
         self.session.check_interrupt()
     }
-}
-
-/// `.sql()?` turns the engine's error into the one that a client sees.
-pub trait EngineResult<T> {
-    fn sql(self) -> Result<T>;
-}
-
-impl<T> EngineResult<T> for Result<T, Error> {
-    #[inline]
-    fn sql(self) -> Result<T> {
-        self.map_err(engine_error)
-    }
-}
-
-#[cold]
-pub fn engine_error(cause: Error) -> SqlError {
-    let code = match cause {
-        Error::ReadOnly => state::READ_ONLY_SQL_TRANSACTION,
-        Error::Stale { lag: Some(lag) } => {
-            let seconds = lag.as_secs_f64();
-            return error!(
-                CANNOT_CONNECT_NOW,
-                "this replica is {seconds:.1} s behind the writer, and the limit is 1 s"
-            )
-            .with_hint(
-                "Retry, or connect to another replica. `ledgerline status` shows each one's lag.",
-            );
-        }
-        Error::Stale { lag: None } | Error::Unconfirmed => state::CANNOT_CONNECT_NOW,
-        Error::Deposed | Error::ConcurrentUpdate | Error::Serialization => {
-            state::SERIALIZATION_FAILURE
-        }
-        Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
-        Error::Deadlock => state::DEADLOCK_DETECTED,
-        Error::OutOfMemory(exhausted) => return exhausted.into(),
-        Error::Overloaded => state::INSUFFICIENT_RESOURCES,
-        Error::DiskFull => {
-            return error!(DISK_FULL, "{cause}").with_hint(
-                "DELETE, TRUNCATE and DROP still work. Free some data, or add storage nodes.",
-            );
-        }
-        Error::SnapshotTooOld => state::SNAPSHOT_TOO_OLD,
-        Error::Unavailable { .. } => state::IO_ERROR,
-        Error::LockNotAvailable | Error::LockTimeout => state::LOCK_NOT_AVAILABLE,
-        Error::Cancelled => state::QUERY_CANCELED,
-        Error::TooLarge { .. } => state::PROGRAM_LIMIT_EXCEEDED,
-        Error::Corrupt(_) => state::DATA_CORRUPTED,
-    };
-    SqlError::new(code, cause.to_string())
 }

@@ -1,34 +1,22 @@
-//! SQL over the engine's transactions: parser, binder, planner, executor, catalog, PL/pgSQL and
-//! sessions. README.md follows a statement through them.
+#![doc = include_str!("../README.md")]
 
-mod bind;
-pub mod catalog;
 mod context;
 mod copy;
-pub mod ddl;
+mod ddl;
 mod exec;
-mod expr;
-mod logical;
-pub mod panics;
-pub mod parse;
-mod plan;
+mod pg_catalog;
 mod routine;
-mod rows;
 mod scalar;
+mod sequence;
 pub mod session;
-mod stack;
 mod statement;
-pub mod system;
-mod table;
+mod system_object;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod verify;
 
-pub use context::{Context, EngineResult, engine_error};
-pub use rows::Rows;
-pub use scalar::Scalar;
-pub use stack::STACK_BYTES;
-pub use statement::{
-    Command, Outcome, Plan, Portal, ResultColumn, Variable, Variables, compile, execute,
-    resolve_type,
-};
-pub use table::{TableReader, TableWriter, build_index, validate_foreign_key};
+pub use ledgerline_planner::ResultColumn;
+pub use ledgerline_planner::expr::large::write_text;
+pub use pg_catalog::catalog as system_catalog;
+
+use context::Context;

@@ -1,15 +1,15 @@
 //! One expression, compiled apart from any statement.
 
+use ledgerline_catalog::{ColumnId, Oid, Relation};
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::bind::{Binder, Found, LocalLiteral};
+use ledgerline_planner::expr::{Expr, Kind, Scope, lower_over_table};
+use ledgerline_value::panics::metered;
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
-use crate::bind::{Binder, Found, LocalLiteral};
-use crate::catalog::{ColumnId, Oid, Relation};
+use crate::Context;
 use crate::exec::{Run, RunState};
-use crate::expr::{Expr, Kind, Scope};
-use crate::panics::pure;
-use crate::plan::lower_over_table;
-use crate::{Context, Variables};
 
 /// It may call any function, but holds no subquery, aggregate or set-returning function: run
 /// those as `SELECT expression`.
@@ -21,28 +21,20 @@ pub struct Scalar {
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
     pub(crate) literals: Vec<LocalLiteral>,
+    pub(crate) footprint: Footprint,
     expr: Expr,
 }
 
 impl Scalar {
-    /// `None` if the expression needs a whole plan. `params` are the types of `$1` and so on.
-    pub fn compile(
-        cx: &Context,
-        node: &Node,
-        params: &[Option<Type>],
-        variables: Option<&dyn Variables>,
-    ) -> Result<Option<Scalar>> {
-        Scalar::compile_with(cx, Binder::new(cx, params, variables), node)
-    }
-
+    /// `None` if the expression needs a whole plan.
     pub(crate) fn compile_with(
         cx: &Context,
         mut binder: Binder<'_>,
         node: &Node,
     ) -> Result<Option<Scalar>> {
-        match pure(|| binder.lone_expr(node, None, "an expression")) {
+        match metered(|| binder.lone_expr(node, None, "an expression")) {
             Err(_) if binder.found.needs_plan => Ok(None),
-            bound => Ok(Some(Scalar::bound(cx, &bound?, binder.found))),
+            bound => Ok(Some(Scalar::bound(cx, bound?, binder.found))),
         }
     }
 
@@ -54,13 +46,14 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        let mut binder = Binder::new(cx, &[], None).storing();
-        let expr = pure(|| binder.lone_expr(node, table, place))?;
-        Ok(Scalar::bound(cx, &expr, binder.found))
+        let mut binder = Binder::new(cx.plan_env(), &[], None).storing();
+        let bound = metered(|| binder.lone_expr(node, table, place))?;
+        Ok(Scalar::bound(cx, bound, binder.found))
     }
 
-    fn bound(cx: &Context, expr: &Expr, found: Found) -> Scalar {
-        Scalar { literals: found.literals.unwrap_or_default(), ..Scalar::new(cx, expr, found.uses) }
+    fn bound(cx: &Context, (expr, footprint): (Expr, Footprint), found: Found) -> Scalar {
+        let literals = found.literals.unwrap_or_default();
+        Scalar { literals, footprint, ..Scalar::new(cx, &expr, found.uses) }
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
@@ -70,7 +63,8 @@ impl Scalar {
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
             literals: Vec::new(),
-            expr: lower_over_table(cx, expr),
+            footprint: Footprint::default(),
+            expr: lower_over_table(cx.plan_env(), expr),
         }
     }
 
@@ -94,12 +88,13 @@ impl Scalar {
         typmod: i32,
         how: Coercion,
     ) -> Result<Option<Scalar>> {
-        let converted = Binder::new(cx, &[], None).try_coerce(self.expr, ty, how)?;
+        let converted = Binder::new(cx.plan_env(), &[], None).try_coerce(self.expr, ty, how)?;
         Ok(converted.map(|expr| {
             let expr = Binder::fit(expr, typmod, how == Coercion::Explicit);
             Scalar {
                 columns: self.columns,
                 literals: self.literals,
+                footprint: self.footprint,
                 ..Scalar::new(cx, &expr, self.uses)
             }
         }))

@@ -2,10 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use ledgerline_value::panics::{Mutex, pure};
 use ledgerline_value::{Result, Value};
 
-use crate::panics::{Mutex, pure};
-use crate::system::{Function, builtins};
+use crate::system_object::{Function, builtins};
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 
@@ -29,6 +29,10 @@ async fn panic_in(place: &str) -> Result<Value> {
     tokio::task::yield_now().await;
     match place {
         "a pure library call" => pure(|| {
+            library();
+            Ok(())
+        })?,
+        "a call in the background" => ledgerline_value::panics::pure_in_background(move || {
             library();
             Ok(())
         })?,

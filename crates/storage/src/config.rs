@@ -4,18 +4,22 @@ use std::time::Duration;
 
 use ledgerline_host::KernelCache;
 
-use crate::layer::StripeShape;
+use crate::format::parity::StripeShape;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
     pub zone: String,
     pub listen: String,
-    /// Where other nodes reach `listen`.
+    /// This is where other nodes reach `listen`.
     pub advertise: String,
-    /// Only recorded in the registration.
+    /// The node's HTTP address is only recorded in its registration.
     pub http_address: Option<String>,
     pub limits: Limits,
+    /// With this, the node backs its groups up when the leader tells it to.
+    pub archive: Option<ledgerline_archive::Settings>,
+    /// Without this, the node cannot take part in a restore.
+    pub origins: Option<std::sync::Arc<dyn crate::Origins>>,
 }
 
 /// Bounds on memory and disk. The default suits a node with 1 GB of memory.
@@ -38,13 +42,14 @@ pub struct Limits {
     pub block_bytes: usize,
     /// A page's records are folded into its image once they take this much.
     pub fold_bytes: usize,
-    /// A segment with more layers than about this has some merged, even if nobody reads it.
+    /// A segment with more layers than about this has some merged, even if nobody reads it. Flushed
+    /// layers are merged at about half this many, and merged ones again at three quarters.
     pub layers: usize,
     /// The least that is worth a merge, and a file and an fsync of its own.
     pub merge_bytes: u64,
     /// The unit of background reads and writes, and of what is sent to a peer.
     pub step_bytes: usize,
-    /// What a flush or a merge may write, beside what it earns from the node's other work.
+    /// This is what a flush or a merge may write, beside what it earns from the node's other work.
     pub least_background_bytes_per_second: u64,
     /// How layer files are cut up for their parity. It is fixed when the disk is formatted.
     pub stripe: StripeShape,
@@ -56,10 +61,12 @@ pub struct Limits {
     pub scrub_pause: Duration,
     /// Threads that serve page reads.
     pub readers: usize,
-    /// For recent records of the pages that are read, and for layers' indexes. Those also get a
-    /// thousandth of what the node holds.
+    /// The cache has this many bytes for recent records of the pages that are read, and for layers'
+    /// indexes. Those also get a thousandth of what the node holds.
     pub cache_bytes: usize,
-    /// Whether layers are read through the kernel's cache. Nothing relies on it.
+    /// Key filters are made in bulk while more probes than this in half a second find none.
+    pub unfiltered_probes: u64,
+    /// This says whether layers are read through the kernel's cache. Nothing relies on it.
     pub kernel_cache: KernelCache,
 }
 
@@ -87,13 +94,15 @@ impl Default for Limits {
             scrub_pause: Duration::from_secs(10),
             readers: 4,
             cache_bytes: 256 << 20,
+            unfiltered_probes: 250,
             kernel_cache: KernelCache::Use,
         }
     }
 }
 
 impl Limits {
-    /// So small that a few hundred batches flush, merge, fold and force copies: for tests.
+    /// Returns limits for tests, so small that a few hundred batches flush, merge, fold and force
+    /// copies.
     pub fn tiny() -> Self {
         Self {
             journal_bytes: MIB,
@@ -114,6 +123,7 @@ impl Limits {
             scrub_pause: Duration::from_secs(2),
             readers: 1,
             cache_bytes: 128 << 10,
+            unfiltered_probes: 0,
             kernel_cache: KernelCache::Use,
         }
     }

@@ -1,47 +1,43 @@
 //! The storage node: it journals slices, acknowledges them, fills its holes from peers, and rebuilds
-//! pages. `README.md` beside this crate argues why it is right.
+//! pages.
 //!
-//! A slice comes in at `door`, is journaled by `node`, waits in a `tail`, and is sorted into a
+//! A slice comes in at `dispatcher`, is journaled by `node`, waits in a `tail`, and is sorted into a
 //! `layer` by `background`.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod archiver;
 mod background;
-mod boot;
-mod changes;
 mod config;
-mod door;
-mod files;
-mod inspect;
+mod format;
 mod journal;
 mod layer;
-mod listing;
-mod load;
 mod metrics;
 mod node;
-mod orders;
 mod peer;
-mod quarantine;
 mod queue;
 mod read;
-mod rebuild;
 mod relay;
-mod second_opinion;
 mod segment;
-mod stack;
+mod startup;
 mod store;
-mod tail;
-mod throughput;
 
-pub use boot::{StartError, start};
 pub use config::{Config, Limits};
-pub use files::LoadError;
-pub use inspect::{Inspection, SegmentInspection, inspect};
-pub use layer::StripeShape;
+pub use format::files::LoadError;
+pub use format::parity::StripeShape;
+pub use startup::inspect::{Inspection, SegmentInspection, inspect};
+pub use startup::restore::Origins;
+pub use startup::{StartError, start};
 
-/// What a node stores and says to its peers, for the tests that pin those formats.
+/// Exposes what a node stores and says to its peers, for the tests that pin those formats and the
+/// benchmarks that make up a folder.
 pub mod formats {
     pub use crate::background::scrub::ScrubPlace;
-    pub use crate::files::{DISK_VERSION, Identity, Manifest};
-    pub use crate::orders::Orders;
-    pub use crate::peer::copy::CopyPlan;
-    pub use crate::peer::{PeerAnswer, PeerAsk};
+    pub use crate::format::files::{DISK_VERSION, Identity, read_small, seal};
+    pub use crate::format::hard_state::HardState;
+    pub use crate::format::manifest::Manifest;
+    pub use crate::peer::copy::{CopyPlan, PagesPlan};
+    pub use crate::peer::{PeerReply, PeerRequest};
 }

@@ -4,6 +4,10 @@
 
 use ledgerline_host::{Counter, Gauge, Histogram, Stage};
 
+/// These labels name what can call for a merge, in the order of the variants of
+/// `background::plan::Reason`.
+const MERGE_REASONS: [&str; 5] = ["shape", "file", "floor", "reads", "space"];
+
 pub struct Metrics {
     pub slices: Counter,
     pub record_bytes: Counter,
@@ -17,27 +21,45 @@ pub struct Metrics {
     pub flush_written: Counter,
     pub merge_written: Counter,
     pub copy_written: Counter,
+    pub probe_written: Counter,
     pub manifest_written: Counter,
     pub pages_folded: Counter,
+    /// The bytes that merges made are counted by the merge's reason, and by whether it rewrote the
+    /// bottom layer.
+    pub merged_bytes: [[Counter; 2]; MERGE_REASONS.len()],
+    pub short_merges: Counter,
+    pub long_merges: Counter,
+    pub long_merges_running: Gauge,
     pub copies: Counter,
+    pub copies_by_pages: Counter,
     pub copies_resumed: Counter,
     pub donated_bytes: Counter,
     pub reads: Histogram,
     pub reads_refused: Counter,
     pub reads_shed: Counter,
+    pub probes_by_filter: Counter,
+    pub probes_by_page: Counter,
+    pub filters_made_ahead: Counter,
     pub blocks_read: Counter,
+    pub preloaded_layers: Counter,
     pub page_disk_reads: Counter,
     pub page_disk_bytes: Counter,
     pub background_disk_reads: Counter,
     pub background_disk_bytes: Counter,
     pub cached_index_bytes: Gauge,
     pub cached_record_bytes: Gauge,
+    pub cached_filter_bytes: Gauge,
+    pub tail_memory_bytes: Gauge,
     pub scrubbed_bytes: Counter,
     pub scrub_passes: Counter,
     pub mended_blocks: Counter,
     pub bad_layers: Counter,
     pub condemned: Counter,
     pub torn_tails: Counter,
+    pub archive_bases: Counter,
+    pub archive_merges: Counter,
+    pub archive_gaps: Counter,
+    pub archive_failed_upkeep: Counter,
     pub segments: Gauge,
     pub holes: Gauge,
     pub layers: Gauge,
@@ -50,6 +72,7 @@ pub struct Metrics {
 
 impl Metrics {
     pub fn new(all: &ledgerline_host::Metrics) -> Self {
+        // Each of these closures registers one series of a metric that has labels.
         let written = |by| {
             all.counter_with("storage_written_bytes", "Bytes written to the disk", &[("by", by)])
         };
@@ -64,6 +87,12 @@ impl Metrics {
                 &[("for", purpose)],
             )
         };
+        let merges = |size| all.counter_with("storage_merges", "Merges made", &[("size", size)]);
+        let probes = |by| all.counter_with("storage_probes", "Probes answered", &[("by", by)]);
+        let merged = |reason, layers| {
+            let labels = [("reason", reason), ("layers", layers)];
+            all.counter_with("storage_merged_bytes", "Bytes of layers that merges made", &labels)
+        };
         Self {
             slices: all.counter("storage_slices", "Slices journaled"),
             record_bytes: all.counter("storage_record_bytes", "Bytes of records journaled"),
@@ -77,15 +106,26 @@ impl Metrics {
             flush_written: written("flush"),
             merge_written: written("merge"),
             copy_written: written("copy"),
+            probe_written: written("probe"),
             manifest_written: written("manifest"),
             pages_folded: all.counter("storage_pages_folded", "Page images made from records"),
+            merged_bytes: MERGE_REASONS.map(|reason| ["upper", "all"].map(|it| merged(reason, it))),
+            short_merges: merges("short"),
+            long_merges: merges("long"),
+            long_merges_running: all.gauge("storage_long_merges", "Long merges under way"),
             copies: all.counter("storage_copies", "Copies of a peer's layers that were installed"),
+            copies_by_pages: all
+                .counter("storage_copies_by_pages", "Copies that were joined from several sources"),
             copies_resumed: all
                 .counter("storage_copies_resumed", "Times that a copy went on after a break"),
             donated_bytes: all.counter("storage_donated_bytes", "Bytes of layers sent to peers"),
             reads: all.histogram("storage_read_seconds", "Time to rebuild a page"),
             reads_refused: all.counter("storage_reads_refused", "Page reads refused"),
             reads_shed: all.counter("storage_reads_shed", "Reads refused as too many or too late"),
+            probes_by_filter: probes("filter"),
+            probes_by_page: probes("page"),
+            filters_made_ahead: all
+                .counter("storage_filters_made_ahead", "Key filters made before their first probe"),
             page_disk_reads: disk_reads("pages"),
             page_disk_bytes: disk_bytes("pages"),
             background_disk_reads: disk_reads("background"),
@@ -93,13 +133,28 @@ impl Metrics {
             cached_index_bytes: all.gauge("storage_cached_index_bytes", "Index pages in memory"),
             cached_record_bytes: all
                 .gauge("storage_cached_record_bytes", "Records of layers in memory"),
+            cached_filter_bytes: all.gauge("storage_cached_filter_bytes", "Key filters in memory"),
             blocks_read: all.counter("storage_blocks_read", "Blocks opened to rebuild pages"),
+            preloaded_layers: all.counter(
+                "storage_preloaded_layers",
+                "Layers whose records were cached in one pass",
+            ),
+            tail_memory_bytes: all.gauge(
+                "storage_tail_memory_bytes",
+                "Memory for the slices that are not yet in layers, and for their index",
+            ),
             scrubbed_bytes: all.counter("storage_scrubbed_bytes", "Bytes checked by the scrubber"),
             scrub_passes: all.counter("storage_scrub_passes", "Passes that the scrubber finished"),
             mended_blocks: all.counter("storage_mended_blocks", "Bad blocks rebuilt from parity"),
             bad_layers: all.counter("storage_bad_layers", "Layers too damaged to be mended here"),
             condemned: all.counter("storage_condemned", "Disks given up as old or damaged"),
             torn_tails: all.counter("storage_torn_tails", "Starts that dropped a torn frame"),
+            archive_bases: all.counter("archive_bases", "Bases written to the archive"),
+            archive_merges: all.counter("archive_merges", "Merges of the archive's layers"),
+            archive_gaps: all
+                .counter("archive_gaps", "Stretches of a group's log that the archive lacks"),
+            archive_failed_upkeep: all
+                .counter("archive_failed_upkeep", "Merges, bases and surveys that failed"),
             segments: all.gauge("storage_segments", "Segments held"),
             holes: all.gauge("storage_holes", "Segments that are behind or being repaired"),
             layers: all.gauge("storage_layers", "Layers of all segments"),

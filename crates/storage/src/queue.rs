@@ -45,12 +45,12 @@ impl<T> Queue<T> {
         Ok(())
     }
 
-    /// For items whose number is bounded by their sender.
+    /// Adds an item however many wait, so its sender must bound their number.
     pub fn push(&self, item: T) {
         self.offer(item, 0, usize::MAX).ok();
     }
 
-    /// For a taker that is too busy for what waits.
+    /// Wakes another taker if any item waits. One that is too busy for more calls this.
     pub fn wake_another(&self) {
         if !self.inner.lock().items.is_empty() {
             self.arrival.notify_one();
@@ -64,7 +64,7 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    /// `None` once the queue is closed.
+    /// Waits for the next item. Gives `None` once the queue is closed.
     pub async fn pop(&self) -> Option<T> {
         loop {
             let mut arrival = pin!(self.arrival.notified());

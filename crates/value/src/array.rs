@@ -22,25 +22,35 @@ impl Dimension {
 
 #[derive(Clone, Debug, Default)]
 pub struct Array {
-    /// Empty exactly if there are no items. The product of the lengths is the number of items.
+    /// The array's dimensions, of which there are none exactly if there are no items. Otherwise the
+    /// product of their lengths is the number of items.
     dimensions: Vec<Dimension>,
     items: Vec<Value>,
     /// An `int2vector` or `oidvector`, which is written without braces.
     vector: bool,
 }
 
+impl Drop for Array {
+    fn drop(&mut self) {
+        crate::disposal::free(&mut self.items);
+    }
+}
+
 impl Array {
-    /// One dimension, numbered from 1.
+    /// Makes an array of one dimension, numbered from 1.
     pub fn new(items: Vec<Value>) -> Array {
         let only = Dimension { lower: 1, length: items.len() as i32 };
         let dimensions = if items.is_empty() { Vec::new() } else { vec![only] };
         Array { dimensions, items, vector: false }
     }
 
-    /// An `int2vector` or `oidvector`, numbered from 0.
+    /// Returns an `int2vector` or `oidvector`, numbered from 0.
     pub fn vector(items: Vec<Value>) -> Array {
-        let mut array = Array { vector: true, ..Array::new(items) };
-        array.dimensions.iter_mut().for_each(|dimension| dimension.lower = 0);
+        let mut array = Array::new(items);
+        array.vector = true;
+        for dimension in &mut array.dimensions {
+            dimension.lower = 0;
+        }
         array
     }
 
@@ -53,7 +63,7 @@ impl Array {
         Ok(Array { dimensions, items, vector: false })
     }
 
-    /// How many items this shape holds, if it is allowed.
+    /// Returns how many items this shape holds, if it is allowed.
     pub(crate) fn count(dimensions: &[Dimension]) -> Result<usize> {
         if dimensions.len() > MAX_DIMENSIONS {
             bail!(
@@ -69,7 +79,8 @@ impl Array {
         })
     }
 
-    /// `ARRAY[a, b]` where `a` and `b` are arrays, or null: the result has one more dimension.
+    /// Builds `ARRAY[a, b]` where `a` and `b` are arrays, or null. The result has one more
+    /// dimension.
     pub fn stack(parts: &[Value]) -> Result<Array> {
         let shape = |part| Value::as_array(part).map_or(&[][..], Array::dimensions);
         let inner = parts.first().map_or(&[][..], shape);
@@ -97,7 +108,7 @@ impl Array {
         self.vector
     }
 
-    /// The same shape with other items.
+    /// Makes an array of the same shape by applying `change` to each item.
     pub fn map(&self, change: impl FnMut(&Value) -> Result<Value>) -> Result<Array> {
         let mut extent = Extent::default();
         let counted = |item: Result<Value>| item.and_then(|item| extent.add(&item).map(|()| item));
@@ -116,12 +127,12 @@ impl Array {
         })
     }
 
-    /// `a[i][j]`: null outside the bounds.
+    /// Returns the element `a[i][j]`, or null if it is outside the bounds.
     pub fn get(&self, subscripts: &[i64]) -> Value {
         self.offset(subscripts).map_or(Value::Null, |offset| self.items[offset].clone())
     }
 
-    /// `a[i:j]`, with `None` for a bound that is left out.
+    /// Returns the slice `a[i:j]`. `None` stands for a bound that is left out.
     pub fn slice(&self, bounds: &[(Option<i64>, Option<i64>)]) -> Array {
         if bounds.len() > self.dimensions.len() || self.items.is_empty() {
             return Array::default();
@@ -129,9 +140,11 @@ impl Array {
         let mut dimensions = Vec::new();
         let mut offsets = vec![0];
         for (index, dimension) in self.dimensions.iter().enumerate() {
-            let (lower, upper) = (i64::from(dimension.lower), i64::from(dimension.upper()));
+            let lower = i64::from(dimension.lower);
+            let upper = i64::from(dimension.upper());
             let (from, to) = bounds.get(index).copied().unwrap_or_default();
-            let (from, to) = (from.unwrap_or(lower).max(lower), to.unwrap_or(upper).min(upper));
+            let from = from.unwrap_or(lower).max(lower);
+            let to = to.unwrap_or(upper).min(upper);
             if from > to {
                 return Array::default();
             }
@@ -143,7 +156,8 @@ impl Array {
         Array { dimensions, items: items.collect(), vector: false }
     }
 
-    /// `a[i] := value`. An array of one dimension grows to fit, with nulls in any gap.
+    /// Performs the assignment `a[i] := value`. An array of one dimension grows to fit, with nulls
+    /// in any gap.
     pub fn set(&mut self, subscripts: &[i64], value: Value) -> Result<()> {
         let dimension = |lower: i64, upper: i64| -> Result<Dimension> {
             let fit = |number| i32::try_from(number).map_err(|_| too_large());
@@ -177,7 +191,7 @@ impl Array {
         Ok(())
     }
 
-    /// `a[i:j] := source`, with `None` for a bound that is left out.
+    /// Performs the assignment `a[i:j] := source`. `None` stands for a bound that is left out.
     pub fn set_slice(&mut self, bounds: [Option<i64>; 2], source: &Array) -> Result<()> {
         let (from, to) = match (&self.dimensions[..], bounds) {
             ([], [Some(from), Some(to)]) => (from, to),
@@ -202,12 +216,12 @@ impl Array {
         Extent::of(&self.items).map(drop)
     }
 
-    /// Items decide first, then the shape.
+    /// Compares two arrays by their items first, and then by their shape.
     pub(crate) fn cmp(&self, other: &Array) -> Ordering {
         self.items.cmp(&other.items).then_with(|| self.shape().cmp(other.shape()))
     }
 
-    /// The number of dimensions, their lengths, then their lower bounds.
+    /// Returns the number of dimensions, their lengths, then their lower bounds.
     pub(crate) fn shape(&self) -> impl Iterator<Item = i32> {
         std::iter::once(self.dimensions.len() as i32)
             .chain(self.dimensions.iter().map(|dimension| dimension.length))

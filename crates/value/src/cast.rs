@@ -29,16 +29,17 @@ pub struct Cast {
 #[derive(Clone, Debug, PartialEq)]
 enum Method {
     Identity,
-    /// By [`convert`].
+    /// The value is converted by [`convert`].
     Direct,
-    /// By writing the value and reading it as the other type.
+    /// The value is written as text, and read back as the other type.
     Text,
     Items(Box<Cast>),
     Fields(Arc<CompositeType>, Coercion),
 }
 
 impl Cast {
-    /// `unknown` casts implicitly to every type, by parsing.
+    /// Finds the cast between two types, if there is one that `allowed` permits. `unknown` casts
+    /// implicitly to every type, by parsing.
     pub fn find(from: &Type, to: &Type, allowed: Coercion) -> Option<Cast> {
         let (method, needed) = method(from, to, allowed)?;
         (needed <= allowed).then(|| Cast { from: from.clone(), to: to.clone(), method })
@@ -65,7 +66,7 @@ impl Cast {
         if stable { Volatility::Stable } else { Volatility::Immutable }
     }
 
-    /// Null stays null.
+    /// Casts a value. Null stays null.
     #[inline]
     pub fn apply(&self, context: &Context, value: Value) -> Result<Value> {
         match (&self.method, &value) {
@@ -114,6 +115,7 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
     use Method::{Direct, Identity};
     use Type::*;
     let is_string = |ty: &Type| ty.category() == Category::String;
+    // Between number types, a cast up the ranking is implicit, and one down it needs an assignment.
     if let (Some(a), Some(b)) = (number_rank(from), number_rank(to)) {
         let identity = a == b || (a < b && to.is_integer());
         return Some((
@@ -152,13 +154,14 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
             let same = cast.is_identity() && matches!(from, Array(_));
             (if same { Identity } else { Method::Items(Box::new(cast)) }, Implicit)
         }
+        // Any other cast to or from a string type goes through the value's text.
         _ if is_string(to) => (Method::Text, Assignment),
         _ if is_string(from) => (Method::Text, Explicit),
         _ => return None,
     })
 }
 
-/// Numbers widen implicitly in this order.
+/// Ranks the number types in the order in which they widen implicitly.
 fn number_rank(ty: &Type) -> Option<u8> {
     Some(match ty {
         Type::Int2 => 0,

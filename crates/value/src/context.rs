@@ -9,7 +9,7 @@ use crate::{Oid, Result, Type};
 
 /// The catalog's side of `regclass` and its kin.
 pub trait ObjectNames: Send + Sync {
-    /// How the object is shown, or `None` if there is none with this OID.
+    /// Returns how the object is shown, or `None` if there is none with this OID.
     fn name_of(&self, kind: &Type, oid: Oid) -> Option<String>;
     /// `name` is as the user wrote it, so it may be quoted and qualified. It is never a number.
     fn oid_of(&self, kind: &Type, name: &str) -> Result<Oid>;
@@ -19,7 +19,7 @@ pub trait ObjectNames: Send + Sync {
 #[derive(Clone)]
 pub struct Context {
     pub time_zone: TimeZone,
-    /// `IntervalStyle = iso_8601`.
+    /// Whether `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
     pub transaction_time: i64,
     pub statement_time: i64,
@@ -36,7 +36,7 @@ pub struct Context {
 }
 
 impl Context {
-    /// In UTC, with the system's clock and entropy.
+    /// Makes a context in UTC, with the system's clock and entropy.
     pub fn new() -> Context {
         let now = crate::datetime::now();
         Context {
@@ -64,7 +64,7 @@ impl Context {
         self.is_seeded.load(Ordering::Relaxed)
     }
 
-    /// Uniform in [0, 1).
+    /// Returns a random number that is uniform in [0, 1).
     pub fn random(&self) -> f64 {
         use rand::{Rng, SeedableRng};
         let step = self.random.fetch_add(1, Ordering::Relaxed);

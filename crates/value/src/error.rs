@@ -19,7 +19,7 @@ impl SqlState {
         code.iter().all(|c| c.is_ascii_digit() || c.is_ascii_uppercase()).then_some(SqlState(code))
     }
 
-    /// The state that PL/pgSQL calls `name`, such as `unique_violation`.
+    /// Returns the state that PL/pgSQL calls `name`, such as `unique_violation`.
     pub fn from_condition_name(name: &str) -> Option<SqlState> {
         state::NAMED.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|&(_, s)| s)
     }
@@ -46,7 +46,8 @@ impl fmt::Debug for SqlState {
     }
 }
 
-/// One pointer wide, so that `Result<Value>` stays small. Dereferences to its [`ErrorFields`].
+/// An error as a client will see it. It is one pointer wide, so that `Result<Value>` stays small,
+/// and dereferences to its [`ErrorFields`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SqlError(Box<ErrorFields>);
 
@@ -83,7 +84,7 @@ impl SqlError {
         }))
     }
 
-    /// 0A000: "`feature` is not supported".
+    /// Makes the error 0A000, with the message "`feature` is not supported".
     #[cold]
     pub fn unsupported(feature: impl fmt::Display) -> SqlError {
         SqlError::new(state::FEATURE_NOT_SUPPORTED, format!("{feature} is not supported"))
@@ -138,7 +139,7 @@ impl SqlError {
 }
 
 impl ErrorFields {
-    /// Roughly the memory that it takes.
+    /// Returns roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
         let ErrorFields {
             state: _,

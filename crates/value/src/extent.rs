@@ -35,7 +35,7 @@ impl Extent {
 }
 
 impl Value {
-    /// For an array or a record that was built out of other values.
+    /// Checks the limits on an array or a record that was built out of other values.
     pub fn bounded(self) -> Result<Value> {
         match &self {
             Value::Array(array) => Extent::of(array.items())?,

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use ledgerline_memory::Charge;
 
+use crate::interrupt::interruptible;
 use crate::{MAX_VALUE_BYTES, Result, Value, error};
 
 /// A statement has too few expressions for smaller values to matter.
@@ -30,7 +31,7 @@ pub struct Holdings {
 struct Account {
     values: Vec<(Reference, usize)>,
     uncounted: usize,
-    /// `None` outside any session.
+    /// The memory charged for the values. It is `None` outside any session.
     charge: Option<Charge>,
 }
 
@@ -56,7 +57,11 @@ impl Holdings {
     }
 
     fn admit_other(&self, value: Value) -> Result<Value> {
-        let bytes = value.heap_bytes();
+        // Weighing a value of millions of parts takes long enough to delay a cancel.
+        let bytes = match value {
+            Value::Array(_) | Value::Jsonb(_) => interruptible(|| Ok(value.heap_bytes()))?,
+            _ => value.heap_bytes(),
+        };
         if bytes >= LARGE_BYTES
             && let Some(reference) = Reference::to(&value)
         {
@@ -117,7 +122,7 @@ impl Reference {
         })
     }
 
-    /// `None` once the value is gone.
+    /// Returns the value's address, or `None` once the value is gone.
     fn address(&self) -> Option<usize> {
         let (holders, address) = match self {
             Reference::Text(it) => (it.strong_count(), it.as_ptr().addr()),

@@ -13,7 +13,7 @@ pub struct Inet {
     pub(crate) bits: u8,
 }
 
-/// As PostgreSQL's binary form numbers them.
+/// The numbers that PostgreSQL's binary form gives to IPv4 and IPv6.
 const FAMILIES: [u8; 2] = [2, 3];
 
 impl From<IpAddr> for Inet {
@@ -44,7 +44,7 @@ impl Inet {
         bits.and_then(|bits| Inet::new(address, bits)).ok_or_else(|| bad_syntax(Type::Inet, text))
     }
 
-    /// Rows and clients both have it in this form.
+    /// Encodes the address in the form that both rows and clients have.
     pub(crate) fn to_bytes(self) -> Vec<u8> {
         match self.address {
             IpAddr::V4(it) => [&[FAMILIES[0], self.bits, 0, 4][..], &it.octets()].concat(),
@@ -62,7 +62,7 @@ impl Inet {
         Inet::new(address, bits)
     }
 
-    /// The address's first bits, at the top of a word.
+    /// Returns the address's first bits, at the top of a word.
     fn prefix(self, bits: u8) -> u128 {
         let all = match self.address {
             IpAddr::V4(it) => u128::from(it.to_bits()) << 96,
@@ -80,7 +80,8 @@ impl Inet {
         key
     }
 
-    /// `Less` if its network lies within the other's; `None` if neither has the other.
+    /// Compares two networks by inclusion. It gives `Less` if this one lies within the other, and
+    /// `None` if neither has the other.
     pub(crate) fn nesting(self, other: Inet) -> Option<Ordering> {
         let shared = self.bits.min(other.bits);
         let overlap = self.address.is_ipv4() == other.address.is_ipv4()

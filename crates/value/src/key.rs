@@ -41,8 +41,8 @@ impl Order {
     }
 }
 
-/// Appends one column. Equal values give equal bytes. No column starts with 0xff, so a prefix of
-/// whole columns followed by 0xff is above every key with that prefix.
+/// Appends one column to a key. Equal values give equal bytes. No column starts with 0xff, so a
+/// prefix of whole columns followed by 0xff is above every key with that prefix.
 #[inline]
 pub fn encode(out: &mut Vec<u8>, value: &Value, order: Order) {
     let start = out.len();
@@ -93,9 +93,9 @@ fn decode_bytes(input: &mut &[u8], first: u8, mask: u8, ty: &Type) -> Result<Val
     crate::row::from_bytes(&unescaped.collect::<Vec<u8>>(), ty)
 }
 
-/// The length of a key's first column, taken to be ascending. For a descending one the answer means
-/// nothing, but it is always the same for the same bytes, which is all that the engine needs: its
-/// summaries of leaves depend on this function, so it is part of the stored format.
+/// Returns the length of a key's first column, taken to be ascending. For a descending one the
+/// answer means nothing, but it is always the same for the same bytes, which is all that the engine
+/// needs: its summaries of leaves depend on this function, so it is part of the stored format.
 #[inline]
 pub fn first_column(key: &[u8]) -> Option<usize> {
     let mut rest = key;
@@ -164,7 +164,9 @@ fn put(out: &mut Vec<u8>, value: &Value) {
         }),
         Value::Array(array) => put_list(out, |out| {
             put_list(out, |out| array.items().iter().for_each(|item| put(out, item)));
-            array.shape().for_each(|number| put_int(out, number.into()));
+            for number in array.shape() {
+                put_int(out, number.into());
+            }
         }),
         Value::Record(record) => {
             put_list(out, |out| record.values.iter().for_each(|field| put(out, field)))
@@ -228,7 +230,8 @@ fn put_list(out: &mut Vec<u8>, items: impl FnOnce(&mut Vec<u8>)) {
     out.push(END);
 }
 
-/// The sign, then the exponent, then pairs of digits; flipped after the sign if negative.
+/// Writes a number as its sign, its exponent and then pairs of digits. For a negative number, all
+/// after the sign is flipped.
 fn put_numeric(out: &mut Vec<u8>, number: &Numeric) {
     let digits = number.digits();
     let distance = if number.is_nan() { 3 } else { 1 + i64::from(digits.is_none()) };
@@ -254,7 +257,9 @@ fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
         Jsonb::String(text) => put_string(out, text.as_bytes()),
         Jsonb::Array(items) => {
             put_int(out, items.len() as i64);
-            items.iter().for_each(|item| put_json(out, item));
+            for item in items.iter() {
+                put_json(out, item);
+            }
         }
         Jsonb::Object(pairs) => {
             put_int(out, pairs.len() as i64);
@@ -267,7 +272,9 @@ fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
 }
 
 fn flip(bytes: &mut [u8]) {
-    bytes.iter_mut().for_each(|byte| *byte = !*byte);
+    for byte in bytes.iter_mut() {
+        *byte = !*byte;
+    }
 }
 
 #[cold]

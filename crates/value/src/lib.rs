@@ -1,6 +1,8 @@
 //! SQL's values: types, errors, wire and storage formats, casts, operators and functions.
 //!
-//! Nothing here knows of a catalog, a session or a disk. README.md says why the formats are right.
+//! Nothing here knows of a catalog, a session or a disk.
+//!
+#![doc = include_str!("../README.md")]
 
 mod aggregate;
 mod array;
@@ -8,6 +10,7 @@ pub mod builtin;
 mod cast;
 mod context;
 pub mod datetime;
+mod disposal;
 mod error;
 mod extent;
 mod holdings;
@@ -16,8 +19,10 @@ pub mod interrupt;
 pub mod json;
 pub mod key;
 mod numeric;
+pub mod panics;
 mod resolve;
 pub mod row;
+pub mod stack;
 pub mod state;
 mod types;
 mod typmod;

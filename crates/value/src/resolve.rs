@@ -59,7 +59,8 @@ pub fn resolve_function<'a, T>(
     })
 }
 
-/// `args` has one type for a prefix operator, and two otherwise.
+/// Chooses among an operator's overloads. `args` has one type for a prefix operator, and two
+/// otherwise.
 pub fn resolve_operator<'a, T>(
     name: &str,
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
@@ -95,7 +96,7 @@ fn ambiguous(what: &str, message: String) -> SqlError {
     ))
 }
 
-/// The candidates that take `count` arguments and are not hidden by another.
+/// Returns the candidates that take `count` arguments and are not hidden by another.
 fn distinct<'a, T>(
     name: &str,
     candidates: impl IntoIterator<Item = (T, &'a Signature)>,
@@ -117,7 +118,8 @@ fn distinct<'a, T>(
     Ok(kept)
 }
 
-/// The best candidates: one, unless the call is impossible or ambiguous.
+/// Narrows the candidates down to the best. One is left, unless the call is impossible or
+/// ambiguous.
 fn narrow<'a, T>(
     mut candidates: Candidates<'a, T>,
     args: &[Type],
@@ -154,8 +156,9 @@ fn keep_most<T>(candidates: &mut Candidates<T>, args: &[Type], good: fn(&Type, &
     candidates.retain(|(_, signature)| Some(score(signature)) == best);
 }
 
-/// A literal is taken for a string if any candidate allows that, else for the one category that
-/// all of them want; and within that, for the preferred type.
+/// Narrows the candidates by guessing the types of literals. A literal is taken for a string if any
+/// candidate allows that, else for the one category that all of them want; and within that, for the
+/// preferred type.
 fn guess_unknowns<T>(candidates: &mut Candidates<T>, args: &[Type]) {
     let mut guesses = Vec::new();
     for index in (0..args.len()).filter(|&index| args[index] == Type::Unknown) {
@@ -257,7 +260,7 @@ fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result
     })
 }
 
-/// The type of a `UNION`, `CASE`, `COALESCE`, `VALUES` or `ARRAY`, which `construct` names.
+/// Returns the type of a `UNION`, `CASE`, `COALESCE`, `VALUES` or `ARRAY`, which `construct` names.
 pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
     let known = || types.iter().filter(|ty| **ty != Type::Unknown);
     let mut chosen = known().next().unwrap_or(&Type::Text);

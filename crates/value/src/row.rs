@@ -11,7 +11,7 @@ use crate::{
 };
 
 const NULL: u8 = 0;
-/// From 1 to this: an integer of that many bytes, least significant first.
+/// A first byte from 1 to this starts an integer of that many bytes, least significant first.
 const WIDEST_INT: u8 = 8;
 /// Bytes, whose length follows as an integer.
 const LONG_BYTES: u8 = 9;
@@ -74,7 +74,9 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode)),
         Value::Record(record) => put_nested(out, |out| {
             put_bytes(out, &postcard::to_stdvec(&record.fields).expect("types serialise"));
-            record.values.iter().for_each(|value| encode_untyped(out, value));
+            for value in &record.values {
+                encode_untyped(out, value);
+            }
         }),
         _ => encode(out, value),
     }
@@ -126,7 +128,8 @@ static KINDS: [Type; 21] = {
     ]
 };
 
-/// Like [`encode`], but [`decode_untyped`] needs no type: for spill files and stored constants.
+/// Appends one column like [`encode`], but so that [`decode_untyped`] needs no type. Spill files
+/// and stored constants use this.
 pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
     out.push(match value {
         Value::Null | Value::Int(_) => 0,
@@ -266,7 +269,7 @@ fn put_named(out: &mut Vec<u8>, number: i64, name: &str) {
     });
 }
 
-/// The number of dimensions (-1 for a vector), their bounds, then the items.
+/// Writes an array as its number of dimensions (-1 for a vector), their bounds, and then the items.
 fn put_array(out: &mut Vec<u8>, array: &Array, put_item: fn(&mut Vec<u8>, &Value)) {
     let dimensions = if array.is_vector() { &[] } else { array.dimensions() };
     put_int(out, if array.is_vector() { -1 } else { dimensions.len() as i64 });
@@ -274,7 +277,9 @@ fn put_array(out: &mut Vec<u8>, array: &Array, put_item: fn(&mut Vec<u8>, &Value
         put_int(out, dimension.lower.into());
         put_int(out, dimension.length.into());
     }
-    array.items().iter().for_each(|item| put_item(out, item));
+    for item in array.items().iter() {
+        put_item(out, item);
+    }
 }
 
 fn take_array(input: &mut &[u8], take_item: impl Fn(&mut &[u8]) -> Result<Value>) -> Result<Value> {

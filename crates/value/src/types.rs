@@ -35,7 +35,7 @@ macro_rules! types {
         #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
         #[serde(into = "StoredType", try_from = "StoredType")]
         pub enum Type {
-            /// Of any number of dimensions; the element is never itself an array.
+            /// An array of any number of dimensions. The element is never itself an array.
             Array(Arc<Type>),
             Enum(Arc<EnumType>),
             /// A table's row type, or a record whose fields are known.
@@ -56,7 +56,7 @@ macro_rules! types {
                 }
             }
 
-            /// The OID of arrays of this type, or 0 if there are none.
+            /// Returns the OID of arrays of this type, or 0 if there are none.
             pub fn array_oid(&self) -> Oid {
                 match self {
                     $(Type::$variant => $array,)*
@@ -66,7 +66,7 @@ macro_rules! types {
                 }
             }
 
-            /// `pg_type.typname`: `int8`, `_text`.
+            /// Returns the type's name as `pg_type.typname` has it, such as `int8` or `_text`.
             pub fn name(&self) -> String {
                 match self {
                     $(Type::$variant => $name.into(),)*
@@ -76,7 +76,8 @@ macro_rules! types {
                 }
             }
 
-            /// `pg_type.typlen`: negative if the length varies.
+            /// Returns the type's length as `pg_type.typlen` has it, which is negative if the
+            /// length varies.
             pub fn length(&self) -> i16 {
                 match self {
                     $(Type::$variant => $length,)*
@@ -94,7 +95,7 @@ macro_rules! types {
                 }
             }
 
-            /// The built-in type with this `pg_type.typname`.
+            /// Returns the built-in type with this `pg_type.typname`.
             pub fn from_name(name: &str) -> Option<Type> {
                 match name {
                     $($name => Some(Type::$variant),)*
@@ -104,7 +105,7 @@ macro_rules! types {
                 }
             }
 
-            /// The built-in type with this OID.
+            /// Returns the built-in type with this OID.
             pub fn from_oid(oid: Oid) -> Option<Type> {
                 match oid {
                     0 => None,
@@ -115,7 +116,7 @@ macro_rules! types {
             }
         }
 
-        /// The name in messages: `bigint`, `text[]`.
+        /// Writes the type's name as messages have it, such as `bigint` or `text[]`.
         impl fmt::Display for Type {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 match self {
@@ -180,7 +181,8 @@ types! {
 }
 
 impl Type {
-    /// Arrays of this type. An array type is its own, since dimensions are no part of a type.
+    /// Returns the type of arrays of this type. An array type is its own, since dimensions are no
+    /// part of a type.
     pub fn array(self) -> Type {
         match self {
             Type::Array(_) => self,
@@ -188,7 +190,7 @@ impl Type {
         }
     }
 
-    /// The element type of an array, an `int2vector` or an `oidvector`.
+    /// Returns the element type of an array, an `int2vector` or an `oidvector`.
     pub fn element(&self) -> Option<&Type> {
         match self {
             Type::Array(element) => Some(element),
@@ -198,7 +200,7 @@ impl Type {
         }
     }
 
-    /// An anonymous record type with these fields. Clients see it as `record`.
+    /// Returns an anonymous record type with these fields. Clients see it as `record`.
     pub fn record_of(fields: impl Into<Arc<[Field]>>) -> Type {
         Type::Composite(Arc::new(CompositeType {
             oid: Type::Record.oid(),
@@ -217,7 +219,7 @@ impl Type {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }
 
-    /// An OID that is written as the name of what it identifies.
+    /// Tells whether this is a type of OID that is written as the name of what it identifies.
     pub fn is_reg(&self) -> bool {
         use Type::*;
         matches!(
@@ -286,7 +288,8 @@ impl TryFrom<StoredType> for Type {
     }
 }
 
-/// As elsewhere, a modifier is no part of a type, so it takes no part in equality.
+/// One field of a row type. As elsewhere, a modifier is no part of a type, so it takes no part in
+/// equality.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Field {
     pub name: String,
@@ -321,7 +324,7 @@ pub struct CompositeType {
 }
 
 impl CompositeType {
-    /// A value of this type, from fields that have its types but not yet its modifiers.
+    /// Returns a value of this type, from fields that have its types but not yet its modifiers.
     pub(crate) fn record(&self, mut values: Vec<Value>, explicit: bool) -> Result<Value> {
         for (value, field) in values.iter_mut().zip(self.fields.iter()) {
             *value = crate::apply_typmod(std::mem::take(value), &field.ty, field.typmod, explicit)?;
@@ -336,7 +339,7 @@ pub struct EnumType {
     pub oid: Oid,
     pub array_oid: Oid,
     pub name: String,
-    /// In order of rank.
+    /// The enum's labels, in order of rank.
     pub labels: Vec<Arc<EnumLabel>>,
 }
 

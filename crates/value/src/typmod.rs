@@ -10,7 +10,7 @@ const HEADER: i32 = 4;
 const MAX_LENGTH: i32 = 10_485_760;
 const MAX_PRECISION: i32 = 1000;
 const MAX_SECOND_DIGITS: i32 = 6;
-/// In an interval's modifier: no precision was given.
+/// In an interval's modifier, this value means that no precision was given.
 const FULL_PRECISION: i32 = 0xffff;
 
 impl Type {
@@ -45,7 +45,7 @@ impl Type {
         })
     }
 
-    /// `format_type`: `character varying(10)`.
+    /// Writes the type with its modifier as `format_type` does, such as `character varying(10)`.
     pub fn with_typmod(&self, typmod: i32) -> String {
         match self {
             Type::Array(element) => format!("{}[]", element.with_typmod(typmod)),
@@ -74,7 +74,8 @@ fn precision_and_scale(typmod: i32) -> (i32, i32) {
     (packed >> 16, ((packed & 0x7ff) ^ 1024) - 1024)
 }
 
-/// Rounds, pads or refuses. Only an `explicit` cast cuts text short.
+/// Fits a value to a type modifier, by rounding, padding or refusing it. Only an `explicit` cast
+/// cuts text short.
 #[inline]
 pub fn apply_typmod(value: Value, ty: &Type, typmod: i32, explicit: bool) -> Result<Value> {
     if typmod < 0 { Ok(value) } else { fit(value, ty, typmod, explicit) }
@@ -117,7 +118,7 @@ fn fit(value: Value, ty: &Type, typmod: i32, explicit: bool) -> Result<Value> {
     })
 }
 
-/// What a `numeric`'s type modifier declares, if it has one.
+/// Returns what a `numeric`'s type modifier declares, if it has one.
 pub fn numeric_precision_and_scale(typmod: i32) -> Option<(i32, i32)> {
     (typmod >= HEADER).then(|| precision_and_scale(typmod))
 }

@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use ledgerline_memory::meter;
+
 use crate::{Array, EnumLabel, Field, Interval, Jsonb, Numeric, Oid, Result, SqlError, bail};
 
 /// Up to 23 bytes lie inline; longer text is shared.
@@ -11,6 +13,7 @@ pub type Text = smol_str::SmolStr;
 
 /// No function builds a larger value, so that one call cannot take the process's memory.
 pub const MAX_VALUE_BYTES: usize = 256 << 20;
+const ITEMS_PER_CHECKPOINT: usize = 4096;
 
 /// Three words; a clone copies them and at most counts a reference.
 ///
@@ -34,7 +37,8 @@ pub enum Value {
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
     Inet(crate::Inet),
-    /// Days since 2000-01-01. Here and in the timestamps, the extremes are the infinities.
+    /// A date, in days since 2000-01-01. Here and in the timestamps, the extremes are the
+    /// infinities.
     Date(i32),
     /// Microseconds since midnight.
     Time(i64),
@@ -47,9 +51,10 @@ pub enum Value {
     Json(Arc<str>),
     Jsonb(Arc<Jsonb>),
     Enum(Arc<EnumLabel>),
-    /// `regclass` and its kin: an OID with the name that it is shown by. Equal to that `Int`.
+    /// A value of `regclass` or one of its kin: an OID with the name that it is shown by. It is
+    /// equal to the `Int` of that OID.
     Reg(Oid, Arc<String>),
-    /// Also `int2vector` and `oidvector`.
+    /// An array, or a value of `int2vector` or `oidvector`.
     Array(Arc<Array>),
     Record(Arc<Record>),
 }
@@ -69,7 +74,7 @@ impl Value {
         Value::Text(Text::new(text))
     }
 
-    /// A one-dimensional array, numbered from 1.
+    /// Returns a one-dimensional array, numbered from 1.
     pub fn array(items: impl IntoIterator<Item = Value>) -> Value {
         Value::Array(Arc::new(Array::new(items.into_iter().collect())))
     }
@@ -129,10 +134,14 @@ impl Value {
         if let Value::Record(record) = self { Some(record) } else { None }
     }
 
-    /// About how much memory this holds beyond its own three words, for memory budgets.
+    /// Returns about how much memory this holds beyond its own three words, for memory budgets.
     pub fn heap_bytes(&self) -> usize {
         let all = |values: &[Value]| -> usize {
-            64 + size_of_val(values) + values.iter().map(Value::heap_bytes).sum::<usize>()
+            let some = |values: &[Value]| -> usize {
+                crate::interrupt::checkpoint();
+                values.iter().map(Value::heap_bytes).sum()
+            };
+            64 + size_of_val(values) + values.chunks(ITEMS_PER_CHECKPOINT).map(some).sum::<usize>()
         };
         match self {
             Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
@@ -144,6 +153,31 @@ impl Value {
             Value::Record(record) => all(&record.values),
             _ => 0,
         }
+    }
+
+    /// Whether it holds more than about this many bytes. It looks at no more than that to find out.
+    #[inline]
+    pub fn exceeds(&self, bytes: usize) -> bool {
+        self.room_left(bytes).is_none()
+    }
+
+    #[inline]
+    fn room_left(&self, room: usize) -> Option<usize> {
+        match self {
+            Value::Text(text) => room.checked_sub(text.len()),
+            Value::BpChar(text) | Value::Json(text) => room.checked_sub(text.len()),
+            Value::Bytea(bytes) => room.checked_sub(bytes.len()),
+            Value::Numeric(number) => room.checked_sub(number.heap_bytes()),
+            Value::Jsonb(json) => json.room_left(room),
+            Value::Array(array) => Value::room_left_by_all(array.items(), room),
+            Value::Record(record) => Value::room_left_by_all(&record.values, room),
+            _ => Some(room),
+        }
+    }
+
+    fn room_left_by_all(values: &[Value], room: usize) -> Option<usize> {
+        let room = room.checked_sub(size_of_val(values))?;
+        values.iter().try_fold(room, |room, value| value.room_left(room))
     }
 
     fn cmp_other(&self, other: &Value) -> Ordering {
@@ -201,7 +235,7 @@ impl Value {
         }
     }
 
-    /// For a function that was given what its signature rules out.
+    /// Makes the internal error for a function that was given a value that its signature rules out.
     #[cold]
     pub(crate) fn mistyped(&self) -> SqlError {
         SqlError::internal(format!("a value of an unexpected type: {self:?}"))
@@ -218,7 +252,12 @@ pub(crate) fn float_order(value: f64) -> u64 {
     if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
 }
 
+/// Whatever builds a large value from small arguments calls this as it goes, so it is a checkpoint too.
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    crate::interrupt::checkpoint();
+    if (meter::STEP_BYTES..=MAX_VALUE_BYTES).contains(&bytes) {
+        meter::pay(bytes)?;
+    }
     if bytes > MAX_VALUE_BYTES {
         bail!(PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }

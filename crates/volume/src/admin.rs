@@ -1,4 +1,4 @@
-//! Operators' commands. Each changes only the metadata store; the epoch's holder does the rest.
+//! Operators' commands. Each changes only the metadata store; the epoch's leader does the rest.
 
 use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::metadata::{
@@ -15,7 +15,7 @@ pub enum Error {
     #[error("no storage node is called {0}")]
     NoSuchNode(String),
     #[error("{0} still holds segments; drain it first")]
-    StillSeated(String),
+    StillHoldsSegments(String),
     #[error("{0} reports lost commits; see `ledgerline status`, and acknowledge that first")]
     UnacknowledgedLoss(String),
     #[error("{0} reports no lost commits")]
@@ -58,7 +58,7 @@ pub async fn acknowledge_loss(store: &dyn Store, name: &str) -> Result<LostCommi
 pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> {
     let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(0) };
     let layout = state.value.layout;
-    let segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
+    let segments = layout.groups.iter().flatten().flat_map(|member| member.segments());
     Ok(segments.filter(|segment| layout.nodes[&segment.node].name == name).count())
 }
 
@@ -70,7 +70,7 @@ pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
             return Err(Error::UnacknowledgedLoss(name.to_owned()));
         }
         if segments_on(store, name).await? > 0 {
-            return Err(Error::StillSeated(name.to_owned()));
+            return Err(Error::StillHoldsSegments(name.to_owned()));
         }
         let _ = store.delete_if(&key, entry.version).await.map_err(meta::Error::from)?;
     }
@@ -98,7 +98,7 @@ pub async fn rebuild_metadata(
     {
         return Err(Error::NotEmpty);
     }
-    // Last, since no storage node starts without it.
+    // The cluster's id is written last, since no storage node starts without it.
     meta::update(store, CLUSTER_KEY, |_| Some(cluster)).await?;
     Ok(state)
 }

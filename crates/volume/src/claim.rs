@@ -7,17 +7,19 @@ use ledgerline_meta::{self as meta, Put, Store, Version};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
+use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{Geometry, History, Layout, placement};
 
-use crate::node::Node;
+use crate::node::VolumeNode;
 
-/// The holder's writes of its marks can come between our read and our write.
+/// A claim is tried this often, since the leader's writes of its marks can come between our read
+/// and our write.
 const ATTEMPTS: usize = 4;
 
 pub type Registrations = BTreeMap<String, Registration>;
 
-/// An epoch won.
+/// An epoch that this node has won, with the metadata as the claim left it.
 pub struct Claim {
     pub state: VolumeState,
     pub version: Version,
@@ -45,35 +47,41 @@ pub fn readdress(layout: &mut Layout, registrations: &Registrations) -> bool {
 }
 
 /// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
-/// has done so first. After an error the claim may yet land; it is then an epoch whose holder is
+/// has done so first. After an error the claim may yet land; it is then an epoch whose leader is
 /// absent, like any other.
 ///
 /// `seen` is what storage nodes have said that they know. If the store holds less it is an old copy,
 /// and claims on it would only count its epoch up until it passed for a current one (R13).
 pub async fn claim(
-    node: &Node,
+    node: &VolumeNode,
     suspected: Option<Epoch>,
     handed_over: bool,
     seen: Revision,
 ) -> Result<Option<Claim>, meta::Error> {
     let store = &*node.meta;
-    let holder = Claimant {
+    let leader = Claimant {
         name: node.config.name.clone(),
         address: node.config.advertise.clone(),
         nonce: node.host.random(),
     };
     // A new cluster has its id before any registration. A store that is being put back gets it last.
-    let is_new = suspected.is_none() && store.get(CLUSTER_KEY).await?.is_some();
+    // A restore's plan comes before the id, and its volume is recorded by the command.
+    let is_new = suspected.is_none()
+        && store.get(CLUSTER_KEY).await?.is_some()
+        && store.get(RESTORE_KEY).await?.is_none();
     let registrations = read_registrations(store).await?;
     for _ in 0..ATTEMPTS {
+        // Read the state, and refuse a store that is an old copy.
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
             node.set_old_metadata(Some(old));
             return Ok(None);
         }
+        // Our own earlier write may have landed after all. Otherwise make the next epoch's state,
+        // or a new volume's first.
         let expected = current.as_ref().map(|current| current.version);
         let state = match current {
-            Some(ours) if ours.value.holder == holder => {
+            Some(ours) if ours.value.leader == leader => {
                 return Ok(Some(Claim {
                     state: ours.value,
                     version: ours.version,
@@ -84,10 +92,11 @@ pub async fn claim(
             Some(current) if Some(current.value.epoch) == suspected => {
                 let mut state = VolumeState {
                     epoch: current.value.epoch.next(),
-                    holder: holder.clone(),
+                    leader: leader.clone(),
                     ..current.value
                 };
-                // Only then, or claims on an old copy of the metadata would catch up with the disks.
+                // The version rises only if an address changed, or claims on an old copy of the
+                // metadata would catch up with the disks.
                 if readdress(&mut state.layout, &registrations) {
                     state.layout.version += 1;
                 }
@@ -95,11 +104,13 @@ pub async fn claim(
             }
             None if is_new => {
                 let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
-                let (history, marks) = (History::default(), BTreeMap::new());
-                VolumeState { epoch: Epoch(1), holder: holder.clone(), history, layout, marks }
+                let history = History::default();
+                let marks = BTreeMap::new();
+                VolumeState { epoch: Epoch(1), leader: leader.clone(), history, layout, marks }
             }
             _ => return Ok(None),
         };
+        // Swap the state in. After a conflict or an error, read it again.
         if let Ok(Put::Written(version)) = meta::write_if(store, VOLUME_KEY, expected, &state).await
         {
             return Ok(Some(Claim { state, version, registrations, handed_over }));
@@ -108,7 +119,7 @@ pub async fn claim(
     Ok(None)
 }
 
-fn first_layout(node: &Node, registrations: &Registrations) -> Option<Layout> {
+fn first_layout(node: &VolumeNode, registrations: &Registrations) -> Option<Layout> {
     let creation = node.config.creation;
     let group_pages = (creation.group_bytes / PAGE_SIZE as u64).max(1);
     let geometry = Geometry { stripe_groups: creation.groups.max(1), group_pages };

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ledgerline_host::{Counter, Host, Link, MAX_MESSAGE_BYTES};
+use ledgerline_log::Lsn;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, MAX_NEIGHBOURS, Notice};
 use ledgerline_protocol::message::Shipment;
 use parking_lot::Mutex;
 
-/// Feed that is waiting to be applied. What does not fit is asked for again.
+/// Bounds the feed that is waiting to be applied. What does not fit is asked for again.
 const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
 
 /// A notice, which counts against the bound until it is dropped.
@@ -31,13 +32,15 @@ impl Drop for Room {
     }
 }
 
-/// For the feed of one claim's holder.
+/// Takes the feed of one claim's leader.
 pub struct FeedInbox {
     host: Host,
     claim: u64,
     deliver: Box<dyn Fn(Delivery) + Send + Sync>,
     queued_bytes: Arc<AtomicUsize>,
-    /// Those that the last batches were passed on to, by address.
+    /// The latest batch that has been queued.
+    received: Mutex<Option<Lsn>>,
+    /// The links to the replicas that the last batches were passed on to, by address.
     neighbours: Mutex<BTreeMap<String, Link>>,
     passed_on: Counter,
 }
@@ -45,8 +48,18 @@ pub struct FeedInbox {
 impl FeedInbox {
     pub fn new(host: Host, claim: u64, deliver: impl Fn(Delivery) + Send + Sync + 'static) -> Self {
         let passed_on = host.metrics.counter("feed_passed_on", "Messages sent to other replicas");
-        let (queued_bytes, neighbours) = Default::default();
-        Self { host, claim, deliver: Box::new(deliver), queued_bytes, neighbours, passed_on }
+        let (queued_bytes, received, neighbours) = Default::default();
+        let deliver = Box::new(deliver);
+        Self { host, claim, deliver, queued_bytes, received, neighbours, passed_on }
+    }
+
+    /// Whether some notice has been queued and not yet handled.
+    pub fn has_backlog(&self) -> bool {
+        self.queued_bytes.load(Relaxed) > 0
+    }
+
+    pub fn received(&self) -> Option<Lsn> {
+        *self.received.lock()
     }
 
     pub fn receive_from_writer(&self, frame: &[u8]) {
@@ -59,7 +72,8 @@ impl FeedInbox {
         self.queue(notice, frame.len());
     }
 
-    /// Batches of another claim may be another volume's.
+    /// Queues batches that a neighbour passed on, unless they are of another claim, which may be
+    /// another volume's.
     pub fn receive_from_neighbour(&self, claim: u64, batches: Vec<Shipment>, bytes: usize) {
         if claim == self.claim {
             self.queue(Ok(Notice::Batches { batches, pass_to: Vec::new() }), bytes);
@@ -69,6 +83,10 @@ impl FeedInbox {
     fn queue(&self, notice: Result<Notice, codec::DecodeError>, bytes: usize) {
         if self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
             self.queued_bytes.fetch_add(bytes, Relaxed);
+            if let Ok(Notice::Batches { batches, .. }) = &notice {
+                let mut received = self.received.lock();
+                *received = batches.last().map(|batch| batch.header.lsn).max(*received);
+            }
             let room = Room { bytes, queued_bytes: self.queued_bytes.clone() };
             (self.deliver)(Delivery { notice, _room: room });
         }

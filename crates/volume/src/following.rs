@@ -8,8 +8,8 @@ use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::feed::{Call, Map, Notice, Probe, ReplicaLocation};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{NodeId, codec};
@@ -17,11 +17,12 @@ use tokio::sync::mpsc;
 
 use crate::claim::{self, Claim};
 use crate::feed_inbox::{Delivery, FeedInbox};
-use crate::node::{Desk, Node};
+use crate::node::{RoleState, VolumeNode};
 use crate::replica::Replica;
 use crate::{FanOut, pacing};
 
-/// With the writer's heartbeat, this makes a healthy replica provably fresh to about 0.1 s.
+/// How often a replica probes the writer. With the writer's heartbeat, this makes a healthy replica
+/// provably fresh to about 0.1 s.
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often to read the metadata store while the writer is in doubt, at first and later on.
 const LOOK_EVERY: Duration = Duration::from_millis(40);
@@ -29,9 +30,9 @@ const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
 /// A store that takes longer is probably choosing a leader of its own.
 const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
-/// After a claim that failed or was beaten. The next look should show who won.
+/// The pause after a claim that failed or was beaten. The next look should show who won.
 const CLAIM_RETRY: Duration = Duration::from_millis(50);
-/// That pause doubles with each further failure, up to this many in a row.
+/// The pause after a claim doubles with each further failure, up to this many in a row.
 const MOST_FAILED_CLAIMS: u32 = 4;
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
@@ -39,7 +40,7 @@ const STALL: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 enum Input {
-    /// From the holder of this epoch.
+    /// A notice from the leader of this epoch.
     Notice(Epoch, Delivery),
     Looked {
         outcome: Result<Option<Box<VolumeState>>, meta::Error>,
@@ -55,25 +56,26 @@ enum Input {
     Claimed(Option<Box<Claim>>),
 }
 
-/// The epoch's holder, as far as we know.
-struct Leader {
+/// The epoch's leader, as far as we know.
+struct KnownLeader {
     epoch: Epoch,
     claim: u64,
     link: Link,
-    place: Option<Place>,
+    place: Option<ReplicaLocation>,
     suspicion: Suspicion,
 }
 
 struct Follower<'a> {
-    node: &'a Arc<Node>,
+    node: &'a Arc<VolumeNode>,
     replica: &'a mut Replica,
     reader: u64,
-    leader: Option<Leader>,
+    leader: Option<KnownLeader>,
     inputs: mpsc::UnboundedSender<Input>,
-    /// One look at the metadata store, or one claim, runs at a time.
+    /// When the read of the metadata store that is under way began. One such look, or one claim,
+    /// runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
-    /// Since a writer last answered.
+    /// How many claims have failed since a writer last answered.
     failed_claims: u32,
     next_claim: Instant,
     /// When a look may next list the registrations too.
@@ -87,7 +89,7 @@ struct Follower<'a> {
 }
 
 /// Follows until this node has claimed an epoch.
-pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
+pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
     let (inputs, mut received) = mpsc::unbounded_channel();
     let mut follower = Follower {
         node,
@@ -119,7 +121,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         }
         match node.host.timeout(next_probe.since(now), received.recv()).await.flatten() {
             Some(Input::Claimed(Some(claim))) => {
-                node.bulletin.lock().status.blockage = None;
+                node.shared_status.lock().status.blockage = None;
                 return *claim;
             }
             Some(input) => follower.handle(input).await,
@@ -133,6 +135,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
 }
 
 impl Follower<'_> {
+    /// Takes in one notice from the leader, answer from storage, or result of a background task.
     async fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
         match input {
@@ -174,13 +177,13 @@ impl Follower<'_> {
                 // Each claim lists the registrations.
                 let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
                 self.next_claim = now + self.jitter(pause * (1 << (self.failed_claims - 1)));
-                *self.node.desk.lock() = Desk::Following;
+                *self.node.role.lock() = RoleState::Following;
             }
         }
     }
 
-    /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
-    /// and they form one history.
+    /// Acts on a notice from the leader of `epoch`. What a notice says of the log is true whoever
+    /// sent it: only durable batches are ever sent, and they form one history.
     async fn handle_notice(&mut self, now: Instant, epoch: Epoch, notice: Notice) {
         let suspicion = self
             .leader
@@ -203,23 +206,33 @@ impl Follower<'_> {
             {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
-                (self.failed_claims, self.next_claim) = (0, now);
-                suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
+                self.failed_claims = 0;
+                self.next_claim = now;
+                if let Some(suspicion) = suspicion {
+                    suspicion.handle_alive(now, stalled_for < STALL);
+                }
             }
             Notice::Skip(_) | Notice::Fresh { .. } => {}
             Notice::Map(map) => self.adopt_map(*map).await,
             Notice::TakeOver { epoch } => self.claim(Some(epoch), true),
-            Notice::Recovering => suspicion.into_iter().for_each(|it| it.handle_alive(now, false)),
-            Notice::NotHolder => {
-                suspicion.into_iter().for_each(Suspicion::handle_absent);
+            Notice::Recovering => {
+                if let Some(suspicion) = suspicion {
+                    suspicion.handle_alive(now, false);
+                }
+            }
+            Notice::NotLeader => {
+                if let Some(suspicion) = suspicion {
+                    suspicion.handle_absent();
+                }
                 self.watch(now);
             }
         }
         self.replica.refresh();
     }
 
-    /// A replica is given only durable batches, so a history that annuls one has lost commits. The
-    /// cache and the sessions have seen those, and the process ends to be rid of them (R13).
+    /// Starts reading by a new map. A replica is given only durable batches, so a history that
+    /// annuls one has lost commits. The cache and the sessions have seen those, and the process
+    /// ends to be rid of them (R13).
     async fn adopt_map(&mut self, map: Map) {
         if let Some(applied) = self.replica.freshness.applied()
             && let Some(cut) = map.history.annulled_by(applied)
@@ -238,7 +251,7 @@ impl Follower<'_> {
         if let Some(old) = self.old_metadata() {
             self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
         }
-        let VolumeState { epoch, holder, history, layout, .. } = state;
+        let VolumeState { epoch, leader, history, layout, .. } = state;
         let map = Map { epoch, history, layout };
         // Only some looks follow nodes that have moved, and the others must not undo that.
         let known = self.node.reader.map();
@@ -251,36 +264,43 @@ impl Follower<'_> {
         }
         let inputs = self.inputs.clone();
         let deliver = move |delivery| drop(inputs.send(Input::Notice(epoch, delivery)));
-        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), holder.nonce, deliver));
+        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), leader.nonce, deliver));
         *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
         let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
-        let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
+        let link = self.node.host.network.dial(&leader.address, Arc::new(inbox));
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
-        let place = self.place(&holder.address);
-        self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
-        self.node.bulletin.lock().status.epoch = epoch;
-        if holder.name != self.node.config.name {
-            tracing::info!("following {} in epoch {}", holder.name, epoch.0);
+        let place = self.place(&leader.address);
+        self.leader = Some(KnownLeader { epoch, claim: leader.nonce, link, place, suspicion });
+        self.node.shared_status.lock().status.epoch = epoch;
+        if leader.name != self.node.config.name {
+            tracing::info!("following {} in epoch {}", leader.name, epoch.0);
         }
         self.probe(now);
     }
 
     /// Sharing the feed with neighbours spares the writer's network, at the price of a hop. On the
     /// writer's own machine there is nothing to spare.
-    fn place(&self, writer: &str) -> Option<Place> {
+    fn place(&self, writer: &str) -> Option<ReplicaLocation> {
         let config = &self.node.config;
         let machine = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
         let shares = match config.fan_out {
-            FanOut::Auto => machine(&config.advertise) != machine(writer),
+            FanOut::Auto | FanOut::RelaysAbove(_) => machine(&config.advertise) != machine(writer),
             FanOut::Direct => false,
             FanOut::Relays => true,
         };
-        shares.then(|| Place { zone: config.zone.clone(), address: config.advertise.clone() })
+        shares.then(|| ReplicaLocation {
+            zone: config.zone.clone(),
+            address: config.advertise.clone(),
+        })
     }
 
     fn probe(&mut self, now: Instant) {
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
+        let inbox = self.node.feed_inbox.lock().upgrade();
+        if inbox.as_ref().is_some_and(|inbox| inbox.has_backlog()) {
+            self.replica.freshness.handle_backlog(now);
+        }
         let probe = Probe {
             claim: leader.claim,
             reader: self.reader,
@@ -289,6 +309,7 @@ impl Follower<'_> {
             unfit: !self.node.could_take_over(),
             sent: now,
             applied: self.replica.freshness.applied(),
+            received: inbox.and_then(|inbox| inbox.received()),
             floor,
             map: self.node.reader.map_version(),
             rewind: self.replica.freshness.poll_rewind(now),
@@ -300,11 +321,12 @@ impl Follower<'_> {
         }
     }
 
-    /// While the writer is in doubt: look for a newer one, and ask the fleet about this one.
+    /// Looks for a newer writer, and asks the fleet about this one, while this one is in doubt.
     fn watch(&mut self, now: Instant) {
         let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now))
             || self.old_metadata().is_some();
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
+        // Read the metadata store: often at first, and later at leisure.
         if let Some(since) =
             self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
         {
@@ -318,18 +340,21 @@ impl Follower<'_> {
             self.look(thoroughly);
         }
 
+        // Ask storage nodes how long it is since they heard the leader.
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
         leader.suspicion.handle_history(leader.epoch, &map.history);
         let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
-            let (node, inputs, epoch) = (self.node.clone(), self.inputs.clone(), leader.epoch);
+            let node = self.node.clone();
+            let inputs = self.inputs.clone();
+            let epoch = leader.epoch;
             let mut question = node.reader.question();
             for witness in witnesses {
-                node.reader.ask(&map, witness, Ask::Inquire { id: question.id });
+                node.reader.ask(&map, witness, RequestBody::Inquire { id: question.id });
             }
             self.node.host.spawn(async move {
                 let collect = async {
-                    while let Some((node, Answer::Hearing { silent_for, seen, .. })) =
+                    while let Some((node, ReplyBody::Hearing { silent_for, seen, .. })) =
                         question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
@@ -344,17 +369,20 @@ impl Follower<'_> {
                 node.host.timeout(INQUIRY_TIMEOUT, collect).await;
             });
         }
+        // Report what keeps this node from taking over.
         let blockage = leader.suspicion.blockage(now, &map.layout);
         if let Some(blockage) = &blockage {
             self.complain(now, &format!("there is no writer: {blockage}"));
         }
-        self.node.bulletin.lock().status.blockage = blockage;
+        self.node.shared_status.lock().status.blockage = blockage;
     }
 
-    /// `thoroughly` also finds storage nodes that have moved while there was no writer.
+    /// Starts a read of the volume's state from the metadata store. `thoroughly` also finds storage
+    /// nodes that have moved while there was no writer.
     fn look(&mut self, thoroughly: bool) {
         self.looking_since = Some(self.node.host.now());
-        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        let node = self.node.clone();
+        let inputs = self.inputs.clone();
         self.node.host.spawn(async move {
             let look = async {
                 let Some(mut state) = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await?
@@ -395,7 +423,7 @@ impl Follower<'_> {
     }
 
     fn old_metadata(&self) -> Option<OldMetadata> {
-        self.node.bulletin.lock().status.old_metadata
+        self.node.shared_status.lock().status.old_metadata
     }
 
     fn claim(&mut self, suspected: Option<Epoch>, handed_over: bool) {
@@ -403,8 +431,10 @@ impl Follower<'_> {
         if !is_due || self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
             return;
         }
-        *self.node.desk.lock() = Desk::Claiming;
-        let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
+        *self.node.role.lock() = RoleState::Claiming;
+        let node = self.node.clone();
+        let inputs = self.inputs.clone();
+        let seen = self.seen_by_fleet;
         self.node.host.spawn(async move {
             let claim = claim::claim(&node, suspected, handed_over, seen).await;
             let _ = inputs.send(Input::Claimed(claim.ok().flatten().map(Box::new)));

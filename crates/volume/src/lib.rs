@@ -1,17 +1,22 @@
 //! A database node's side of the storage fleet. These are the drivers that give the `protocol`
 //! crate's state machines their sockets, timers and metadata store.
 //!
-//! Every node starts by following ([`following`]). One that finds no working writer claims the
-//! epoch ([`claim`]), recovers and writes ([`holding`]), and follows again when that ends.
+//! Every node starts by following (`following`). One that finds no working writer claims the
+//! epoch (`claim`), recovers and writes (`leading`), and follows again when that ends.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod admin;
 mod claim;
 mod feed_inbox;
 mod following;
-mod holding;
+mod leading;
 mod links;
 mod listing;
 mod node;
+pub mod origin;
 mod pacing;
 mod points;
 mod publisher;
@@ -32,17 +37,17 @@ pub use ledgerline_protocol::relay::FanOut;
 pub use ledgerline_protocol::repair::RepairPolicy;
 pub use ledgerline_protocol::status;
 
-use crate::node::Node;
+use crate::node::VolumeNode;
 use crate::replica::Replica;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
     pub zone: String,
-    /// For other database nodes.
+    /// The address at which to listen for other database nodes.
     pub listen: String,
     pub advertise: String,
-    /// Only registered, for tools to find.
+    /// Where this node takes SQL. The volume only registers it, for tools to find.
     pub sql_address: String,
     pub http_address: Option<String>,
     /// Becomes the writer only if no other replica does, and hands over when one can take it: for a
@@ -69,6 +74,7 @@ pub struct Creation {
 /// is redialling meanwhile. A hand-over to it waits this long for it to be back.
 const REJOIN_WAIT: Duration = Duration::from_secs(2);
 const REJOIN_POLL: Duration = Duration::from_millis(20);
+const FLUSH_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandOverError {
@@ -83,18 +89,18 @@ pub enum HandOverError {
 }
 
 #[derive(Clone)]
-pub struct Volume(Arc<Node>);
+pub struct Volume(Arc<VolumeNode>);
 
 impl Volume {
     pub fn new(host: Host, meta: Arc<dyn Store>, config: Config) -> Self {
-        Self(Arc::new(Node::new(host, meta, config)))
+        Self(Arc::new(VolumeNode::new(host, meta, config)))
     }
 
     pub fn pages(&self) -> Arc<dyn Pages> {
         Arc::new(self.0.reader.clone())
     }
 
-    /// Runs from now on, for the life of the process.
+    /// Starts the node's tasks, which run for the life of the process.
     pub fn start(&self, compute: Arc<dyn Compute>) -> io::Result<()> {
         let node = self.0.clone();
         node.listen()?;
@@ -105,7 +111,7 @@ impl Volume {
             let mut replica = Replica::new(node.clone(), compute);
             loop {
                 let claim = following::follow(&node, &mut replica).await;
-                holding::hold(&node, &mut replica, claim).await;
+                leading::lead(&node, &mut replica, claim).await;
             }
         };
         self.0.host.runtime.spawn_dedicated("volume", Priority::Foreground, Box::pin(roles));
@@ -119,19 +125,20 @@ impl Volume {
     /// Whether this is a writer that reaches nobody who could tell it of a successor. Its clients
     /// would wait for as long as that lasts, and had better look elsewhere.
     pub fn is_cut_off(&self) -> bool {
-        self.0.bulletin.lock().cut_off
+        self.0.shared_status.lock().cut_off
     }
 
     /// Whether this is a replica that could not read a page which it lacks.
     pub fn is_without_storage(&self) -> bool {
-        let bulletin = self.0.bulletin.lock();
-        bulletin.status.role == status::Role::Replica && bulletin.copies_reached == 0
+        let shared = self.0.shared_status.lock();
+        shared.status.role == status::Role::Replica && shared.copies_reached == 0
     }
 
     /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one
     /// furthest along, to take over. Returns its name, without waiting for it to open.
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
-        let (host, began) = (&self.0.host, self.0.host.now());
+        let host = &self.0.host;
+        let began = self.0.host.now();
         loop {
             match self.0.hand_over(to.clone()).await {
                 Err(HandOverError::NotFollowing(_)) if host.now().since(began) < REJOIN_WAIT => {
@@ -139,6 +146,29 @@ impl Volume {
                 }
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// Waits until every moment up to this one can be restored from the archive, or says why that has
+    /// not come about within `limit`. It returns at once unless this is the leader of an archived volume.
+    pub async fn flush_archive(&self, limit: Duration) -> Result<(), String> {
+        let host = &self.0.host;
+        let (began, wanted) = (host.now(), host.runtime.wall_micros());
+        let archive = || self.status().fleet?.archive;
+        if archive().is_none() {
+            return Ok(());
+        }
+        loop {
+            let status = archive().ok_or("the writer has been replaced")?;
+            let shortfall = match (status.published_as_of >= Some(wanted), status.has_open_gap) {
+                (true, false) => return Ok(()),
+                (true, true) => "it has a gap, which new bases have yet to close".to_owned(),
+                (false, _) => status.problem.unwrap_or_else(|| "it is slow".to_owned()),
+            };
+            if host.now().since(began) >= limit {
+                return Err(shortfall);
+            }
+            host.sleep(FLUSH_POLL).await;
         }
     }
 }

@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::feed_inbox::FeedInbox;
-use crate::holding::Input;
+use crate::leading::Input;
 use crate::points::Points;
 use crate::reader::Reader;
 use crate::{Config, HandOverError};
 
-/// Between attempts to reach the metadata store.
+/// The pauses between attempts to reach the metadata store.
 pub const META_RETRY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// A replica that is further behind refuses reads (P4).
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -28,21 +28,21 @@ const OLD_METADATA_HELP: &str = "Times that the metadata store was found to be a
 
 /// Who answers when a replica probes this node.
 #[derive(Clone, Default)]
-pub enum Desk {
+pub enum RoleState {
     #[default]
     Following,
     Claiming,
-    Holding(mpsc::Sender<Input>),
+    Leading(mpsc::Sender<Input>),
 }
 
 /// The status, kept up to date by whichever role is running.
 #[derive(Default)]
-pub struct Bulletin {
+pub struct SharedStatus {
     pub status: NodeStatus,
     pub fresh_as_of: Option<Instant>,
     pub lease_end: Instant,
     pub cut_off: bool,
-    /// Of the last state that this node recorded as a holder.
+    /// The revision of the last state that this node recorded as a leader.
     pub recorded: Revision,
     /// How many copies of the first group have answered lately.
     pub copies_reached: usize,
@@ -50,20 +50,20 @@ pub struct Bulletin {
     pub cluster: Option<u64>,
 }
 
-pub struct Node {
+pub struct VolumeNode {
     pub host: Host,
     pub meta: Arc<dyn Store>,
     pub config: Config,
     pub reader: Reader,
     pub points: Points,
-    pub desk: Mutex<Desk>,
-    /// Alive while this node follows a writer.
+    pub role: Mutex<RoleState>,
+    /// The feed's inbox, which is alive while this node follows a writer.
     pub feed_inbox: Mutex<Weak<FeedInbox>>,
-    pub bulletin: Mutex<Bulletin>,
+    pub shared_status: Mutex<SharedStatus>,
     pub bad_frames: BadFrames,
 }
 
-impl Node {
+impl VolumeNode {
     pub fn new(host: Host, meta: Arc<dyn Store>, config: Config) -> Self {
         let reader = Reader::new(host.clone(), config.zone.clone());
         Self {
@@ -73,9 +73,9 @@ impl Node {
             config,
             reader,
             points: Points::default(),
-            desk: Mutex::default(),
+            role: Mutex::default(),
             feed_inbox: Mutex::default(),
-            bulletin: Mutex::default(),
+            shared_status: Mutex::default(),
         }
     }
 
@@ -95,17 +95,17 @@ impl Node {
     }
 
     fn handle_probe(&self, link: &Link, probe: Probe) {
-        let desk = self.desk.lock().clone();
-        match desk {
-            Desk::Following => drop(link.send(codec::encode(&Notice::NotHolder))),
-            Desk::Claiming => drop(link.send(codec::encode(&Notice::Recovering))),
-            Desk::Holding(inputs) => drop(inputs.try_send(Input::Probe(link.clone(), probe))),
+        let role = self.role.lock().clone();
+        match role {
+            RoleState::Following => drop(link.send(codec::encode(&Notice::NotLeader))),
+            RoleState::Claiming => drop(link.send(codec::encode(&Notice::Recovering))),
+            RoleState::Leading(inputs) => drop(inputs.try_send(Input::Probe(link.clone(), probe))),
         }
     }
 
     /// Whether a claim made now would probably lead to a recovery.
     pub fn could_take_over(&self) -> bool {
-        let Bulletin { status, copies_reached, cluster, .. } = &*self.bulletin.lock();
+        let SharedStatus { status, copies_reached, cluster, .. } = &*self.shared_status.lock();
         let store_is_sound = status.old_metadata.is_none() && !status.metadata_lost;
         let reaches_store = cluster.is_some() && !status.metadata_unreachable;
         reaches_store && store_is_sound && *copies_reached >= READ_QUORUM
@@ -113,7 +113,7 @@ impl Node {
 
     /// Notes whether the metadata store is an old copy, and logs each time that it becomes one.
     pub fn set_old_metadata(&self, old: Option<OldMetadata>) {
-        let before = std::mem::replace(&mut self.bulletin.lock().status.old_metadata, old);
+        let before = std::mem::replace(&mut self.shared_status.lock().status.old_metadata, old);
         if let (None, Some(old)) = (before, old) {
             self.host.metrics.counter("old_metadata_findings", OLD_METADATA_HELP).inc();
             tracing::error!(
@@ -123,15 +123,15 @@ impl Node {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let (bulletin, now) = (self.bulletin.lock(), self.host.now());
-        let mut status = NodeStatus { name: self.config.name.clone(), ..bulletin.status.clone() };
+        let (shared, now) = (self.shared_status.lock(), self.host.now());
+        let mut status = NodeStatus { name: self.config.name.clone(), ..shared.status.clone() };
         status.last_resort = self.config.last_resort;
         if status.role == Role::Writer {
             let stalled = status.fleet.as_ref().is_some_and(|fleet| fleet.blockage.is_some());
-            status.serving = now < bulletin.lease_end && !stalled;
+            status.serving = now < shared.lease_end && !stalled;
         } else {
-            status.lag = bulletin.fresh_as_of.map(|as_of| now.since(as_of));
-            status.storage_unreachable = bulletin.copies_reached == 0;
+            status.lag = shared.fresh_as_of.map(|as_of| now.since(as_of));
+            status.storage_unreachable = shared.copies_reached == 0;
             let is_fresh = status.lag.is_some_and(|lag| lag < STALE_AFTER);
             status.serving = is_fresh && !status.storage_unreachable;
         }
@@ -139,7 +139,7 @@ impl Node {
     }
 
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
-        let Desk::Holding(inputs) = self.desk.lock().clone() else {
+        let RoleState::Leading(inputs) = self.role.lock().clone() else {
             return Err(HandOverError::NotWriter);
         };
         let (done, outcome) = oneshot::channel();

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A node leaves the store alone for this many times as long as its last call took. So a store that
 /// is slow gets fewer calls, and the database nodes together cannot keep it so.
 const REST_FACTOR: u32 = 2;
-/// A store that has come back must still be noticed.
+/// Bounds that rest, since a store that has come back must still be noticed.
 const LONGEST_REST: Duration = Duration::from_secs(4);
 /// The volume's state and the list of registrations both grow with the fleet. These pauses for each
 /// storage node keep the bytes that are read each second the same in a fleet of any size.

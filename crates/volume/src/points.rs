@@ -30,7 +30,8 @@ impl Points {
         Lsn(self.horizon.load(Relaxed))
     }
 
-    /// Must be called every so often, as it also forgets the points that were let go.
+    /// Returns the oldest read point that is still held and not below the horizon. It must be
+    /// called every so often, as it also forgets the points that were let go.
     pub fn floor(&self) -> Option<Lsn> {
         let (mut points, horizon) = (self.issued.lock(), self.horizon());
         points.retain(|(lsn, point)| point.strong_count() > 0 && *lsn >= horizon);

@@ -14,7 +14,7 @@ use ledgerline_protocol::status::ReplicaStatus;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 /// Under load, batches go out together this often: each message costs the writer a system call and
 /// the replica a wake-up, and this is a small part of the 20 ms that replicas may lag.
@@ -46,39 +46,40 @@ pub enum Input {
 
 /// What the publisher knows of the replicas.
 #[derive(Clone, Default)]
-pub struct Audience {
+pub struct Subscribers {
     pub floor: Lsn,
     /// The replica that holds the lowest floor, with that floor.
     pub oldest_reader: Option<(Lsn, String)>,
-    /// Best successor first.
+    /// The replicas that are following, best successor first.
     pub replicas: Vec<(u64, ReplicaStatus)>,
 }
 
 /// The publisher stops when this is dropped.
 pub struct Publisher {
-    /// Needs no bound of its own: the task never waits, and is offered only what the holder took.
+    /// The task's queue. It needs no bound of its own: the task never waits, and is offered only
+    /// what the leader took.
     inputs: mpsc::UnboundedSender<Input>,
-    pub audience: Arc<Mutex<Audience>>,
+    pub subscribers: Arc<Mutex<Subscribers>>,
 }
 
 impl Publisher {
-    pub fn start(node: &Arc<Node>, cut: ReadPoint) -> Self {
+    pub fn start(node: &Arc<VolumeNode>, cut: ReadPoint) -> Self {
         let (inputs, received) = mpsc::unbounded_channel();
-        let audience = Arc::<Mutex<Audience>>::default();
+        let subscribers = Arc::<Mutex<Subscribers>>::default();
         let feed = Feed::new(node.host.now(), cut.lsn());
         let task = Task {
             node: node.clone(),
             feed,
             durable: cut,
             links: BTreeMap::new(),
-            audience: audience.clone(),
+            subscribers: subscribers.clone(),
         };
         node.host.runtime.spawn_dedicated(
             "feed",
             Priority::Foreground,
             Box::pin(task.run(received)),
         );
-        Self { inputs, audience }
+        Self { inputs, subscribers }
     }
 
     pub fn send(&self, input: Input) {
@@ -87,11 +88,11 @@ impl Publisher {
 }
 
 struct Task {
-    node: Arc<Node>,
+    node: Arc<VolumeNode>,
     feed: Feed,
     durable: ReadPoint,
     links: BTreeMap<u64, Link>,
-    audience: Arc<Mutex<Audience>>,
+    subscribers: Arc<Mutex<Subscribers>>,
 }
 
 impl Task {
@@ -129,8 +130,12 @@ impl Task {
                 if let Some(map) = self.node.reader.map().filter(|map| probe.map < map.version()) {
                     link.send(codec::encode(&Notice::Map(Box::new((*map).clone()))));
                 }
-                self.links.insert(probe.reader, link);
+                let is_new = self.links.insert(probe.reader, link).is_none();
                 self.feed.handle_probe(now, probe, latest_round);
+                // A handover must find the new process of a replica as soon as that serves.
+                if is_new {
+                    self.review(now);
+                }
             }
             Input::Confirmed { round, stalled_for } => {
                 let horizon = self.node.points.horizon();
@@ -151,7 +156,8 @@ impl Task {
         }
     }
 
-    /// Whether anything was sent.
+    /// Offers each replica the batches that it lacks. Says whether there was anything to send to a
+    /// replica with room for it.
     fn publish(&mut self) -> bool {
         // Replicas that keep up all want the same batches, so those are encoded once.
         let mut last: Option<(Notice, Bytes)> = None;
@@ -171,7 +177,7 @@ impl Task {
     fn review(&mut self, now: Instant) {
         let floor = self.feed.floor(now);
         self.links.retain(|&reader, _| self.feed.is_subscribed(reader));
-        *self.audience.lock() = Audience {
+        *self.subscribers.lock() = Subscribers {
             floor,
             oldest_reader: self.feed.oldest_reader(),
             replicas: self.feed.replicas(now, FOLLOWING_WITHIN),

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT};
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::message::RequestBody;
 use ledgerline_protocol::metadata::{CLUSTER_KEY, DATABASE_PREFIX, DatabaseNode};
 
 use crate::Config;
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 const ASK_STORAGE_EVERY: Duration = Duration::from_millis(500);
 /// Logins are refused until storage has first answered, so the first rounds come quickly.
@@ -21,12 +21,13 @@ const AWAIT_MAP_EVERY: Duration = Duration::from_millis(20);
 /// A copy is out of reach after this many rounds. Rounds, unlike time, do not pass while we are paused.
 const SILENT_ROUNDS: u64 = 4;
 const ASK_STORE_EVERY: Duration = Duration::from_secs(1);
-/// One failure may be an election in the store.
+/// The store counts as unreachable after this many failures in a row, as one may be only an
+/// election in the store.
 const STORE_FAILURES: u32 = 2;
 
 /// Counts the copies of the first group that answer. They lie in all three zones, and asking no
 /// others keeps the cost the same in a fleet of any size.
-pub async fn watch_storage(node: Arc<Node>) {
+pub async fn watch_storage(node: Arc<VolumeNode>) {
     let mut question = node.reader.question();
     let mut answered_in_round = BTreeMap::new();
     let mut round: u64 = 0;
@@ -37,14 +38,14 @@ pub async fn watch_storage(node: Arc<Node>) {
         };
         round += 1;
         answered_in_round.retain(|_, answered| round - *answered <= SILENT_ROUNDS);
-        node.bulletin.lock().copies_reached = answered_in_round.len();
-        for seat in map.layout.groups.first().into_iter().flatten() {
-            node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+        node.shared_status.lock().copies_reached = answered_in_round.len();
+        for member in map.layout.groups.first().into_iter().flatten() {
+            node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
         }
         let collect = async {
             while let Some((from, _)) = question.answers.recv().await {
                 answered_in_round.insert(from, round);
-                node.bulletin.lock().copies_reached = answered_in_round.len();
+                node.shared_status.lock().copies_reached = answered_in_round.len();
             }
         };
         node.host.timeout(ASK_STORAGE_EVERY, collect).await;
@@ -52,14 +53,14 @@ pub async fn watch_storage(node: Arc<Node>) {
 }
 
 /// Keeps this node registered, and notices a store that is away or has been emptied.
-pub async fn watch_store(node: Arc<Node>) {
+pub async fn watch_store(node: Arc<VolumeNode>) {
     let mut failures = 0;
     loop {
         let outcome = node.host.timeout(2 * CALL_TIMEOUT, check_store(&node)).await;
         failures = if matches!(outcome, Some(Ok(()))) { 0 } else { failures + 1 };
         let unreachable = failures >= STORE_FAILURES;
         let before = {
-            let status = &mut node.bulletin.lock().status;
+            let status = &mut node.shared_status.lock().status;
             std::mem::replace(&mut status.metadata_unreachable, unreachable)
         };
         match (before, unreachable) {
@@ -71,15 +72,15 @@ pub async fn watch_store(node: Arc<Node>) {
     }
 }
 
-async fn check_store(node: &Node) -> Result<(), meta::Error> {
+async fn check_store(node: &VolumeNode) -> Result<(), meta::Error> {
     let Config { name, zone, advertise, sql_address, http_address, .. } = node.config.clone();
     let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
     let register = |stored| (stored != Some(entry.clone())).then(|| entry.clone());
     meta::update(&*node.meta, &format!("{DATABASE_PREFIX}{name}"), register).await?;
 
     let stored = meta::read::<u64>(&*node.meta, CLUSTER_KEY).await?.map(|it| it.value);
-    let mut bulletin = node.bulletin.lock();
-    bulletin.cluster = bulletin.cluster.or(stored);
-    bulletin.status.metadata_lost = stored != bulletin.cluster;
+    let mut shared = node.shared_status.lock();
+    shared.cluster = shared.cluster.or(stored);
+    shared.status.metadata_lost = stored != shared.cluster;
     Ok(())
 }

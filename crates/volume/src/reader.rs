@@ -11,11 +11,12 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Link, Priority};
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::{Map, MapVersion};
-use ledgerline_protocol::message::{Answer, Ask, Refusal, Reply, Request};
-use ledgerline_protocol::reads::{Finished, Reads};
+use ledgerline_protocol::message::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::reads::{Fetched, Finished, Prober, Reads, Wanted};
 use ledgerline_protocol::{NodeId, codec};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
@@ -24,7 +25,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::links::Links;
 
-/// Answers to one question: one for each node asked, and some that the network repeats.
+/// Bounds the answers to one question: one for each node asked, and some that the network repeats.
 const MAX_ANSWERS: usize = 4096;
 
 #[derive(Clone)]
@@ -33,11 +34,12 @@ pub struct Reader(Arc<Shared>);
 struct Shared {
     host: Host,
     state: Mutex<State>,
-    /// Never locked together with `state`.
+    /// The links to storage nodes. This is never locked together with `state`.
     links: Mutex<Links>,
     wake_sender: Notify,
     bad_frames: BadFrames,
     waits: Histogram,
+    probe_waits: Histogram,
     hedges: Counter,
 }
 
@@ -46,14 +48,14 @@ struct State {
     /// The sender is waiting for `wake_sender`, and nobody has notified it yet.
     sender_is_idle: bool,
     last_question: u64,
-    questions: FxHashMap<u64, mpsc::Sender<(NodeId, Answer)>>,
+    questions: FxHashMap<u64, mpsc::Sender<(NodeId, ReplyBody)>>,
 }
 
 /// A request id that is waiting for answers, for as long as this lives.
 pub struct Question {
     reader: Reader,
     pub id: u64,
-    pub answers: mpsc::Receiver<(NodeId, Answer)>,
+    pub answers: mpsc::Receiver<(NodeId, ReplyBody)>,
 }
 
 impl Drop for Question {
@@ -85,6 +87,7 @@ impl Reader {
                 wake_sender: Notify::new(),
                 bad_frames: BadFrames::new(&host),
                 waits: metrics.histogram("page_read_seconds", "Waits for pages read from storage"),
+                probe_waits: metrics.histogram("probe_seconds", "Waits for answers to probes"),
                 hedges: metrics
                     .counter("page_read_hedges", "Page reads sent to a further copy when late"),
                 host,
@@ -116,6 +119,7 @@ impl Reader {
         }
     }
 
+    /// Reserves a request id, so that the replies which bear it come to the returned [`Question`].
     pub fn question(&self) -> Question {
         let (sender, answers) = mpsc::channel(MAX_ANSWERS);
         let mut state = self.0.state.lock();
@@ -125,8 +129,9 @@ impl Reader {
         Question { reader: self.clone(), id, answers }
     }
 
-    /// False if the request surely did not go.
-    pub fn ask(&self, map: &Map, to: NodeId, body: Ask) -> bool {
+    /// Sends a request to one storage node. Returns false if it surely did not go; true promises
+    /// nothing.
+    pub fn ask(&self, map: &Map, to: NodeId, body: RequestBody) -> bool {
         self.link(map, to).is_some_and(|link| link.send_soon(encode_request(map, to, body)))
     }
 
@@ -153,21 +158,28 @@ impl Reader {
         self.unlock_and_wake_sender(state);
     }
 
+    /// Takes in one reply from a storage node, on whichever thread read it.
     fn handle_frame(&self, link: &Link, frame: &[u8]) {
         let Some(Reply { from, body, .. }) = self.0.bad_frames.check(codec::decode(frame)) else {
             return;
         };
         match body {
-            Answer::Page { id, page } => self.handle_page(from, id, page),
-            Answer::Changes { id, .. } | Answer::Hearing { id, .. } => {
+            ReplyBody::Page { id, page } => {
+                let unpack = |bytes: Bytes| Page::unpack(&bytes).map_err(|_| Refusal::TryAnother);
+                self.handle_answer(from, id, page.and_then(unpack).map(Fetched::Page));
+            }
+            ReplyBody::Probed { id, may_hold } => {
+                self.handle_answer(from, id, may_hold.map(Fetched::MayHold));
+            }
+            ReplyBody::Changes { id, .. } | ReplyBody::Hearing { id, .. } => {
                 let waiting = self.0.state.lock().questions.get(&id).cloned();
                 if let Some(waiting) = waiting {
                     let _ = waiting.try_send((from, body));
                 }
             }
-            Answer::Behind => {
+            ReplyBody::Behind => {
                 if let Some(map) = self.map() {
-                    link.send(encode_request(&map, from, Ask::Learn(map.history.clone())));
+                    link.send(encode_request(&map, from, RequestBody::Learn(map.history.clone())));
                 }
                 self.handle_loss(from);
             }
@@ -175,38 +187,52 @@ impl Reader {
         }
     }
 
-    fn handle_page(&self, from: NodeId, id: u64, packed: Result<Bytes, Refusal>) {
-        let page = packed.and_then(|bytes| Page::unpack(&bytes).map_err(|_| Refusal::TryAnother));
+    /// Gives an answer to the state machine, and delivers it if that ends the read. The recipient
+    /// runs on this thread, after the lock has been released.
+    fn handle_answer(&self, from: NodeId, id: u64, answer: Result<Fetched, Refusal>) {
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
-        let finished = state.reads.handle_answer(now, from, id, page);
+        let finished = state.reads.handle_answer(now, from, id, answer);
         self.unlock_and_wake_sender(state);
         if let Some(finished) = finished {
             self.deliver(finished);
         }
     }
 
-    fn deliver(&self, Finished { request, outcome, waited }: Finished) {
-        if outcome.is_ok() {
-            self.0.waits.observe(waited);
+    fn deliver(&self, finished: Finished) {
+        match finished.outcome {
+            Ok(Fetched::Page(_)) => self.0.waits.observe(finished.waited),
+            Ok(Fetched::MayHold(_)) => self.0.probe_waits.observe(finished.waited),
+            Err(_) => {}
         }
-        request.recipient.receive(outcome);
+        finished.deliver();
     }
 
-    fn enqueue(&self, request: PageRequest) {
+    /// Queues a page read or a probe for the sender's thread.
+    fn enqueue(&self, request: Wanted) {
         let (now, mut state) = (self.0.host.now(), self.0.state.lock());
         state.reads.handle_request(now, request);
         self.unlock_and_wake_sender(state);
     }
 }
 
-fn encode_request(map: &Map, to: NodeId, body: Ask) -> Bytes {
+fn encode_request(map: &Map, to: NodeId, body: RequestBody) -> Bytes {
     codec::encode(&Request { to, view: map.history.view(map.epoch), body })
 }
 
-/// A future that waits for a page.
-struct Awaited(oneshot::Sender<Result<Page, ReadError>>);
+/// A future that waits for a page, or for the answer to a probe.
+struct Awaited<T>(oneshot::Sender<Result<T, ReadError>>);
 
-impl Recipient for Awaited {
+impl Prober for Awaited<bool> {
+    fn is_waiting(&self) -> bool {
+        !self.0.is_closed()
+    }
+
+    fn receive(self: Box<Self>, may_hold: Result<bool, ReadError>) {
+        _ = self.0.send(may_hold);
+    }
+}
+
+impl Recipient for Awaited<Page> {
     fn is_waiting(&self) -> bool {
         !self.0.is_closed()
     }
@@ -220,11 +246,22 @@ impl Pages for Reader {
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let (sender, outcome) = oneshot::channel();
         let recipient = Box::new(Awaited(sender));
-        self.enqueue(PageRequest { page, at, is_urgent: false, recipient });
+        self.enqueue(Wanted::Page(PageRequest { page, at, is_urgent: false, recipient }));
+        Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
+    }
+
+    fn may_hold(
+        &self,
+        page: PageId,
+        key: KeyHash,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<bool, ReadError>> {
+        let (sender, outcome) = oneshot::channel();
+        self.enqueue(Wanted::Probe { page, key, at, prober: Box::new(Awaited(sender)) });
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 
     fn request(&self, _: &Host, request: PageRequest) {
-        self.enqueue(request);
+        self.enqueue(Wanted::Page(request));
     }
 }

@@ -1,4 +1,4 @@
-//! The holder's dealings with the metadata store: writing, and watching for a successor.
+//! The leader's dealings with the metadata store: writing, and watching for a successor.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
 use crate::claim::read_registrations;
-use crate::holding::Input;
-use crate::node::{META_RETRY, Node};
+use crate::leading::Input;
+use crate::node::{META_RETRY, VolumeNode};
 use crate::pacing;
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
@@ -21,15 +21,15 @@ const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Every attempt writes the same value over the same version. So one that timed out and lands late
 /// either is the write that we are waiting for, or fails; it can never undo a later one.
 pub async fn record(
-    node: Arc<Node>,
+    node: Arc<VolumeNode>,
     inputs: mpsc::Sender<Input>,
     expected: Version,
     next: Box<VolumeState>,
 ) {
     let mut backoff = META_RETRY;
     let outcome = loop {
-        // An old copy counts its versions again, so `expected` may come to name another value.
-        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
+        // R13: an old copy of the store is left as it is.
+        let is_old_copy = node.shared_status.lock().status.old_metadata.is_some();
         if !is_old_copy
             && let Ok(Put::Written(version)) =
                 meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await
@@ -48,9 +48,9 @@ pub async fn record(
     let _ = inputs.send(outcome).await;
 }
 
-/// Brings the holder new registrations, and tells it of a claimant that died before fencing it, or
+/// Brings the leader new registrations, and tells it of a claimant that died before fencing it, or
 /// of a store that has been emptied.
-pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
+pub async fn watch(node: Arc<VolumeNode>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
     let host = &node.host;
     let mut next_list = host.now();
     while !inputs.is_closed() {
@@ -86,8 +86,8 @@ enum Found {
     Unusable,
 }
 
-async fn read_current(node: &Node) -> Found {
-    let recorded = node.bulletin.lock().recorded;
+async fn read_current(node: &VolumeNode) -> Found {
+    let recorded = node.shared_status.lock().recorded;
     match meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await {
         Ok(Some(stored)) => {
             let old = OldMetadata::find(recorded, &stored.value);

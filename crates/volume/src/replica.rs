@@ -10,10 +10,10 @@ use ledgerline_protocol::message::Shipment;
 use ledgerline_protocol::succession::Succession;
 
 use crate::listing;
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 pub struct Replica {
-    node: Arc<Node>,
+    node: Arc<VolumeNode>,
     pub compute: Arc<dyn Compute>,
     /// The engine's read point, which `freshness` also names.
     point: Option<ReadPoint>,
@@ -24,7 +24,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(node: Arc<Node>, compute: Arc<dyn Compute>) -> Self {
+    pub fn new(node: Arc<VolumeNode>, compute: Arc<dyn Compute>) -> Self {
         Self {
             node,
             compute,
@@ -41,8 +41,8 @@ impl Replica {
             return Ok(());
         };
         let mut tails = Tails { lsn: batch.header.lsn, groups: point.0.groups.clone() };
-        let (mut records, mut slices) =
-            (Vec::with_capacity(2 * batch.header.groups.min(1024) as usize), 0);
+        let mut records = Vec::with_capacity(2 * batch.header.groups.min(1024) as usize);
+        let mut slices = 0;
         for slice in Slices::new(tails.lsn, &batch.slices) {
             let slice = slice?;
             if slice.previous != tails.of(slice.group)
@@ -67,7 +67,8 @@ impl Replica {
     /// The pages that `to` changes, for [`Self::skip`]. It borrows nothing, so it can run beside
     /// other work; the read point must not move meanwhile.
     pub fn changes_until(&self, to: Tails) -> impl Future<Output = Option<Vec<PageId>>> + use<> {
-        let (node, from) = (self.node.clone(), self.point.clone());
+        let node = self.node.clone();
+        let from = self.point.clone();
         async move { listing::changed_pages(&node.host, &node.reader, &from?.0, &to).await }
     }
 
@@ -84,7 +85,7 @@ impl Replica {
     /// [`Self::retire`].
     pub fn promote(&mut self) -> ReadPoint {
         self.freshness = Freshness::default();
-        self.node.bulletin.lock().fresh_as_of = None;
+        self.node.shared_status.lock().fresh_as_of = None;
         self.point.take().expect("the engine has been brought to the cut")
     }
 
@@ -99,7 +100,7 @@ impl Replica {
     pub fn refresh(&mut self) {
         if let Some(as_of) = self.freshness.poll_fresh() {
             self.compute.fresh(as_of);
-            self.node.bulletin.lock().fresh_as_of = Some(as_of);
+            self.node.shared_status.lock().fresh_as_of = Some(as_of);
         }
     }
 

@@ -10,7 +10,7 @@ use ledgerline_meta::{self as meta, Put};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 
 use crate::claim::Registrations;
-use crate::node::{META_RETRY, Node};
+use crate::node::{META_RETRY, VolumeNode};
 
 #[derive(Debug, thiserror::Error)]
 enum Error {
@@ -22,9 +22,10 @@ enum Error {
     OtherCluster,
 }
 
-/// `state` is what [`ledgerline_protocol::rebuild::succeed`] made. Goes on after the epoch has ended,
-/// since a store that is half filled lets no storage node start. False if it had to refuse.
-pub async fn restore(node: &Node, state: VolumeState, registrations: Registrations) -> bool {
+/// Refills the emptied store with `state`, which [`ledgerline_protocol::rebuild::succeed`] made. It
+/// goes on after the epoch has ended, since a store that is half filled lets no storage node start.
+/// Returns false if it had to refuse.
+pub async fn restore(node: &VolumeNode, state: VolumeState, registrations: Registrations) -> bool {
     let mut backoff = META_RETRY;
     loop {
         match write_missing(node, &state, &registrations).await {
@@ -45,14 +46,14 @@ pub async fn restore(node: &Node, state: VolumeState, registrations: Registratio
     }
 }
 
-/// Never replaces a value, so it can be repeated.
+/// Writes the keys that the store lacks. It never replaces a value, so it can be repeated.
 async fn write_missing(
-    node: &Node,
+    node: &VolumeNode,
     state: &VolumeState,
     registrations: &Registrations,
 ) -> Result<(), Error> {
     let store = &*node.meta;
-    let cluster = node.bulletin.lock().cluster.ok_or(Error::UnknownCluster)?;
+    let cluster = node.shared_status.lock().cluster.ok_or(Error::UnknownCluster)?;
     if meta::read::<u64>(store, CLUSTER_KEY).await?.is_some_and(|it| it.value != cluster) {
         return Err(Error::OtherCluster);
     }
@@ -62,7 +63,8 @@ async fn write_missing(
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
     let _: Put = meta::write_if(store, VOLUME_KEY, None, state).await.map_err(unavailable)?;
-    // Last, since no storage node starts, and no new volume is made, without it.
+    // The cluster's id is written last, since no storage node starts, and no new volume is made,
+    // without it.
     let _: Put = meta::write_if(store, CLUSTER_KEY, None, &cluster).await.map_err(unavailable)?;
     Ok(())
 }

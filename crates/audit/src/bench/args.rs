@@ -84,7 +84,8 @@ pub struct Args {
     /// The replicas [default: every host of the connection string but the writer]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     pub replicas: Vec<String>,
-    /// Threads for payments, and as many again for look-ups [default: a quarter of the cores]
+    /// Threads for payments, and as many again for look-ups [default: a quarter of the cores,
+    /// or three eighths with --delay-us]
     #[arg(long, short = 'j', value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
     /// Picks the keys. Give each machine its own when several run at once [default: one more than

@@ -94,8 +94,17 @@ impl Crowd {
                 schedule.end_by(end);
             }
         };
+        // Not among the tasks, as the run ends when all of those have.
+        let delaying = async {
+            match delay {
+                Some(delay) => delay.run().await,
+                None => std::future::pending().await,
+            }
+        };
         tokio::select! {
+            biased;
             () = tasks => {}
+            () = delaying => {}
             () = out_of_time => {}
         }
         let mut tally = self.meter.of(thread);
@@ -121,7 +130,7 @@ struct Client<W: Workload> {
     workload: W,
     delay: Option<Rc<DelayLine>>,
     in_flight: VecDeque<Pending<W::Request>>,
-    /// To be sent again, before anything new.
+    /// The requests that are to be sent again, before anything new.
     retries: VecDeque<Pending<W::Request>>,
 }
 
@@ -201,6 +210,7 @@ impl<W: Workload> Client<W> {
     ) -> Result<(), Error> {
         let mut now = Instant::now();
         loop {
+            // Queue the retries once nothing is in flight, and then the new requests that are due.
             if self.in_flight.is_empty() {
                 for pending in self.retries.drain(..) {
                     self.workload.send(&pending.request, &mut connection);
@@ -222,6 +232,7 @@ impl<W: Workload> Client<W> {
             if over && self.in_flight.is_empty() {
                 return Ok(());
             }
+            // Wait for replies, or for the next request to fall due.
             tokio::select! {
                 biased;
                 received = connection.receive() => received?,

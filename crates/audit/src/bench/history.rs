@@ -151,8 +151,9 @@ impl History {
         steps
     }
 
-    /// One row for each payment, shared evenly among `owners`. Ride k of rider r, both from 0, has
-    /// the `id` k * riders + r, and the g-th row is for owner g / each.
+    /// Returns the steps that insert one row for each payment, shared evenly among `owners`. Ride k
+    /// of rider r, both from 0, has the `id` k * riders + r, and the g-th row is for owner g /
+    /// each.
     fn inserts(self, part: &str, owners: i64, target: &str) -> Vec<Step> {
         let (n, payments) = (self.riders, self.riders * self.rides);
         let each = payments / owners;

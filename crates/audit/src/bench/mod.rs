@@ -40,7 +40,7 @@ const WINDOW_SECONDS: u64 = 10;
 /// A second. That keeps a thread about half busy; more threads would wake for fewer calls each, and
 /// take a quarter more of a machine that they may share with the database.
 const CALLS_PER_THREAD: f64 = 22_000.0;
-/// With `--statements`, from `BEGIN` to `COMMIT`.
+/// A payment takes this many statements with `--statements`, from `BEGIN` to `COMMIT`.
 const STATEMENTS_PER_PAYMENT: f64 = 7.0;
 /// Lets every thread hear of the start before it comes.
 const START_DELAY: Duration = Duration::from_millis(20);
@@ -120,7 +120,11 @@ struct Drivers {
 impl Drivers {
     async fn connect(args: &Args, database: &Locator, mix: &Mix) -> Result<Self, Error> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let most_threads = args.threads.map_or(cores.div_ceil(4), |threads| threads as usize);
+        // Distant clients make many calls that cost the database little, and a quarter of the
+        // machine could not make them as fast as the rest can answer.
+        let share =
+            if args.delay_us.is_some() { (3 * cores).div_ceil(8) } else { cores.div_ceil(4) };
+        let most_threads = args.threads.map_or(share, |threads| threads as usize);
         let (span, (ready, mut readiness)) = (watch::Sender::new(None), mpsc::unbounded_channel());
         let crowd = |route, clients: u32, pipeline: u32, rate: Option<f64>| {
             let pays = matches!(route, Route::Writer(_));

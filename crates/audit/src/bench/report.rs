@@ -14,7 +14,7 @@ pub struct Period {
     pub until: u64,
     pub payments: Option<Figures>,
     pub lookups: Option<Figures>,
-    /// From a payment's acknowledgment until a replica showed it, over all replicas.
+    /// The time from a payment's acknowledgment until a replica showed it, over all replicas.
     pub lag: Option<Figures>,
 }
 
@@ -27,9 +27,9 @@ pub struct Report {
     pub overall: Period,
     /// The window with the highest p99.
     pub worst_window: Option<Period>,
-    /// Each 10 s.
+    /// The figures for each 10 s of the run.
     pub windows: Vec<Period>,
-    /// Each second.
+    /// The figures for each second of the run.
     pub timeline: Vec<Period>,
     pub ledger: Option<Comparison>,
     /// The first wrong answer, or error that a retry would not cure.

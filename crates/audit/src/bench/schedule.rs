@@ -95,7 +95,7 @@ impl Schedule {
         }
     }
 
-    /// After the end: how long each request that was never sent had waited by then.
+    /// Lists, once the run has ended, how long each request that was never sent had waited by then.
     pub(super) fn never_sent(&self) -> impl Iterator<Item = Duration> {
         std::iter::from_fn(|| {
             let end = self.end.get();

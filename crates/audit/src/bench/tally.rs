@@ -11,7 +11,7 @@ const LONGEST_WAIT_MICROS: u64 = 3_600_000_000;
 
 #[derive(Clone)]
 pub(super) struct Tally {
-    /// For payments, only distinct ones.
+    /// The number of requests that were done. A payment counts once, however often it was sent.
     pub done: u64,
     /// Answered with an error that invites a retry.
     pub refused: u64,
@@ -91,7 +91,7 @@ pub struct Figures {
     pub failed: u64,
     pub reconnects: u64,
     pub unanswered: u64,
-    /// Each wait in microseconds, and how often it was seen. Only if asked for.
+    /// Each wait in microseconds, and how often it was seen. It is filled only if it was asked for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub histogram: Vec<(u64, u64)>,
 }

@@ -96,7 +96,8 @@ struct Read<'a> {
     is_locked: bool,
 }
 
-/// Each read must end with the transaction's own appends.
+/// Returns what the transaction read of other transactions' appends, and checks that each read ends
+/// with its own.
 fn reads_of_others<'a>(transaction: &'a ListTransaction, verdict: &mut Verdict) -> Vec<Read<'a>> {
     let (mut own, mut reads) = (HashMap::<u64, Vec<u64>>::new(), Vec::<Read<'_>>::new());
     for step in &transaction.steps {

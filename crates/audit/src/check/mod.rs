@@ -5,6 +5,7 @@ mod cycles;
 mod lists;
 mod progress;
 mod purses;
+mod restores;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -14,12 +15,16 @@ mod verdict;
 pub use verdict::{Anomaly, Verdict};
 
 use crate::history::{
-    Attempt, Call, Event, FinalState, Glance, ListTransaction, Micros, Outcome, SECOND, Snapshot,
+    Attempt, Call, Event, FinalState, ListTransaction, Micros, Outcome, PointRead, Restored,
+    SECOND, Snapshot,
 };
 use verdict::seconds;
 
 /// P4's bound, with no allowance added.
 pub const STALENESS_LIMIT: Micros = SECOND;
+/// A neighbour should cost other clients milliseconds. The rest is for a machine that runs a whole
+/// cluster; `scripts/benchmark.py` measures the real cost.
+pub const LONGEST_WAIT_BESIDE_A_NEIGHBOUR: Micros = 5 * SECOND;
 /// The SQLSTATEs that say "this may have committed". Any other error says that it did not.
 const OUTCOME_UNKNOWN: [&str; 2] = ["08007", "40003"];
 
@@ -29,10 +34,12 @@ struct Record<'a> {
     payers: usize,
     attempts: Vec<&'a Attempt>,
     snapshots: Vec<&'a Snapshot>,
-    glances: Vec<&'a Glance>,
+    point_reads: Vec<&'a PointRead>,
     lists: Vec<&'a ListTransaction>,
     blackouts: Vec<(Micros, Micros)>,
     quorums_kept: Vec<(Micros, Micros)>,
+    neighbours: Vec<(Micros, Micros)>,
+    restores: Vec<&'a Restored>,
     end: Option<&'a FinalState>,
 }
 
@@ -43,14 +50,19 @@ pub fn check(events: &[Event]) -> Verdict {
             Event::Start { payers, .. } => record.payers = *payers,
             Event::Attempt(attempt) => record.attempts.push(attempt),
             Event::Snapshot(snapshot) => record.snapshots.push(snapshot),
-            Event::Glance(glance) => record.glances.push(glance),
+            Event::PointRead(point_read) => record.point_reads.push(point_read),
             Event::LedgerWrong { why } => {
                 verdict.report(Anomaly::LedgerWrong, format_args!("{why}"))
             }
             Event::Lists(transaction) => record.lists.push(transaction),
             Event::Blackout { from, until } => record.blackouts.push((*from, *until)),
             Event::QuorumKept { from, until } => record.quorums_kept.push((*from, *until)),
+            Event::Neighbour { from, until } => record.neighbours.push((*from, *until)),
             Event::End(state) => record.end = Some(state),
+            Event::Restored(restored) => record.restores.push(restored),
+            Event::RestoreFailed { why } => {
+                verdict.report(Anomaly::WrongRestore, format_args!("{why}"));
+            }
             Event::Crash { at, node } => {
                 verdict.report(Anomaly::Crash, format_args!("{node}, by {} s", seconds(*at)));
             }
@@ -80,6 +92,7 @@ pub fn check(events: &[Event]) -> Verdict {
         record.snapshots.push(&end.snapshot);
         let mut made = transfers::check(&record, end, &mut verdict);
         snapshots::check(&record, &mut made, &mut verdict);
+        restores::check(&record, end, &made, &mut verdict);
         lists::check(&record.lists, &end.lists, &mut verdict);
     }
     verdict

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::transfers::{Ledger, Made};
 use super::verdict::seconds;
 use super::{Anomaly, Record, STALENESS_LIMIT, Verdict};
-use crate::history::{ACCOUNTS, Call, CallId, Glance, Outcome, Snapshot, Transfer};
+use crate::history::{ACCOUNTS, Call, CallId, Outcome, PointRead, Restored, Snapshot, Transfer};
 
 /// How many of each payer's transfers are in.
 type State = Vec<usize>;
@@ -23,7 +23,7 @@ pub(super) fn check(record: &Record, ledger: &mut Ledger, verdict: &mut Verdict)
         check_whole(snapshot, state, ledger, verdict);
         check_recent_prefix(snapshot, state, ledger, verdict);
     }
-    for &&Glance { call, writer, payer, latest } in &record.glances {
+    for &&PointRead { call, writer, payer, latest } in &record.point_reads {
         let Some(number) = number_of(call, payer, latest, ledger, verdict) else { continue };
         if let Some(missing) = ledger.payers.get(payer).and_then(|made| made.get(number)) {
             check_fresh(call, writer, missing, verdict);
@@ -31,6 +31,13 @@ pub(super) fn check(record: &Record, ledger: &mut Ledger, verdict: &mut Verdict)
     }
     check_sessions(record, &reads, verdict);
 
+    // A restore shows nobody anything, and belongs to no session.
+    for Restored { snapshot, .. } in &record.restores {
+        let Some(state) = state_of(snapshot, ledger, verdict) else { continue };
+        check_whole(snapshot, &state, ledger, verdict);
+        check_recent_prefix(snapshot, &state, ledger, verdict);
+        reads.push((snapshot, state));
+    }
     reads.sort_by_cached_key(|(_, state)| state.iter().sum::<usize>());
     for [(one, smaller), (other, larger)] in reads.array_windows() {
         if !includes(larger, smaller) {
@@ -84,7 +91,7 @@ fn check_fresh(call: Call, writer: bool, missing: &Made, verdict: &mut Verdict) 
     }
 }
 
-/// Each payer's last transfer that is in.
+/// Lists each payer's last transfer that `state` includes.
 fn newest<'a>(state: &'a State, ledger: &'a Ledger) -> impl Iterator<Item = &'a Made<'a>> {
     ledger.payers.iter().zip(state).filter_map(|(made, &count)| made[..count].last())
 }

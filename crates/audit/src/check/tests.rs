@@ -273,6 +273,33 @@ fn a_long_stall_beside_a_quorum_is_found() {
 }
 
 #[test]
+fn a_neighbour_may_neither_hold_one_call_up_nor_depose_the_writer() {
+    let beside_neighbour = |wait, epoch| {
+        after(|it| {
+            let from = it.now;
+            let slow = it.pay(0, MADE + 1, Committed, true);
+            slow.epoch = Some(1);
+            slow.call.done += wait;
+            it.now += wait;
+            it.pay(1, MADE + 1, Committed, true).epoch = Some(epoch);
+            it.events.push(Event::Neighbour { from, until: it.now + SECOND });
+        })
+    };
+    assert_eq!(beside_neighbour(SECOND, 1), []);
+    assert_eq!(beside_neighbour(6 * SECOND, 1), [HurtByNeighbour]);
+    assert_eq!(beside_neighbour(SECOND, 2), [HurtByNeighbour]);
+}
+
+#[test]
+fn a_neighbour_may_not_use_up_what_the_others_need() {
+    let found = after(|it| {
+        it.events.push(Event::Neighbour { from: it.now, until: it.now + SECOND });
+        it.pay(0, MADE + 1, error("53200"), false);
+    });
+    assert_eq!(found, [HurtByNeighbour]);
+}
+
+#[test]
 fn a_commit_without_four_copies_is_found() {
     let found = after(|it| {
         it.events.push(Event::Blackout { from: it.now + MS, until: it.now + SECOND });
@@ -299,7 +326,7 @@ fn a_replica_may_lag_a_second_and_a_writer_not_at_all() {
             it.pay(0, MADE + 1, Committed, true);
             it.now += delay;
             let (call, writer) = (it.call(node), node == WRITER);
-            it.events.push(Event::Glance(Glance { call, writer, payer: 0, latest }));
+            it.events.push(Event::PointRead(PointRead { call, writer, payer: 0, latest }));
         });
         assert_eq!(glanced, expected);
     }
@@ -410,4 +437,31 @@ fn purses_must_keep_their_bounds_and_agree_with_their_shares() {
     assert_eq!(after_reading([(-1, -21), (41, 21)]), [BoundBroken]);
     assert_eq!(after_reading([(15, -6), (25, 6)]), [IncrementsDisagree]);
     assert_eq!(after_reading([(15, -5), (20, 0)]), [PartialTransaction]);
+}
+
+/// What is found if a restore to the moment between two transfers, and two appends, has so many of each.
+fn restored_with(transfers: usize, items: &[u64]) -> Vec<Anomaly> {
+    after(|it| {
+        it.pay(0, MADE + 1, Committed, true);
+        it.transact(Level::Serializable, [append(X, 1)], Committed);
+        let (moment, mut lists) = (it.call(WRITER).sent, it.end.lists.clone());
+        it.pay(0, MADE + 2, Committed, true);
+        it.transact(Level::Serializable, [append(X, 2)], Committed);
+        it.end.lists.insert(X, vec![1, 2]);
+        lists.insert(X, items.to_vec());
+
+        let mut snapshot = it.snapshot(WRITER, [MADE + transfers, MADE]);
+        (snapshot.call.sent, snapshot.call.done, snapshot.writer) = (moment, moment, false);
+        let mut rows = it.end.transfers.clone();
+        rows.retain(|(transfer, _)| transfer.number <= MADE + transfers);
+        it.events.push(Event::Restored(Restored { snapshot, transfers: rows, lists }));
+    })
+}
+
+#[test]
+fn a_restore_has_what_was_shown_by_its_moment_and_nothing_sent_later() {
+    assert_eq!(restored_with(1, &[1]), []);
+    for (transfers, items) in [(0, &[1][..]), (2, &[1]), (1, &[]), (1, &[1, 2]), (1, &[2])] {
+        assert!(restored_with(transfers, items).contains(&WrongRestore), "{transfers} {items:?}");
+    }
 }

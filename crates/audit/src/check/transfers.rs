@@ -32,6 +32,7 @@ pub(super) fn check<'a>(
 ) -> Ledger<'a> {
     let winners = winners(record, end, verdict);
     let mut ledger = Ledger::new(record.payers, &winners, verdict);
+    // Compare what each attempt was told with the attempt that really made its transfer.
     for &Attempt { call, transfer, outcome, .. } in &record.attempts {
         let winner = winners.get(transfer);
         let took_effect = winner.is_some_and(|winner| winner.call.id == call.id);
@@ -57,6 +58,7 @@ pub(super) fn check<'a>(
             verdict.report(Anomaly::CommitWithoutQuorum, format_args!("{call}"));
         }
     }
+    // In the final state, each payer's row must name the call that made its last transfer.
     let counts = ledger.payers.iter().map(|made| made.last().map_or(0, |it| it.by.call.id));
     if !counts.eq(end.snapshot.latest.iter().copied()) {
         let why = format_args!("in the end, the payers' rows and the transfers' rows disagree");

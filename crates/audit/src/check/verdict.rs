@@ -5,7 +5,8 @@ use std::fmt;
 
 use crate::history::{Call, Micros, SECOND, Transfer};
 
-/// One lost commit can spoil thousands of later reads.
+/// Only this many examples of an anomaly are kept, since one lost commit can spoil thousands of
+/// later reads.
 const EXAMPLES_PER_ANOMALY: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +53,12 @@ pub enum Anomaly {
     Crash,
     /// Farepath's payments are not those that were acknowledged, or do not add up.
     LedgerWrong,
+    /// A restore to a moment failed, lacks what had been shown by then, or has what was sent later.
+    WrongRestore,
     /// Commits stopped for longer than a failover takes, although no quorum was lost.
     LongStall,
+    /// One client's work held another's call up for seconds, had it refused, or deposed the writer.
+    HurtByNeighbour,
     /// So little happened that passing would mean nothing.
     TooLittleProgress,
 }

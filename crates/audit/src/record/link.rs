@@ -64,24 +64,24 @@ impl Link {
             let target = &self.shared.target;
             let opening = Connection::open(target, &target.addresses[self.node]);
             self.connection = Some(timeout(CONNECT_LIMIT, opening).await.ok()?.ok()?);
-            self.number = self.shared.tape.unique();
+            self.number = self.shared.history.unique();
             if let Some(greeting) = self.greeting {
-                self.ask(greeting).await.ok();
+                self.query(greeting).await.ok();
             }
         }
-        let (id, sent) = (self.shared.tape.unique(), self.shared.tape.now());
+        let (id, sent) = (self.shared.history.unique(), self.shared.history.now());
         Some(Call { id, node: self.node, connection: self.number, sent, done: sent })
     }
 
     pub fn end(&self, call: Call) -> Call {
-        Call { done: self.shared.tape.now(), ..call }
+        Call { done: self.shared.history.now(), ..call }
     }
 
     pub fn is_connected(&self) -> bool {
         self.connection.is_some()
     }
 
-    pub async fn ask(&mut self, sql: &str) -> Result<Rows, Failure> {
+    pub async fn query(&mut self, sql: &str) -> Result<Rows, Failure> {
         let connection = self.connection.as_mut().ok_or(Failure::Silence)?;
         let failure = match timeout(self.patience, connection.query(sql)).await {
             Ok(Ok(rows)) => return Ok(rows),
@@ -95,7 +95,7 @@ impl Link {
 
     /// Leaves no transaction open, if need be by hanging up.
     pub async fn roll_back(&mut self) {
-        if self.ask("ROLLBACK").await.is_err() {
+        if self.query("ROLLBACK").await.is_err() {
             self.connection = None;
         }
     }
@@ -105,7 +105,7 @@ impl Link {
         if !self.shared.has_positions {
             return Ok(None);
         }
-        let rows = self.ask("SHOW ledgerline.epoch").await?;
+        let rows = self.query("SHOW ledgerline.epoch").await?;
         let epoch = rows.iter().flatten().next().and_then(|epoch| epoch.parse().ok());
         epoch.map(Some).ok_or_else(|| Failure::garbled(rows))
     }
@@ -115,6 +115,6 @@ impl Link {
         if !self.shared.has_positions {
             return Ok(None);
         }
-        Ok(self.ask("SHOW ledgerline.lsn").await?.into_iter().flatten().next())
+        Ok(self.query("SHOW ledgerline.lsn").await?.into_iter().flatten().next())
     }
 }

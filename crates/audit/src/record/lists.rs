@@ -11,9 +11,9 @@ use super::link::{Failure, Link};
 use super::payers::commit;
 use super::tables::parse_list;
 use super::{Pace, Shared};
-use crate::history::{Event, Level, ListTransaction, Outcome, Step};
+use crate::history::{Call, Event, Level, ListTransaction, Outcome, Step};
 
-const LISTS_IN_USE: u64 = 6;
+pub const LISTS_IN_USE: u64 = 6;
 /// Lists are retired at about this length, since every read records the whole of one.
 const APPENDS_PER_LIST: u64 = 24;
 
@@ -43,58 +43,115 @@ pub async fn transact(shared: Arc<Shared>, level: Level) {
             Ok(()) => commit(link, "COMMIT").await,
             Err(failure) => failure.outcome(false),
         };
-        let (call, committed) = (link.end(call), matches!(outcome, Outcome::Committed));
-        if !committed {
-            link.roll_back().await;
-        }
-        // A connection that is still there has had its ROLLBACK acknowledged. An error before that
-        // excuses nothing, since it too waits for all that the transaction saw.
-        let is_ended = committed || link.is_connected();
-        let unconfirmed = early_results && !is_ended;
-        shared.tape.write(Event::Lists(ListTransaction {
-            call,
-            level,
-            steps,
-            outcome,
-            unconfirmed,
-        }));
+        end(&shared, link, call, manner, steps, outcome).await;
     }
+}
+
+/// Appends to one of the lists in use, is shown it as an early result, and commits after `hold`.
+pub async fn append_early(
+    shared: &Shared,
+    link: &mut Link,
+    level: Level,
+    list: u64,
+    hold: impl Future,
+) {
+    let Some(call) = link.begin().await else { return };
+    let manner = Manner { level, only_reads: false, early_results: true };
+    let (key, item) = (key_of(level, oldest_list(shared, level) + list), shared.history.unique());
+    let mut steps = vec![Step::Append { key, item }];
+    let append = async {
+        begin(link, manner).await?;
+        let sql = shared.tables.append(key, item) + " RETURNING items";
+        read(link, key, &sql).await
+    };
+    let outcome = match append.await {
+        Ok(shown) => {
+            steps.push(shown);
+            hold.await;
+            commit(link, "COMMIT").await
+        }
+        Err(failure) => failure.outcome(false),
+    };
+    end(shared, link, call, manner, steps, outcome).await;
+}
+
+fn oldest_list(shared: &Shared, level: Level) -> u64 {
+    shared.appends[level as usize].load(Relaxed) / APPENDS_PER_LIST
+}
+
+fn key_of(level: Level, list: u64) -> u64 {
+    list * Level::ALL.len() as u64 + level as u64
+}
+
+async fn begin(link: &mut Link, manner: Manner) -> Result<(), Failure> {
+    link.query(&format!("BEGIN ISOLATION LEVEL {}", manner.level.sql())).await?;
+    if manner.early_results {
+        link.query("SET LOCAL ledgerline.early_results = on").await?;
+    }
+    Ok(())
+}
+
+async fn read(link: &mut Link, key: u64, sql: &str) -> Result<Step, Failure> {
+    let rows = link.query(sql).await?;
+    let items = parse_list(&rows).ok_or_else(|| Failure::garbled(rows))?;
+    Ok(Step::Read { key, items })
+}
+
+/// Rolls the transaction back unless it has committed, and records it.
+async fn end(
+    shared: &Shared,
+    link: &mut Link,
+    call: Call,
+    Manner { level, early_results, .. }: Manner,
+    steps: Vec<Step>,
+    outcome: Outcome,
+) {
+    let (call, committed) = (link.end(call), matches!(outcome, Outcome::Committed));
+    if !committed {
+        link.roll_back().await;
+    }
+    // A connection that is still there has had its ROLLBACK acknowledged. An error before that
+    // excuses nothing, since it too waits for all that the transaction saw.
+    let is_ended = committed || link.is_connected();
+    let unconfirmed = early_results && !is_ended;
+    shared.history.write(Event::Lists(ListTransaction {
+        call,
+        level,
+        steps,
+        outcome,
+        unconfirmed,
+    }));
 }
 
 async fn take_steps(
     shared: &Shared,
     link: &mut Link,
-    Manner { level, only_reads, early_results }: Manner,
+    manner: Manner,
     steps: &mut Vec<Step>,
 ) -> Result<(), Failure> {
-    let appended = &shared.appends[level as usize];
-    let oldest = appended.load(Relaxed) / APPENDS_PER_LIST;
-    link.ask(&format!("BEGIN ISOLATION LEVEL {}", level.sql())).await?;
-    if early_results {
-        link.ask("SET LOCAL ledgerline.early_results = on").await?;
-    }
+    let Manner { level, only_reads, early_results } = manner;
+    let (appended, oldest) = (&shared.appends[level as usize], oldest_list(shared, level));
+    begin(link, manner).await?;
     let mut highest_written = 0;
     for _ in 0..random_range(2..=5) {
-        let key = (oldest + random_range(0..LISTS_IN_USE)) * Level::ALL.len() as u64 + level as u64;
+        let key = key_of(level, oldest + random_range(0..LISTS_IN_USE));
         // Deadlocks are welcome, but each one takes a while to be noticed.
         let in_order = key >= highest_written || random_ratio(1, 100);
         let sql = if !only_reads && in_order && random_ratio(1, 2) {
-            let item = shared.tape.unique();
+            let item = shared.history.unique();
             highest_written = key;
             appended.fetch_add(1, Relaxed);
             steps.push(Step::Append { key, item });
             let append = shared.tables.append(key, item);
             if random_ratio(if early_results { 1 } else { 3 }, 4) {
-                link.ask(&append).await?;
+                link.query(&append).await?;
                 continue;
             }
             append + " RETURNING items"
         } else {
             shared.tables.read_list(key)
         };
-        let rows = link.ask(&sql).await?;
-        let items = parse_list(&rows).ok_or_else(|| Failure::garbled(rows))?;
-        steps.push(Step::Read { key, items });
+        steps.push(read(link, key, &sql).await?);
     }
     Ok(())
 }

@@ -3,9 +3,11 @@
 
 mod link;
 mod lists;
+mod open_transactions;
 mod payers;
 mod purses;
 mod readers;
+mod restored;
 mod tables;
 
 use std::sync::Arc;
@@ -18,15 +20,19 @@ use tokio::time::sleep;
 
 use crate::bench::Locator;
 use crate::client::{Error, Target};
-use crate::history::{Event, FinalState, Level, Micros, Snapshot, Tape};
+use crate::history::{Event, FinalState, HistoryWriter, Level, Micros, Snapshot};
 use link::Link;
+pub use open_transactions::OpenTransactions;
+pub use restored::RestoredReader;
 use tables::{ASK_ROLE, Tables};
 
 const PAYERS: usize = 25;
 /// The payer that tries only nodes that are not the writer.
-const SCOUT: usize = PAYERS - 1;
-const RIVALS: usize = 2;
+const REPLICA_PROBER: usize = PAYERS - 1;
+const DUPLICATE_INSERTERS: usize = 2;
 const SPENDERS: usize = 6;
+/// Further spenders, which only a fault starts.
+const OPEN_TRANSACTION_SPENDERS: usize = 6;
 const LIST_CLIENTS_PER_LEVEL: usize = 4;
 const STRAGGLERS_PER_NODE: usize = 8;
 /// Longer than a pause, so that a client is there to hear what a node says when it wakes.
@@ -48,7 +54,7 @@ enum Pace {
 
 struct Shared {
     target: Target,
-    tape: Arc<Tape>,
+    history: Arc<HistoryWriter>,
     tables: Tables,
     has_positions: bool,
     stopped: AtomicBool,
@@ -76,7 +82,7 @@ impl Shared {
         !self.stopped.load(Relaxed)
     }
 
-    /// Where to try after `node` failed to take a write.
+    /// Waits a little, and chooses the node to try after `node` failed to take a write.
     async fn another_node(&self, node: usize) -> usize {
         sleep(RETRY_DELAY).await;
         match self.writer.load(Relaxed) {
@@ -93,7 +99,7 @@ pub struct Recorder {
 
 impl Recorder {
     /// Creates the tables and starts the clients.
-    pub async fn start(target: Target, tape: Arc<Tape>) -> Result<Self, Error> {
+    pub async fn start(target: Target, history: Arc<HistoryWriter>) -> Result<Self, Error> {
         let (database, tables) = (Locator::start(target.clone()), Tables::new(PAYERS));
         match database.query(&tables.create()).await {
             Err(Error::Server(error)) if error.code == DUPLICATE_SCHEMA => {}
@@ -108,11 +114,15 @@ impl Recorder {
         sleep(Duration::from_micros(crate::check::STALENESS_LIMIT)).await;
 
         let unix_now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let unix_seconds = (unix_now - Duration::from_micros(tape.now())).as_secs_f64();
-        tape.write(Event::Start { unix_seconds, nodes: target.addresses.clone(), payers: PAYERS });
+        let unix_seconds = (unix_now - Duration::from_micros(history.now())).as_secs_f64();
+        history.write(Event::Start {
+            unix_seconds,
+            nodes: target.addresses.clone(),
+            payers: PAYERS,
+        });
         let shared = Arc::new(Shared {
             target,
-            tape,
+            history,
             tables,
             has_positions,
             stopped: AtomicBool::new(false),
@@ -122,12 +132,12 @@ impl Recorder {
             appends: Default::default(),
         });
         let mut clients = JoinSet::new();
-        for payer in 0..SCOUT {
+        for payer in 0..REPLICA_PROBER {
             clients.spawn(payers::pay(shared.clone(), payer));
         }
-        clients.spawn(payers::scout(shared.clone(), SCOUT));
-        for _ in 0..RIVALS {
-            clients.spawn(payers::rival(shared.clone()));
+        clients.spawn(payers::probe_replicas(shared.clone(), REPLICA_PROBER));
+        for _ in 0..DUPLICATE_INSERTERS {
+            clients.spawn(payers::insert_duplicates(shared.clone()));
         }
         for spender in 0..SPENDERS {
             clients.spawn(purses::spend(shared.clone(), spender));
@@ -136,7 +146,7 @@ impl Recorder {
             clients.spawn(lists::transact(shared.clone(), level));
         }
         for node in 0..shared.nodes() {
-            clients.spawn(readers::glance(shared.clone(), node));
+            clients.spawn(readers::point_read(shared.clone(), node));
             for pace in [Pace::Straggler; STRAGGLERS_PER_NODE].into_iter().chain([Pace::Reader]) {
                 clients.spawn(readers::watch(shared.clone(), node, pace));
             }
@@ -155,8 +165,17 @@ impl Recorder {
         let mut link =
             Link::to_each_node(&self.shared, LONG_PATIENCE).swap_remove(writer.load(Relaxed));
         link.begin().await?;
-        link.ask(&tables.lock_out_writes()).await.ok()?;
+        link.query(&tables.lock_out_writes()).await.ok()?;
         Some(link)
+    }
+
+    pub fn restored_reader(&self) -> RestoredReader {
+        RestoredReader(self.shared.clone())
+    }
+
+    /// Begins transactions on `node`, which stay open until they are told to commit.
+    pub fn hold_transactions_open(&self, node: usize) -> OpenTransactions {
+        OpenTransactions::start(&self.shared, node)
     }
 
     /// Stops the clients, and reads what the database holds in the end. If no writer will say, the
@@ -167,7 +186,7 @@ impl Recorder {
 
     pub async fn finish_within(self, patience: Duration) -> Result<(), Error> {
         let Self { shared, clients } = self;
-        let stopped = shared.tape.now();
+        let stopped = shared.history.now();
         shared.stopped.store(true, Relaxed);
         clients.join_all().await;
         let deadline = Instant::now() + patience;
@@ -175,23 +194,23 @@ impl Recorder {
         while Instant::now() < deadline {
             let link = Link::to_each_node(&shared, 4 * LONG_PATIENCE).swap_remove(node);
             if let Some(state) = final_state(&shared.tables, link, stopped).await {
-                shared.tape.write(Event::End(state));
+                shared.history.write(Event::End(state));
                 break;
             }
             node = shared.another_node(node).await;
         }
-        Ok(shared.tape.flush()?)
+        Ok(shared.history.flush()?)
     }
 }
 
 async fn final_state(tables: &Tables, mut link: Link, stopped: Micros) -> Option<FinalState> {
     let (call, snapshot) = (link.begin().await?, tables.snapshot(None));
     let sql = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {ASK_ROLE}; {snapshot}; {ASK_ROLE}");
-    let seen = tables::parse_snapshot(&link.ask(&sql).await.ok()?).filter(|seen| seen.writer)?;
+    let seen = tables::parse_snapshot(&link.query(&sql).await.ok()?).filter(|seen| seen.writer)?;
     Some(FinalState {
         stopped,
         snapshot: Snapshot { call: link.end(call), ..seen },
-        transfers: tables::parse_transfers(&link.ask(&tables.all_transfers()).await.ok()?)?,
-        lists: tables::parse_lists(&link.ask(&tables.all_lists()).await.ok()?)?,
+        transfers: tables::parse_transfers(&link.query(&tables.all_transfers()).await.ok()?)?,
+        lists: tables::parse_lists(&link.query(&tables.all_lists()).await.ok()?)?,
     })
 }

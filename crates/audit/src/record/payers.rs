@@ -50,7 +50,7 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
 
 /// Tries the replicas in turn, and so commits on a new writer within moments of its opening. The
 /// old one's readers must miss nothing even then (R11).
-pub async fn scout(shared: Arc<Shared>, payer: usize) {
+pub async fn probe_replicas(shared: Arc<Shared>, payer: usize) {
     let mut links = Link::to_each_node(&shared, Duration::from_secs(1));
     let (mut transfer, mut turns) = (Transfer { payer, number: 1 }, (0..shared.nodes()).cycle());
     while shared.rest(Pace::Busy).await {
@@ -69,7 +69,7 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
     let statements = shared.tables.transfer_statements(transfer, call.id);
     let (mut epoch, style) = (None, random_range(0..3));
     let outcome = match style {
-        0 => match link.ask(&shared.tables.call_transfer(transfer, call.id)).await {
+        0 => match link.query(&shared.tables.call_transfer(transfer, call.id)).await {
             Ok(rows) if rows == [["t"]] => Outcome::Committed,
             Ok(rows) if rows == [["f"]] => Outcome::Duplicate,
             Ok(rows) => Failure::garbled(rows).outcome(true),
@@ -87,7 +87,7 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
     let (call, outcome) = (link.end(call), duplicate_if_key_taken(outcome));
     let committed = matches!(outcome, Outcome::Committed);
     let made = committed || matches!(outcome, Outcome::Duplicate);
-    shared.tape.write(Event::Attempt(Attempt { call, transfer, epoch, outcome }));
+    shared.history.write(Event::Attempt(Attempt { call, transfer, epoch, outcome }));
     if committed {
         shared.writer.store(call.node, Relaxed);
         shared.acknowledged.fetch_add(1, Relaxed);
@@ -99,15 +99,15 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
 
 /// Returns the epoch of the writer that took them, if it was asked.
 async fn write_step_by_step(link: &mut Link, writes: &[String]) -> Result<Option<u64>, Failure> {
-    link.ask("BEGIN").await?;
-    link.ask(&writes[0]).await?;
-    link.ask(&writes[1..].join("; ")).await?;
+    link.query("BEGIN").await?;
+    link.query(&writes[0]).await?;
+    link.query(&writes[1..].join("; ")).await?;
     // Asking may itself wait for durability, and so hide a COMMIT that does not.
     if random_ratio(1, 2) { link.epoch().await } else { Ok(None) }
 }
 
 pub async fn commit(link: &mut Link, sql: &str) -> Outcome {
-    link.ask(sql).await.map_or_else(|failure| failure.outcome(true), |_| Outcome::Committed)
+    link.query(sql).await.map_or_else(|failure| failure.outcome(true), |_| Outcome::Committed)
 }
 
 fn duplicate_if_key_taken(outcome: Outcome) -> Outcome {
@@ -118,7 +118,7 @@ fn duplicate_if_key_taken(outcome: Outcome) -> Outcome {
 }
 
 /// A duplicate-key error, or "0 rows", shows a commit as surely as its rows would (R2).
-pub async fn rival(shared: Arc<Shared>) {
+pub async fn insert_duplicates(shared: Arc<Shared>) {
     let mut links = Link::to_each_node(&shared, Duration::from_secs(1));
     while shared.rest(Pace::Busy).await {
         let link = &mut links[shared.writer.load(Relaxed)];
@@ -127,13 +127,13 @@ pub async fn rival(shared: Arc<Shared>) {
         let transfer = Transfer { payer, number: shared.under_way[payer].load(Relaxed) };
         let insert = shared.tables.claim_key(transfer, call.id);
         let clause = if random_ratio(1, 2) { "ON CONFLICT DO NOTHING" } else { "" };
-        let outcome = match link.ask(&format!("BEGIN; {insert} {clause} RETURNING 1")).await {
+        let outcome = match link.query(&format!("BEGIN; {insert} {clause} RETURNING 1")).await {
             Ok(rows) if rows.is_empty() => Outcome::Duplicate,
             Ok(_) => Outcome::Abandoned,
             Err(failure) => duplicate_if_key_taken(failure.outcome(false)),
         };
         let call = link.end(call);
-        shared.tape.write(Event::Attempt(Attempt { call, transfer, epoch: None, outcome }));
+        shared.history.write(Event::Attempt(Attempt { call, transfer, epoch: None, outcome }));
         link.roll_back().await;
     }
 }

@@ -25,46 +25,54 @@ pub async fn spend(shared: Arc<Shared>, spender: usize) {
             continue;
         }
         let link = &mut links[shared.writer.load(Relaxed)];
-        let Some(call) = link.begin().await else { continue };
-        let outcome = match move_coins(&shared, link, spender).await {
-            Ok(()) if random_ratio(1, 10) => Outcome::Abandoned,
-            Ok(()) => commit(link, "COMMIT").await,
-            Err(failure) => match failure.outcome(false) {
-                Outcome::Error(error) if error.code == CHECK_VIOLATION => Outcome::Abandoned,
-                outcome => outcome,
-            },
-        };
-        let (call, committed) = (link.end(call), matches!(outcome, Outcome::Committed));
-        shared.tape.write(Event::Spending { call, outcome });
-        if !committed {
-            link.roll_back().await;
+        spend_once(&shared, link, spender, async {}).await;
+    }
+}
+
+/// Runs one transaction that moves coins, and keeps it open until `hold` is over.
+pub async fn spend_once(shared: &Shared, link: &mut Link, spender: usize, hold: impl Future) {
+    let Some(call) = link.begin().await else { return };
+    let outcome = match move_coins(shared, link, spender).await {
+        Ok(()) if random_ratio(1, 10) => Outcome::Abandoned,
+        Ok(()) => {
+            hold.await;
+            commit(link, "COMMIT").await
         }
+        Err(failure) => match failure.outcome(false) {
+            Outcome::Error(error) if error.code == CHECK_VIOLATION => Outcome::Abandoned,
+            outcome => outcome,
+        },
+    };
+    let (call, committed) = (link.end(call), matches!(outcome, Outcome::Committed));
+    shared.history.write(Event::Spending { call, outcome });
+    if !committed {
+        link.roll_back().await;
     }
 }
 
 async fn move_coins(shared: &Shared, link: &mut Link, spender: usize) -> Result<(), Failure> {
     let level = Level::ALL[random_range(0..Level::ALL.len())];
-    link.ask(&format!("BEGIN ISOLATION LEVEL {}", level.sql())).await?;
+    link.query(&format!("BEGIN ISOLATION LEVEL {}", level.sql())).await?;
     let (first, coins) =
         (random_range(0..PURSES - 1), random_range(-OPENING_COINS..=OPENING_COINS) / 2);
     for (purse, coins) in [(first, coins), (random_range(first + 1..PURSES), -coins)] {
         let add = shared.tables.add_coins(spender, purse, coins);
         if random_ratio(1, 10) {
-            link.ask(&format!("SAVEPOINT s; {add}; ROLLBACK TO s")).await?;
+            link.query(&format!("SAVEPOINT s; {add}; ROLLBACK TO s")).await?;
         }
-        link.ask(&add).await?;
+        link.query(&add).await?;
     }
     Ok(())
 }
 
 async fn count_coins(shared: &Shared, link: &mut Link) {
     let Some(call) = link.begin().await else { return };
-    let rows = link.ask(&shared.tables.all_purses()).await;
+    let rows = link.query(&shared.tables.all_purses()).await;
     let purses = rows.and_then(|rows| parse_purses(&rows).ok_or_else(|| Failure::garbled(rows)));
     let call = link.end(call);
     match purses.map_err(|failure| failure.outcome(false)) {
-        Ok(purses) => shared.tape.write(Event::Purses { call, purses }),
-        Err(Outcome::Error(error)) => shared.tape.write(Event::Refusal { call, error }),
+        Ok(purses) => shared.history.write(Event::Purses { call, purses }),
+        Err(Outcome::Error(error)) => shared.history.write(Event::Refusal { call, error }),
         Err(_) => {}
     }
 }

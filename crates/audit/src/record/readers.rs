@@ -9,7 +9,7 @@ use super::link::{Failure, Link};
 use super::payers::is_straggler;
 use super::tables::{ASK_ROLE, parse_snapshot};
 use super::{Pace, Shared};
-use crate::history::{CallId, Event, Glance, Level, Snapshot};
+use crate::history::{CallId, Event, Level, PointRead, Snapshot};
 
 #[derive(Clone, Copy, Default)]
 struct Read {
@@ -36,7 +36,7 @@ pub async fn watch(shared: Arc<Shared>, node: usize, pace: Pace) {
     }
 }
 
-pub async fn glance(shared: Arc<Shared>, node: usize) {
+pub async fn point_read(shared: Arc<Shared>, node: usize) {
     let mut link = Link::to_each_node(&shared, Duration::from_secs(1)).swap_remove(node);
     let stragglers = (0..shared.under_way.len()).filter(|&payer| is_straggler(payer));
     for payer in stragglers.cycle() {
@@ -44,17 +44,17 @@ pub async fn glance(shared: Arc<Shared>, node: usize) {
             return;
         }
         let Some(call) = link.begin().await else { continue };
-        let sql = format!("{ASK_ROLE}; {}; {ASK_ROLE}", shared.tables.glance(payer));
-        let answer = link.ask(&sql).await;
+        let sql = format!("{ASK_ROLE}; {}; {ASK_ROLE}", shared.tables.point_read(payer));
+        let answer = link.query(&sql).await;
         let call = link.end(call);
         let parse = |rows| {
             let seen = parse_snapshot(&rows).filter(|seen| seen.latest.len() == 1);
             let seen = seen.ok_or_else(|| Failure::garbled(rows))?;
-            Ok(Glance { call, writer: seen.writer, payer, latest: seen.latest[0] })
+            Ok(PointRead { call, writer: seen.writer, payer, latest: seen.latest[0] })
         };
         match answer.and_then(parse) {
-            Ok(glance) => shared.tape.write(Event::Glance(glance)),
-            Err(Failure::Error(error)) => shared.tape.write(Event::Refusal { call, error }),
+            Ok(point_read) => shared.history.write(Event::PointRead(point_read)),
+            Err(Failure::Error(error)) => shared.history.write(Event::Refusal { call, error }),
             Err(Failure::Silence) => {}
         }
     }
@@ -74,7 +74,7 @@ pub async fn hand_off(shared: &Shared, links: &mut [Link], from: usize, call: Ca
     let Ok(Some(position)) = links[from].position().await else { return };
     let link = &mut links[random_range(0..shared.nodes())];
     if link.begin().await.is_some()
-        && link.ask(&format!("SET ledgerline.min_lsn = '{position}'")).await.is_ok()
+        && link.query(&format!("SET ledgerline.min_lsn = '{position}'")).await.is_ok()
     {
         read(shared, link, Read { follows: Some(call), ..Read::default() }).await;
     }
@@ -95,14 +95,14 @@ async fn read(
         sql = format!("BEGIN ISOLATION LEVEL {}; {sql}", level.sql());
     }
     let call = link.begin().await?;
-    let answer = link.ask(&sql).await;
+    let answer = link.query(&sql).await;
     let call = link.end(call);
     match answer.and_then(|rows| parse_snapshot(&rows).ok_or_else(|| Failure::garbled(rows))) {
         Ok(seen) => {
-            shared.tape.write(Event::Snapshot(Snapshot { call, follows, repeats, ..seen }));
+            shared.history.write(Event::Snapshot(Snapshot { call, follows, repeats, ..seen }));
             return Some(call.id);
         }
-        Err(Failure::Error(error)) => shared.tape.write(Event::Refusal { call, error }),
+        Err(Failure::Error(error)) => shared.history.write(Event::Refusal { call, error }),
         Err(Failure::Silence) => {}
     }
     None

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::SPENDERS;
+use super::{OPEN_TRANSACTION_SPENDERS, SPENDERS};
 use crate::history::{
     ACCOUNTS, CallId, MOST_COINS, OPENING_COINS, PURSES, Purse, Snapshot, Transfer,
 };
@@ -47,7 +47,7 @@ impl Tables {
              CREATE TABLE {schema}.shares (purse bigint, spender bigint, coins bigint,
                  PRIMARY KEY (purse, spender));
              INSERT INTO {schema}.shares
-             SELECT id, g, 0 FROM {schema}.purses, generate_series(0, {SPENDERS} - 1) g;
+             SELECT id, g, 0 FROM {schema}.purses, generate_series(0, {SPENDERS} + {OPEN_TRANSACTION_SPENDERS} - 1) g;
              CREATE FUNCTION {schema}.transfer(who bigint, nth bigint, try bigint,
                  one bigint, other bigint, amount bigint)
              RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
@@ -109,7 +109,8 @@ impl Tables {
         [self.claim_key(transfer, attempt), latest, one, other]
     }
 
-    /// One statement, whose rows are a kind, a position and a value.
+    /// Returns the one statement that takes a snapshot. Its rows are a kind, a position and a
+    /// value.
     pub fn snapshot(&self, count_payer: Option<usize>) -> String {
         let schema = &self.schema;
         let part = |table, rows| {
@@ -128,7 +129,7 @@ impl Tables {
         parts.join(" UNION ALL ") + " ORDER BY 1, 2"
     }
 
-    pub fn glance(&self, payer: usize) -> String {
+    pub fn point_read(&self, payer: usize) -> String {
         let id = payer * SPACING;
         format!("SELECT 'payers', {payer}, value FROM {}.payers WHERE id = {id}", self.schema)
     }

@@ -28,9 +28,10 @@ pub(super) struct Admission {
     /// A dropped page's tag, at the place that its id selects, until another page takes the place.
     /// Allocated when first needed, so that a cache in which all fits pays nothing.
     ghosts: OnceLock<Box<[AtomicU16]>>,
-    /// A power of two.
+    /// The number of places for ghosts, which is a power of two.
     places: usize,
-    /// Not negative while packing pays. Updates may be lost in a race, which only slows it.
+    /// A running score that is not negative while packing pays. Updates may be lost in a race,
+    /// which only slows it.
     score: Padded<AtomicIsize>,
 }
 
@@ -44,7 +45,7 @@ impl Admission {
         self.score.load(Relaxed) >= 0
     }
 
-    /// A leaf on probation has been dropped without being packed.
+    /// Notes that a leaf on probation has been dropped without being packed.
     pub fn remember(&self, id: PageId) {
         let ghosts =
             self.ghosts.get_or_init(|| (0..self.places).map(|_| NO_GHOST.into()).collect());
@@ -70,12 +71,26 @@ impl Admission {
         is_proven
     }
 
-    /// A leaf that was packed while on probation has been wanted again.
+    /// Whether reading the leaf would prove it, however packing fares. It is then better cached than probed.
+    pub fn would_prove(&self, id: PageId) -> bool {
+        let (place, tag) = self.ghost_of(id);
+        self.ghosts.get().is_some_and(|ghosts| ghosts[place].load(Relaxed) == tag | HAS_RETURNED)
+    }
+
+    /// Notes that a leaf is wanted but will not be read, as if it had been read and dropped.
+    pub fn pass_over(&self, id: PageId) {
+        if !self.would_prove(id) {
+            self.recall(id);
+            self.remember(id);
+        }
+    }
+
+    /// Notes that a leaf that was packed while on probation has been wanted again.
     pub fn count_return(&self) {
         self.add_to_score(LOSSES_PER_RETURN);
     }
 
-    /// A leaf has left the cache while still on probation.
+    /// Notes that a leaf has left the cache while still on probation.
     pub fn count_loss(&self) {
         self.add_to_score(-1);
     }
@@ -86,7 +101,8 @@ impl Admission {
     }
 
     fn ghost_of(&self, id: PageId) -> (usize, u16) {
-        let (lap, place) = (id.0 as usize / self.places, id.0 as usize % self.places);
+        let lap = id.0 as usize / self.places;
+        let place = id.0 as usize % self.places;
         (place, (lap % usize::from(HAS_RETURNED - 1)) as u16 + 1)
     }
 }

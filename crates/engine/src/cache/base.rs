@@ -38,7 +38,8 @@ impl Ahead {
 }
 
 impl Cache {
-    /// No snapshot is older. That only saves keeping undo, which a snapshot can do without.
+    /// Returns the LSN of the oldest base. It only says when undo records need not be kept, and a
+    /// snapshot that lacks them reads from storage.
     #[inline]
     pub(super) fn oldest_base(&self) -> Lsn {
         Lsn(self.oldest_base.load(Relaxed))
@@ -68,10 +69,12 @@ impl Base {
         Arc::new(Self { cache, point, kept: Mutex::default(), tops })
     }
 
-    /// The base for a later batch, which has just been applied to the same cache.
+    /// Returns the base for a later batch, which has just been applied to the same cache.
     pub fn advance(&self, point: ReadPoint) -> Arc<Self> {
         let next = Self::new(self.cache.clone(), point);
         if next.lsn().0 / TOP_LIFETIME == self.lsn().0 / TOP_LIFETIME {
+            let tops = self.tops.iter().filter_map(OnceLock::get);
+            tops.for_each(|(id, _)| self.cache.prefetch_bucket(*id));
             for (old, new) in self.tops.iter().zip(&next.tops) {
                 if let Some((id, page)) = old.get()
                     && self.cache.peek(*id, |frame| frame.page.lsn()) == Some(page.lsn())
@@ -89,7 +92,8 @@ impl Base {
         (*held == id).then_some(page)
     }
 
-    /// `page` is the cached one.
+    /// Keeps a copy of the page, if it is near the top of its tree and this base can use it. `page`
+    /// must be the cached version.
     #[inline]
     pub fn offer_top(&self, id: PageId, page: &Page) {
         let is_root = TreeId(page.tree()).root() == id;
@@ -109,7 +113,7 @@ impl Base {
         self.point.lsn()
     }
 
-    /// Calls `read` once.
+    /// Calls `read` once, with the page as it was at this base's batch.
     #[inline]
     pub async fn read<R>(&self, id: PageId, mut read: impl FnMut(&Page) -> R) -> Result<R> {
         match self.read_unchanged(id, &mut read) {
@@ -133,7 +137,8 @@ impl Base {
         if let Some(page) = self.rewind(id) {
             _ = sender.send(Ok(page));
         } else {
-            let (cache, point) = (self.cache.clone(), self.point.clone());
+            let cache = self.cache.clone();
+            let point = self.point.clone();
             self.cache.host.spawn(async move {
                 // A scan that ends early drops its reads, so that those still queued are not sent.
                 let page = tokio::select! {

@@ -7,26 +7,29 @@ use ledgerline_log::{Lsn, Malformed, prefetch, varint};
 
 use super::{Cache, Frame};
 
-/// A dozen inserted rows, or forty changed balances.
+/// The room for a page's waiting records, which holds a dozen inserted rows or forty changed
+/// balances.
 const WAITING_BYTES: usize = 512 - size_of::<Frame>();
-/// For a record's distance from the one before it, and its length.
+/// The most that a waiting record takes besides its change: its LSN's distance from the one before,
+/// and its length.
 const MOST_OVERHEAD: usize = 12;
 
 pub(super) struct Behind {
     block: Box<Block>,
-    /// Of the page with its waiting records.
+    /// The LSN that the page will have once its waiting records are applied.
     pub lsn: Lsn,
     used: u16,
 }
 
 struct Block {
     frame: Frame,
-    /// Each is its LSN's distance from the one before, and its change. The first's is from zero.
+    /// The records that have yet to be applied to the frame. Each is stored as its LSN's distance
+    /// from the one before (from zero, for the first), and then its change.
     waiting: [u8; WAITING_BYTES],
 }
 
 impl Behind {
-    /// What it takes beyond the page.
+    /// The bytes that this takes besides the page.
     pub const BYTES: usize = size_of::<Block>();
 
     pub fn new(frame: Frame) -> Self {
@@ -41,20 +44,22 @@ impl Behind {
         &mut self.block.frame
     }
 
-    /// Only once it is settled.
+    /// Gives the frame back. Its waiting records must have been applied.
     pub fn into_frame(self) -> Frame {
         debug_assert_eq!(self.used, 0);
         self.block.frame
     }
 
-    /// Asks for the memory that `change` will be put in.
+    /// Prefetches the memory that `change` will be put in.
     #[inline]
-    pub fn expect(&self, change: &[u8], wishes: &mut prefetch::Wishes) {
+    pub fn prefetch(&self, change: &[u8], prefetches: &mut prefetch::PrefetchBatch) {
         let ends = [0, change.len() + 2].map(|offset| usize::from(self.used) + offset);
-        ends.into_iter().filter_map(|at| self.block.waiting.get(at)).for_each(|it| wishes.add(it));
+        ends.into_iter()
+            .filter_map(|at| self.block.waiting.get(at))
+            .for_each(|it| prefetches.add(it));
     }
 
-    /// False if there is no room.
+    /// Adds a record to those that wait. Returns false if there is no room for it.
     #[inline]
     fn set_aside(&mut self, lsn: Lsn, change: &[u8], scratch: &mut Vec<u8>) -> bool {
         let used = usize::from(self.used);
@@ -65,7 +70,8 @@ impl Behind {
         varint::put(scratch, lsn.0 - if used == 0 { 0 } else { self.lsn.0 });
         varint::put_bytes(scratch, change);
         self.block.waiting[used..][..scratch.len()].copy_from_slice(scratch);
-        (self.lsn, self.used) = (lsn, (used + scratch.len()) as u16);
+        self.lsn = lsn;
+        self.used = (used + scratch.len()) as u16;
         true
     }
 }
@@ -99,8 +105,8 @@ impl Cache {
         let Block { frame, waiting } = &mut *behind.block;
         let waiting = &waiting[..std::mem::take(&mut behind.used).into()];
         prefetch::start_of(waiting, usize::MAX);
-        frame.page.expect_search();
-        frame.page.expect_cells(records(waiting).map(|(_, change)| change));
+        frame.page.prefetch_search();
+        frame.page.prefetch_cells(records(waiting).map(|(_, change)| change));
         records(waiting).try_for_each(|(lsn, change)| self.catch_up(frame, lsn, change))
     }
 }

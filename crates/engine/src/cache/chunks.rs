@@ -14,11 +14,12 @@ use crate::Padded;
 
 const CHUNK_BYTES: usize = 512;
 const BLOCK_CHUNKS: usize = PAGE_SIZE / CHUNK_BYTES;
-/// A chain's first chunk starts with the numbers of them all, so that all can be asked for at once.
+/// A chain's first chunk starts with the numbers of them all, so that all can be prefetched at once.
 const MAX_CHUNKS: usize = BLOCK_CHUNKS + 2;
 const LIST_BYTES: usize = MAX_CHUNKS * size_of::<u32>();
 pub(super) const MAX_CHAIN_BYTES: usize = MAX_CHUNKS * CHUNK_BYTES - LIST_BYTES;
-/// Each pool has a lock, and some blocks that are partly empty.
+/// The cache has one pool for this many bytes. More pools mean less contention for their locks, but
+/// each has some blocks that are partly empty.
 const LEAST_POOL_BYTES: usize = 4 << 20;
 const MAX_POOLS: usize = 64;
 /// Even holes of one size are not all filled again, since the allocator passes over runs that are
@@ -54,7 +55,7 @@ pub(super) struct Chain {
     pub end: prefetch::End,
     first: u32,
     last: u32,
-    /// With the list.
+    /// The chain's length in bytes, counting the list of its chunks.
     length: u16,
     pool: u8,
 }
@@ -68,7 +69,7 @@ impl Chain {
         usize::from(self.length).div_ceil(CHUNK_BYTES)
     }
 
-    /// The room that it takes.
+    /// Returns the bytes of all the chunks that the chain takes.
     pub fn size(&self) -> usize {
         self.chunks() * CHUNK_BYTES
     }
@@ -84,7 +85,8 @@ impl Chunks {
         }
     }
 
-    /// Of whole blocks, and of the holes that packing may have left.
+    /// Returns the bytes that the cache is charged: whole blocks, and the holes that packing may
+    /// have left.
     pub fn bytes(&self) -> usize {
         let bytes = self.blocks.load(Relaxed) * PAGE_SIZE;
         bytes + self.most_hole_bytes.min(bytes / 2)
@@ -95,13 +97,14 @@ impl Chunks {
         let mut pool = self.pools[index].lock();
         let first = pool.take(&self.blocks);
         *pool.listed(first, 0) = first.to_le_bytes();
-        let (end, length) = (prefetch::End::default(), LIST_BYTES as u16);
+        let end = prefetch::End::default();
+        let length = LIST_BYTES as u16;
         let mut chain = Chain { end, first, last: first, length, pool: index as u8 };
         parts.iter().for_each(|part| pool.append(&mut chain, part, &self.blocks));
         chain
     }
 
-    /// The chain must stay within [`MAX_CHAIN_BYTES`].
+    /// Adds bytes to the end of a chain, which must stay within [`MAX_CHAIN_BYTES`].
     pub fn append(&self, chain: &mut Chain, bytes: &[u8]) {
         self.pools[usize::from(chain.pool)].lock().append(chain, bytes, &self.blocks);
     }
@@ -116,7 +119,7 @@ impl Chunks {
         take(&copy.as_flattened()[LIST_BYTES..chain.length.into()])
     }
 
-    /// The chain is of no use afterwards.
+    /// Frees the chain's chunks. It must not be used afterwards.
     pub fn free(&self, chain: &Chain) {
         let mut pool = self.pools[usize::from(chain.pool)].lock();
         for number in pool.list(chain).into_iter().take(chain.chunks()) {
@@ -124,7 +127,7 @@ impl Chunks {
         }
     }
 
-    /// Only when no chain is left.
+    /// Frees every block. No chain may be left.
     pub fn clear(&self) {
         self.pools.iter().for_each(|pool| *pool.lock() = Pool::default());
     }
@@ -156,7 +159,8 @@ impl Pool {
             let (part, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - offset));
             let room = &mut self.chunk(chain.last)[offset..][..part.len()];
             room.copy_from_slice(part);
-            (chain.end, bytes) = (prefetch::End::of(room), rest);
+            chain.end = prefetch::End::of(room);
+            bytes = rest;
             chain.length += part.len() as u16;
         }
     }
@@ -181,7 +185,8 @@ impl Pool {
     }
 
     fn give_back(&mut self, number: u32, blocks: &AtomicUsize) {
-        let (index, at) = (number / BLOCK_CHUNKS as u32, number % BLOCK_CHUNKS as u32);
+        let index = number / BLOCK_CHUNKS as u32;
+        let at = number % BLOCK_CHUNKS as u32;
         let block = &mut self.blocks[index as usize];
         assert!(block.used >> at & 1 == 1, "a chunk is freed once");
         if block.used == u16::MAX {
@@ -203,7 +208,8 @@ mod tests {
 
     #[test]
     fn chains_keep_their_bytes_and_blocks_are_given_back_as_fewer_are_kept() {
-        let (chunks, mut rng) = (Chunks::new(0), StdRng::seed_from_u64(1));
+        let chunks = Chunks::new(0);
+        let mut rng = StdRng::seed_from_u64(1);
         let mut kept: Vec<(Chain, Vec<u8>)> = Vec::new();
         for wanted in [400, 100, 0] {
             for _ in 0..4000 {

@@ -1,10 +1,11 @@
 //! A clock over the cache's buckets. A frame that has not been used for some passes (`usage.rs`) is
 //! packed, or dropped at once if packing would not pay (`admission.rs`). A page that has stayed packed
-//! for many passes is dropped.
+//! for many passes is dropped. A leaf that is dropped may leave a filter of its keys (`filter.rs`).
 //!
 //! The bound is soft: a page with changes that are not yet durable (R6), or one that the applier
 //! has pinned, stays whatever the cache's size. So nobody ever waits for room, and half-served
-//! commits cannot deadlock over it. R3 bounds the excess.
+//! commits cannot deadlock over it. R3 bounds that excess. The pages that open transactions
+//! retain may add to it (`deadlines.rs`).
 
 use std::iter::successors;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
@@ -12,9 +13,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use ledgerline_log::{PAGE_SIZE, PageId, prefetch};
 
 use super::behind::Behind;
+use super::filter::KeyFilter;
 use super::packed::{Packed, Reason};
 use super::usage::Class;
-use super::{Cache, Entry, Frame, SHELF_BUCKETS, State};
+use super::{BUCKETS_PER_BLOCK, Cache, Entry, Frame, State, Tally};
 
 /// The hand is shared, so it moves this far at a time. No cache has fewer buckets.
 pub(super) const SWEEP_BUCKETS: usize = u64::BITS as usize;
@@ -29,13 +31,19 @@ const READERS_SHARE: usize = 32;
 const LEAST_FRAMES_SHARE: usize = 12;
 /// Sheltered frames leave this fraction of the cache to the others.
 const UNSHELTERED_SHARE: usize = 4;
+/// Inner pages are packed early unless they, the held frames and the filters leave this fraction of the cache.
+/// Otherwise the clock would spin over the few other frames, until it had run the inner pages out too.
+const LEAVES_SHARE: usize = 6;
 /// Packed pages are looked at in one pass of so many, or in each once frames are down to their share.
+/// Filters have a share of their own, and are always looked at this seldom.
 pub(super) const PACKED_STRIDE: usize = 8;
 
 /// One move of the clock's hand.
 struct Sweep {
     ages_frames: bool,
     ages_packed: bool,
+    ages_filters: bool,
+    filter_look_cost: u8,
     freed_bytes: usize,
     sheltered_frames: usize,
 }
@@ -47,21 +55,49 @@ enum Verdict {
     Drop,
 }
 
-/// Of the bits that are set.
+/// Returns the indexes of the bits that are set.
 fn places_of(bits: u64) -> impl Iterator<Item = usize> {
     let rests = successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
     rests.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize)
 }
 
+impl Entry {
+    /// Drops the page. Says whether the entry stays, as it does to hold a filter.
+    fn keep_only(&mut self, filter: Option<KeyFilter>) -> bool {
+        let Some(filter) = filter else { return false };
+        self.state = State::Filtered(filter);
+        true
+    }
+}
+
 impl Cache {
-    /// Pages over the bound.
+    /// Returns the number of pages by which the cache is over its bound.
     pub fn excess(&self) -> usize {
-        self.cached_bytes().saturating_sub(self.capacity).div_ceil(PAGE_SIZE)
+        self.charged_bytes().saturating_sub(self.capacity).div_ceil(PAGE_SIZE)
     }
 
-    /// A transaction has written to this leaf, so the applier will soon want it.
+    /// Holds a leaf that a transaction has written to, since the applier will soon want it.
     pub fn hold(&self, leaf: PageId) {
         self.peek(leaf, |frame| frame.usage.hold_for_applier());
+    }
+
+    /// Drops a leaf that a bulk reader has passed, unless others seem to want it. Unlike the clock's
+    /// evictions, that says nothing of how the other leaves on probation will fare.
+    pub fn discard(&self, leaf: PageId) {
+        self.bucket(leaf).write().retain(|entry| {
+            let State::Ready(frame) = &entry.state else { return true };
+            let stays = entry.id != leaf
+                || frame.usage.class != Class::Probation
+                || frame.usage.is_held_for_applier()
+                || self.is_pinned(frame)
+                || frame.page.lsn() > self.durable();
+            if stays {
+                return true;
+            }
+            let filter = self.filter_for(leaf, &frame.page);
+            self.count_eviction(0);
+            entry.keep_only(filter)
+        });
     }
 
     /// Whether a page could be added without evicting another.
@@ -80,7 +116,7 @@ impl Cache {
         self.make_room(self.excess());
     }
 
-    /// For so many pages, unless there is enough.
+    /// Evicts until there is room for so many more pages.
     pub(super) fn make_room(&self, pages: usize) {
         let bound = self.capacity - self.capacity / READERS_SHARE;
         // Twice as much, so that any excess shrinks.
@@ -88,29 +124,46 @@ impl Cache {
         // Pages that are pinned or not yet durable stay however often the hand comes round.
         let most_sweeps = MAX_PASSES_FOR_ROOM * self.buckets / SWEEP_BUCKETS;
         for _ in 0..(pages * SWEEPS_PER_PAGE).min(most_sweeps) {
-            if wanted == 0 || self.cached_bytes() <= bound {
+            if wanted == 0 || self.charged_bytes() <= bound {
                 return;
             }
             wanted = wanted.saturating_sub(self.sweep());
         }
     }
 
-    /// Says how many bytes that freed.
+    /// Moves the clock's hand once, and returns how many bytes that freed.
     fn sweep(&self) -> usize {
+        // Take the next run of buckets. A new pass publishes the last one's counts of sheltered
+        // and retained frames.
         let hand = self.tally.hand.fetch_add(SWEEP_BUCKETS, Relaxed);
-        let (passes, first) = (hand / self.buckets, hand & (self.buckets - 1));
+        let passes = hand / self.buckets;
+        let first = hand & (self.buckets - 1);
         if first == 0 {
             self.tally.sheltered.store(self.tally.sheltered_so_far.swap(0, Relaxed), Relaxed);
+            self.deadlines.begin_pass();
         }
-        let Some(shelf) = self.shelves[first / SHELF_BUCKETS].get() else { return 0 };
+        let Some(bucket_block) = self.bucket_blocks[first / BUCKETS_PER_BLOCK].get() else {
+            return 0;
+        };
+        // Decide which kinds of entry age in this sweep.
         let ages_frames = self.frames_exceed_their_share();
-        let ages_packed =
-            !ages_frames || (passes + first / SWEEP_BUCKETS).is_multiple_of(PACKED_STRIDE);
-        let mut sweep = Sweep { ages_frames, ages_packed, freed_bytes: 0, sheltered_frames: 0 };
+        let is_stride = (passes + first / SWEEP_BUCKETS).is_multiple_of(PACKED_STRIDE);
+        let (ages_packed, filter_look_cost) =
+            (is_stride || !ages_frames, self.cost_of_filter_look());
+        let mut sweep = Sweep {
+            ages_frames,
+            ages_packed,
+            ages_filters: is_stride,
+            filter_look_cost,
+            freed_bytes: 0,
+            sheltered_frames: 0,
+        };
 
-        let framed = &shelf.framed[first % SHELF_BUCKETS / SWEEP_BUCKETS];
+        // Age the entries, and skip any bucket that is in use. Unless packed pages age too, only
+        // the buckets that are marked as having a frame are visited.
+        let framed = &bucket_block.framed[first % BUCKETS_PER_BLOCK / SWEEP_BUCKETS];
         let marked = framed.load(Relaxed);
-        let buckets = &shelf.buckets[first % SHELF_BUCKETS..][..SWEEP_BUCKETS];
+        let buckets = &bucket_block.buckets[first % BUCKETS_PER_BLOCK..][..SWEEP_BUCKETS];
         let due = || places_of(if ages_packed { u64::MAX } else { marked });
         due().for_each(|at| prefetch::for_writing(&buckets[at]));
         for at in due() {
@@ -129,19 +182,58 @@ impl Cache {
     }
 
     fn frames_exceed_their_share(&self) -> bool {
-        let (frames, pages) = (self.tally.frames.load(Relaxed), self.capacity_in_pages());
+        let frames =
+            self.tally.frames.load(Relaxed).saturating_sub(self.deadlines.retained_pages());
+        let pages = self.capacity_in_pages();
         let sheltered = self.tally.sheltered.load(Relaxed).min(pages - pages / UNSHELTERED_SHARE);
         frames.saturating_sub(sheltered) * LEAST_FRAMES_SHARE > pages
+    }
+
+    fn most_sheltered_frames(&self) -> usize {
+        let Tally { filter_bytes, packed_inner_pages, .. } = &*self.tally;
+        // An inner page packs to about half of its size.
+        let taken = filter_bytes.load(Relaxed) + packed_inner_pages.load(Relaxed) * PAGE_SIZE / 2;
+        (self.capacity - self.capacity / LEAVES_SHARE).saturating_sub(taken) / PAGE_SIZE
+    }
+
+    /// Whether inner pages and filters leave so little room that no leaf can stay for long.
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        let most = self.most_sheltered_frames();
+        self.tally.sheltered.load(Relaxed) > most - most / 8
+    }
+
+    /// Counts one sheltered frame as gone, if there are too many.
+    fn take_excess_sheltered_frame(&self) -> bool {
+        let most = self.most_sheltered_frames();
+        let one_fewer = |frames: usize| (frames > most).then(|| frames - 1);
+        self.tally.sheltered.fetch_update(Relaxed, Relaxed, one_fewer).is_ok()
     }
 
     /// Says whether the entry stays.
     fn age(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
         let usage = match &mut entry.state {
             State::Loading(_) => return true,
-            State::Packed(packed) => return !sweep.ages_packed || self.age_packed(packed, sweep),
+            State::Packed(_) if !sweep.ages_packed => return true,
+            State::Filtered(_) if !sweep.ages_filters => return true,
+            State::Packed(_) => return self.age_packed(entry, sweep),
+            State::Filtered(filter) => {
+                let stays = filter.survive_look(sweep.filter_look_cost);
+                if !stays {
+                    sweep.freed_bytes += self.count_dropped_filter(filter);
+                }
+                return stays;
+            }
             State::Behind(behind) => &mut behind.frame().usage,
             State::Ready(frame) => &mut frame.usage,
         };
+        if usage.is_held() && self.count_if_retained(entry.id) {
+            return true;
+        }
+        if usage.is_idle_inner_page() && self.take_excess_sheltered_frame() {
+            self.pack_early(entry, sweep);
+            return true;
+        }
         // A hold runs down in every pass, or those that are never released would pile up.
         let ages = sweep.ages_frames || usage.is_held();
         if !ages || usage.survive_pass() {
@@ -171,21 +263,49 @@ impl Cache {
                 if frame.usage.class == Class::Probation {
                     self.admission.remember(entry.id);
                 }
-                sweep.freed_bytes += self.count_eviction(0);
-                false
+                let filter = self.filter_for(entry.id, &frame.page);
+                sweep.freed_bytes +=
+                    self.count_eviction(filter.as_ref().map_or(0, KeyFilter::bytes));
+                entry.keep_only(filter)
             }
         }
     }
 
-    /// For a frame whose credit has run out.
-    fn judge(&self, id: PageId, frame: &mut Frame) -> Verdict {
+    /// Packs an inner page that still has credit, unless it cannot be. The entry stays either way.
+    fn pack_early(&self, entry: &mut Entry, sweep: &mut Sweep) {
+        if let State::Ready(frame) = &mut entry.state {
+            if !self.is_pinned(frame)
+                && let Some(packed) = self.pack(entry.id, frame)
+            {
+                sweep.freed_bytes += self.count_eviction(packed.chain.size());
+                entry.state = State::Packed(packed);
+                return;
+            }
+            // It is not tried again at once.
+            frame.touch();
+        }
+        sweep.sheltered_frames += 1;
+    }
+
+    fn is_pinned(&self, frame: &Frame) -> bool {
         let round = self.round.load(Acquire);
-        if round % 2 == 1 && *frame.pinned.get_mut() == round {
+        round % 2 == 1 && frame.pinned.load(Relaxed) == round
+    }
+
+    /// Decides what becomes of a frame whose credit has run out.
+    fn judge(&self, id: PageId, frame: &mut Frame) -> Verdict {
+        if self.is_pinned(frame) {
             return Verdict::Keep;
         }
+        let is_awaited_by_nobody = !frame.usage.is_held();
         let is_worth_packing = match frame.usage.class {
             // Its transaction may be slow rather than gone, and would have to read it again.
             Class::Probation if frame.usage.is_held_for_applier() => true,
+            Class::Probation | Class::Proven
+                if is_awaited_by_nobody && self.filter_candidates.is_only_inserted_into(id) =>
+            {
+                false
+            }
             Class::Probation => self.admission.packing_pays(),
             Class::Proven | Class::Inner => true,
             Class::Dense => false,
@@ -202,8 +322,9 @@ impl Cache {
         if frame.page.lsn() > self.durable() { Verdict::Keep } else { Verdict::Drop }
     }
 
-    /// Says whether the page stays.
-    fn age_packed(&self, packed: &mut Packed, sweep: &mut Sweep) -> bool {
+    /// Says whether the entry stays.
+    fn age_packed(&self, entry: &mut Entry, sweep: &mut Sweep) -> bool {
+        let State::Packed(packed) = &mut entry.state else { unreachable!("it is packed") };
         if packed.credit > 0 || packed.lsn > self.durable() {
             packed.credit = packed.credit.saturating_sub(1);
             return true;
@@ -211,22 +332,29 @@ impl Cache {
         if packed.reason == Reason::MayReturn {
             self.admission.count_loss();
         }
-        self.chunks.free(&packed.chain);
+        let mut filter = None;
+        if self.filter_candidates.has(entry.id)
+            && let Ok(frame) = self.frame_of(packed)
+        {
+            filter = self.filter_for(entry.id, &frame.page);
+        }
+        self.free_packed(packed);
         sweep.freed_bytes += packed.chain.size();
-        false
+        entry.keep_only(filter)
     }
 
-    /// The page has been given a frame, under its bucket's latch.
+    /// Notes that the page has been given a frame, under its bucket's latch.
     pub(super) fn count_frame(&self, id: PageId) {
         self.tally.frames.fetch_add(1, Relaxed);
-        let (shelf, index) = self.shelf(id);
-        shelf.framed[index / SWEEP_BUCKETS].fetch_or(1 << (index % SWEEP_BUCKETS), Relaxed);
+        let (bucket_block, index) = self.bucket_block(id);
+        bucket_block.framed[index / SWEEP_BUCKETS].fetch_or(1 << (index % SWEEP_BUCKETS), Relaxed);
     }
 
-    /// A frame has gone, and left so many bytes behind. Says how many that freed.
-    fn count_eviction(&self, packed_bytes: usize) -> usize {
+    /// Accounts for a frame that has gone and left `left_bytes` behind. Returns how many bytes that
+    /// freed.
+    fn count_eviction(&self, left_bytes: usize) -> usize {
         self.tally.frames.fetch_sub(1, Relaxed);
         self.evictions.fetch_add(1, Relaxed);
-        PAGE_SIZE - packed_bytes
+        PAGE_SIZE - left_bytes
     }
 }

@@ -14,13 +14,19 @@ use super::{APPLY_STRIDE, Cache, Entry, State};
 impl Cache {
     pub fn follow(self: &Arc<Self>, lsn: Lsn, records: &[Record<'_>]) {
         let (warming, is_full) = (&mut *self.warming.lock(), !self.has_room());
-        let (mut wishes, mut scratch) = (prefetch::Wishes::default(), Vec::new());
+        let mut prefetches = prefetch::PrefetchBatch::default();
+        let mut scratch = Vec::new();
         let mut strides = records.chunks(APPLY_STRIDE).peekable();
-        records.iter().take(APPLY_STRIDE).for_each(|record| self.expect(record.page));
+        records.iter().take(APPLY_STRIDE).for_each(|record| self.prefetch_bucket(record.page));
         while let Some(records) = strides.next() {
-            records.iter().for_each(|record| self.expect_room(record, &mut wishes));
-            wishes.ask();
-            strides.peek().into_iter().copied().flatten().for_each(|it| self.expect(it.page));
+            records.iter().for_each(|record| self.prefetch_room(record, &mut prefetches));
+            prefetches.issue();
+            strides
+                .peek()
+                .into_iter()
+                .copied()
+                .flatten()
+                .for_each(|it| self.prefetch_bucket(it.page));
             for &record in records {
                 let full = is_full.then_some(&mut *warming);
                 if !self.follow_record(lsn, record, full, &mut scratch) {
@@ -32,16 +38,17 @@ impl Cache {
     }
 
     #[inline]
-    fn expect_room(&self, record: &Record<'_>, wishes: &mut prefetch::Wishes) {
+    fn prefetch_room(&self, record: &Record<'_>, prefetches: &mut prefetch::PrefetchBatch) {
         let bucket = self.bucket(record.page).read();
         match bucket.iter().find(|entry| entry.id == record.page).map(|entry| &entry.state) {
-            Some(State::Behind(behind)) => behind.expect(record.change, wishes),
-            Some(State::Packed(packed)) => wishes.add_end(packed.chain.end),
+            Some(State::Behind(behind)) => behind.prefetch(record.change, prefetches),
+            Some(State::Packed(packed)) => prefetches.add_end(packed.chain.end),
             _ => {}
         }
     }
 
-    /// False if the page is neither cached nor on its way. `warming` is given while the cache is full.
+    /// Applies one record of the log to the cache. Returns false if the page is neither cached nor
+    /// on its way. `warming` is given while the cache is full.
     #[inline]
     fn follow_record(
         &self,
@@ -87,6 +94,7 @@ impl Cache {
             State::Ready(_) => unreachable!("it has just fallen behind"),
             State::Behind(behind) => self.add_to_behind(behind, (lsn, change), scratch)?,
             State::Packed(packed) => self.add_to_packed((*id, packed), (lsn, change), scratch)?,
+            State::Filtered(filter) => filter.follow(change),
         }
         Ok(())
     }

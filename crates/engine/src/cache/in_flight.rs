@@ -63,7 +63,7 @@ impl MissSource {
         std::mem::replace(&mut self.durable, durable)
     }
 
-    /// The point at which to read the page, and the records to apply to it afterwards.
+    /// Returns the point at which to read the page, and the records to apply to it afterwards.
     pub fn plan_read(&self, page: PageId) -> (ReadPoint, Vec<LateRecord>) {
         let later = self.in_flight.iter().filter_map(|records| records.find(page)).collect();
         (self.durable.clone(), later)
@@ -88,7 +88,7 @@ impl Cache {
 
         let mut scratch = Vec::new();
         for records in records.chunks(APPLY_STRIDE) {
-            records.iter().for_each(|record| self.expect(record.page));
+            records.iter().for_each(|record| self.prefetch_bucket(record.page));
             records.iter().for_each(|&record| self.apply_if_cached(lsn, record, &mut scratch));
         }
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use ledgerline_host::Backoff;
 use ledgerline_log::port::{PageRequest, ReadError, Recipient};
 use ledgerline_log::{Page, PageId, ReadPoint};
 use smallvec::SmallVec;
@@ -15,7 +16,11 @@ use super::usage::Class;
 use super::{Cache, Entry, Frame, State};
 use crate::{Error, Result, TreeId, wait_until};
 
-const RETRY: Duration = Duration::from_millis(20);
+/// All commits wait for the applier, so its pauses stay short. It has few reads under way.
+const RELOADS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(320));
+/// Reading ahead stops while this fraction of the cache is on its way, or this many pages if that is more.
+const READ_AHEAD_SHARE: usize = 16;
+const LEAST_READ_AHEAD: usize = 8;
 
 /// Stands in for a page that is on its way.
 ///
@@ -24,10 +29,11 @@ const RETRY: Duration = Duration::from_millis(20);
 /// records that were in flight when the point was chosen.
 #[derive(Default)]
 pub(super) struct Load {
-    /// Also tells this load from a later one, should this one be called off.
+    /// Who wants the page. It also tells this load from a later one, should this one be called off.
     demand: Arc<Demand>,
     pub missed: Vec<LateRecord>,
-    /// Dropped once there is something new to look at.
+    /// Each waiter is sent the read's error, or is woken by its sender being dropped, to look
+    /// again.
     waiters: SmallVec<[oneshot::Sender<Error>; 1]>,
     pinned: u32,
 }
@@ -51,9 +57,11 @@ struct Demand {
 }
 
 impl Demand {
-    /// A page that was sent for ahead of time has no waiter yet, and is wanted all the same.
+    /// Returns whether the page is still wanted. A page that was sent for ahead of time has no
+    /// waiter yet, and is wanted all the same.
     fn is_wanted(&self) -> bool {
-        let (left, arrived) = (self.left.load(Relaxed), self.arrived.load(Relaxed));
+        let left = self.left.load(Relaxed);
+        let arrived = self.arrived.load(Relaxed);
         let all_have_left = arrived > 0 && left >= arrived;
         !self.is_over.load(Relaxed) && (!all_have_left || self.is_urgent.load(Relaxed))
     }
@@ -77,6 +85,12 @@ struct Miss {
     in_flight: Vec<LateRecord>,
 }
 
+impl Drop for Miss {
+    fn drop(&mut self) {
+        self.cache.tally.requests.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Recipient for Miss {
     fn is_waiting(&self) -> bool {
         self.demand.is_wanted()
@@ -95,26 +109,37 @@ impl Cache {
         outcome.await.map_or(Ok(()), Err)
     }
 
-    /// Like `load`, but outlasts an outage: an ordered commit cannot be given up.
+    /// Works like `load`, but outlasts an outage: an ordered commit cannot be given up.
     pub async fn load_for_applier(self: &Arc<Self>, id: PageId) -> Result<()> {
-        let began = self.host.now();
-        let outcome = self.load(id, true).await;
-        self.counters.stages.add_page_wait(self.host.now().since(began));
-        match outcome {
-            _ if self.is_closed() => return Err(Error::Deposed),
-            Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => self.host.sleep(RETRY).await,
-            outcome => outcome?,
-        }
-        Ok(())
-    }
-
-    pub fn prefetch(self: &Arc<Self>, id: PageId) {
-        if self.peek(id, |_| ()).is_none() {
-            self.start_load(id, None, false);
+        let mut backoff = RELOADS;
+        loop {
+            let began = self.host.now();
+            let outcome = self.load(id, true).await;
+            self.counters.stages.add_page_wait(self.host.now().since(began));
+            match outcome {
+                _ if self.is_closed() => return Err(Error::Deposed),
+                Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => {
+                    self.host.sleep(backoff.pause(self.host.random())).await
+                }
+                outcome => return outcome,
+            }
         }
     }
 
-    /// Pins the page too, or a batch larger than the cache would lose it again before its turn.
+    /// Sends for a page unless it is cached, and says whether it is on its way.
+    pub fn prefetch(self: &Arc<Self>, id: PageId) -> bool {
+        self.peek(id, |_| ()).is_none() && self.start_load(id, None, false).is_some()
+    }
+
+    /// Whether more pages may be sent for before anyone waits for them. With many on their way, storage
+    /// is as busy as it can be, and those that arrive might be evicted before their turn.
+    pub fn may_read_ahead(&self) -> bool {
+        let most = (self.capacity_in_pages() / READ_AHEAD_SHARE).max(LEAST_READ_AHEAD);
+        self.tally.requests.load(Relaxed) < most
+    }
+
+    /// Sends for a page that the applier will need. It pins the page too, or a batch larger than
+    /// the cache would lose it again before its turn.
     pub fn prefetch_for_applier(self: &Arc<Self>, id: PageId) {
         if self.peek_and_pin(id, |_| ()).is_none() {
             self.start_load(id, None, true);
@@ -143,6 +168,12 @@ impl Cache {
         let mut bucket = self.bucket(id).write();
         if self.is_closed() {
             return None;
+        }
+        if let Some(Entry { state: State::Filtered(filter), .. }) =
+            bucket.iter().find(|entry| entry.id == id)
+        {
+            self.filter_candidates.note_read(id, filter);
+            self.remove(&mut bucket, id);
         }
         let known = bucket.iter().position(|entry| entry.id == id);
         if known.is_none() {
@@ -173,13 +204,17 @@ impl Cache {
         if self.is_closed() {
             return;
         }
+        self.tally.requests.fetch_add(1, Relaxed);
         let recipient = Box::new(Miss { cache: self.clone(), id, demand, in_flight });
         self.pages.request(&self.host, PageRequest { page: id, at, is_urgent, recipient });
     }
 
+    /// Takes storage's answer to a miss: brings the page up to date, puts it in the place of its
+    /// placeholder, and wakes those who wait for it.
     fn finish_load(self: &Arc<Self>, miss: &Miss, page: Result<Page, ReadError>) {
         let id = miss.id;
         let is_abandoned = matches!(page, Err(ReadError::Abandoned));
+        // Check the page and make room for it, before the bucket is latched.
         let page = page.map_err(Error::from).and_then(checked);
         if let Ok(page) = &page {
             self.counters.cache_misses.inc();
@@ -189,6 +224,8 @@ impl Cache {
             }
         }
 
+        // Take the placeholder out. It is gone if the load was called off, or if another request
+        // for it was answered first.
         let mut bucket = self.bucket(id).write();
         let is_ours = |entry: &Entry| match &entry.state {
             State::Loading(load) => Arc::ptr_eq(&load.demand, &miss.demand),
@@ -196,6 +233,7 @@ impl Cache {
         };
         let Some(index) = bucket.iter().position(is_ours) else { return };
         let State::Loading(mut load) = bucket.swap_remove(index).state else { return };
+        // Apply the records that came after the request's read point.
         let frame = page.and_then(|page| {
             let class = if self.admission.recall(id) { Class::Proven } else { Class::Probation };
             let mut frame = Frame { pinned: load.pinned.into(), ..Frame::new(page, class) };
@@ -204,8 +242,13 @@ impl Cache {
                 self.apply_to(&mut frame, (*lsn, self.undo.take_turn()), change)?;
             }
             frame.usage.hold_for_reader();
+            frame.usage.note_fetch();
+            if !self.has_room() {
+                self.retain(id);
+            }
             Ok(frame)
         });
+        // Install the page, or give the waiters the error.
         match frame {
             Ok(frame) => {
                 bucket.push(Entry { id, state: State::Ready(frame) });

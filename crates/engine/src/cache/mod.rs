@@ -6,11 +6,14 @@ mod admission;
 mod base;
 mod behind;
 mod chunks;
+mod deadlines;
 mod evict;
+mod filter;
 mod follow;
 mod in_flight;
 mod load;
 mod packed;
+mod probe;
 mod undo;
 mod usage;
 mod warm;
@@ -23,7 +26,9 @@ use admission::Admission;
 pub(crate) use base::{Ahead, Base};
 use behind::Behind;
 use chunks::Chunks;
+use deadlines::Deadlines;
 use evict::SWEEP_BUCKETS;
+use filter::{Candidates, KeyFilter};
 use in_flight::MissSource;
 use ledgerline_host::Host;
 use ledgerline_log::page::starts_afresh;
@@ -32,26 +37,30 @@ use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, ReadPoint, Record,
 use load::Load;
 use packed::Packed;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+pub(crate) use probe::Probe;
+use probe::Probing;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
 use usage::{Class, Usage};
 use warm::{InnerMisses, Warming};
 
-use crate::engine::Counters;
+use crate::counters::Counters;
 use crate::{Config, FirstColumn, Padded};
 
-/// Enough for a few paths from root to leaf.
+/// The least size of a cache, which is enough for a few paths from root to leaf.
 const MIN_PAGES: usize = 16;
-/// A few seconds of changes at full load. Older snapshots read from storage.
+/// Bounds the undo records, which hold a few seconds of changes at full load. Older snapshots read
+/// from storage.
 const MAX_UNDO_BYTES: usize = 64 << 20;
 /// Buckets are allocated this many at a time, so that a large empty cache costs nothing.
-const SHELF_BUCKETS: usize = 512;
-/// For each page that the cache has room for, since most may be packed.
+const BUCKETS_PER_BLOCK: usize = 512;
+/// There are more buckets than the cache has room for whole pages, since most pages may be packed.
 const BUCKETS_PER_PAGE: usize = 2;
-/// With its share of the room for those that hold several pages.
+/// What one bucket is charged: its own size, and half as much again for the buckets that hold
+/// several pages and so allocate.
 const BUCKET_BYTES: usize = size_of::<Bucket>() * 3 / 2;
-/// Records whose memory is asked for together.
+/// Records are applied this many at a time, after their memory has been prefetched together.
 const APPLY_STRIDE: usize = 16;
 
 /// Page ids are dense, so a bucket seldom has two pages, and its lock serves as the page's latch.
@@ -60,10 +69,10 @@ type Bucket = Padded<RwLock<SmallVec<[Entry; 1]>>>;
 type Latch<'a> = RwLockReadGuard<'a, SmallVec<[Entry; 1]>>;
 pub(crate) type Latched<'a> = MappedRwLockReadGuard<'a, Frame>;
 
-struct Shelf {
-    buckets: [Bucket; SHELF_BUCKETS],
+struct BucketBlock {
+    buckets: [Bucket; BUCKETS_PER_BLOCK],
     /// A bit for each bucket that may have a frame. The clock comes to the others less often.
-    framed: [AtomicU64; SHELF_BUCKETS / SWEEP_BUCKETS],
+    framed: [AtomicU64; BUCKETS_PER_BLOCK / SWEEP_BUCKETS],
 }
 
 struct Entry {
@@ -72,18 +81,26 @@ struct Entry {
 }
 
 enum State {
+    /// The page is being read from storage.
     Loading(Box<Load>),
+    /// The page is whole, and has every applied record.
     Ready(Frame),
+    /// The page is whole, but some records wait beside it until it is next read.
     Behind(Behind),
+    /// The page is compressed, and is unpacked when it is next read.
     Packed(Packed),
+    /// The page is not cached, but something is known of its keys.
+    Filtered(KeyFilter),
 }
 
 const _: () = assert!(size_of::<Bucket>() == 64, "a bucket is one cache line");
 
+/// One whole page in the cache. It is read and changed under its bucket's latch.
 pub(crate) struct Frame {
     pub page: Page,
     /// The page has not been split, formatted or robbed of a cell after this batch.
     pub reshaped: Lsn,
+    /// Where the reverse of the page's last record is, for readers with older snapshots.
     undo: Link,
     /// The last round of the applier that needed the page.
     pinned: AtomicU32,
@@ -92,7 +109,8 @@ pub(crate) struct Frame {
 
 impl Frame {
     fn new(page: Page, leaf_class: Class) -> Self {
-        let (reshaped, usage) = (page.lsn(), Usage::new(&page, leaf_class));
+        let reshaped = page.lsn();
+        let usage = Usage::new(&page, leaf_class);
         Self { page, reshaped, undo: Link::NONE, pinned: AtomicU32::new(0), usage }
     }
 
@@ -100,22 +118,34 @@ impl Frame {
     pub fn touch(&self) {
         self.usage.touch();
     }
+
+    /// Whether the page has been read from storage since the writer last changed it.
+    #[inline]
+    pub fn was_fetched(&self) -> bool {
+        self.usage.was_fetched()
+    }
 }
 
 pub(crate) struct Cache {
     host: Host,
     pages: Arc<dyn Pages>,
     pub(crate) counters: Arc<Counters>,
-    /// For the summaries in the pages. It is kept here since every reader of a tree has the cache.
+    /// How the summaries in the pages find a key's first column. It is kept here since every reader
+    /// of a tree has the cache.
     pub(crate) first_column: FirstColumn,
-    shelves: Box<[OnceLock<Box<Shelf>>]>,
-    /// A power of two.
+    pub(crate) always_widens: bool,
+    bucket_blocks: Box<[OnceLock<Box<BucketBlock>>]>,
+    /// The number of buckets, which is a power of two.
     buckets: usize,
-    /// In bytes.
+    /// The bytes that pages and filters may take, after the undo records and buckets have had
+    /// theirs.
     capacity: usize,
     undo: Undo,
     chunks: Chunks,
     admission: Admission,
+    deadlines: Padded<Deadlines>,
+    filter_candidates: Candidates,
+    probing: Probing,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
     closed: AtomicBool,
     miss_source: Padded<Mutex<MissSource>>,
@@ -123,7 +153,8 @@ pub(crate) struct Cache {
     durable_lsn: AtomicU64,
     /// Notified when the durable point or `closed` changes.
     progress: Notify,
-    /// Odd while the applier is at work.
+    /// Counts the starts and ends of the applier's rounds, so it is odd during one. Frames are
+    /// pinned to a value of this.
     round: AtomicU32,
     tally: Padded<Tally>,
     /// How many frames have been packed or dropped.
@@ -136,17 +167,22 @@ pub(crate) struct Cache {
     oldest_base: AtomicU64,
 }
 
-/// What each miss changes.
+/// The counts that every miss changes, kept apart from the fields that every reader needs.
 #[derive(Default)]
 struct Tally {
     frames: AtomicUsize,
-    /// For records that wait beside a frame.
+    /// The bytes of the records that wait beside frames.
     waiting_bytes: AtomicUsize,
+    filter_bytes: AtomicUsize,
+    packed_inner_pages: AtomicUsize,
+    /// The requests for pages that storage has yet to answer.
+    requests: AtomicUsize,
     /// The clock's next bucket.
     hand: AtomicUsize,
     /// The frames that are inner pages or are held, as the clock's last whole pass counted them.
     sheltered: AtomicUsize,
-    /// The same count, for the pass that is under way.
+    /// The frames that are inner pages or are held, as counted so far in the pass that is under
+    /// way.
     sheltered_so_far: AtomicUsize,
 }
 
@@ -158,6 +194,8 @@ impl Cache {
         config: &Config,
         durable: ReadPoint,
     ) -> Arc<Self> {
+        // The undo records and the buckets are paid for first, and pages get the rest of the
+        // memory.
         let bytes = config.cache_bytes;
         let undo_bytes = (bytes / 16).clamp(2 * PAGE_SIZE, MAX_UNDO_BYTES);
         let buckets = (bytes / PAGE_SIZE * BUCKETS_PER_PAGE).max(SWEEP_BUCKETS).next_power_of_two();
@@ -168,12 +206,18 @@ impl Cache {
             pages,
             counters,
             first_column: config.first_column,
-            shelves: (0..buckets.div_ceil(SHELF_BUCKETS)).map(|_| OnceLock::new()).collect(),
+            always_widens: config.always_widens,
+            bucket_blocks: (0..buckets.div_ceil(BUCKETS_PER_BLOCK))
+                .map(|_| OnceLock::new())
+                .collect(),
             buckets,
             capacity,
             undo: Undo::new(undo_bytes),
             chunks: Chunks::new(capacity),
             admission: Admission::new(buckets),
+            deadlines: Padded::default(),
+            filter_candidates: Candidates::new(buckets),
+            probing: Probing::new(config),
             closed: AtomicBool::new(false),
             durable_lsn: AtomicU64::new(durable.lsn().0),
             miss_source: Padded(Mutex::new(MissSource::new(durable))),
@@ -189,11 +233,14 @@ impl Cache {
     }
 
     pub fn cached_bytes(&self) -> usize {
-        let Tally { frames, waiting_bytes, .. } = &*self.tally;
-        frames.load(Relaxed) * PAGE_SIZE + waiting_bytes.load(Relaxed) + self.chunks.bytes()
+        let Tally { frames, waiting_bytes, filter_bytes, .. } = &*self.tally;
+        frames.load(Relaxed) * PAGE_SIZE
+            + waiting_bytes.load(Relaxed)
+            + filter_bytes.load(Relaxed)
+            + self.chunks.bytes()
     }
 
-    /// How many whole pages there is room for.
+    /// Returns how many whole pages there is room for.
     pub fn capacity_in_pages(&self) -> usize {
         self.capacity / PAGE_SIZE
     }
@@ -202,7 +249,8 @@ impl Cache {
         Lsn(self.durable_lsn.load(Acquire))
     }
 
-    /// On a replica this comes before the batch is applied: see [`Load`].
+    /// Moves the point at which misses are read. A replica must do this before it applies the
+    /// batch: see [`Load`].
     pub fn set_durable(&self, point: ReadPoint) {
         let lsn = point.lsn();
         let _old = self.miss_source.lock().advance(point);
@@ -217,7 +265,7 @@ impl Cache {
         let frame = loop {
             match &bucket.iter().find(|entry| entry.id == id)?.state {
                 State::Ready(frame) => break frame,
-                State::Loading(_) => return None,
+                State::Loading(_) | State::Filtered(_) => return None,
                 State::Behind(_) | State::Packed(_) => bucket = self.make_ready(id, bucket),
             }
         };
@@ -229,17 +277,17 @@ impl Cache {
         Some(answer)
     }
 
-    /// The last batch that changed the page, if it is cached. This does not count as a use.
+    /// Returns the last batch that changed the page, if it is cached. This does not count as a use.
     fn lsn_of(&self, id: PageId) -> Option<Lsn> {
         match &self.bucket(id).read().iter().find(|entry| entry.id == id)?.state {
-            State::Loading(_) => None,
+            State::Loading(_) | State::Filtered(_) => None,
             State::Ready(frame) => Some(frame.page.lsn()),
             State::Behind(behind) => Some(behind.lsn),
             State::Packed(packed) => Some(packed.lsn),
         }
     }
 
-    /// The page under its latch, if that takes no wait of any kind.
+    /// Returns the page under its latch, if that takes no wait of any kind.
     #[inline]
     pub fn try_latch(&self, id: PageId) -> Option<Latched<'_>> {
         let bucket = self.bucket(id).try_read().filter(|_| !self.is_closed())?;
@@ -252,15 +300,16 @@ impl Cache {
         frame.ok()
     }
 
-    /// Asks for the page's bucket.
+    /// Prefetches the page's bucket.
     #[inline]
-    pub fn expect(&self, id: PageId) {
+    pub fn prefetch_bucket(&self, id: PageId) {
         prefetch::for_writing(self.bucket(id));
     }
 
-    /// Like `peek`, but unpacks nothing, and waits for none of the page's memory unless `read` does.
+    /// Works like `peek`, but unpacks nothing, and waits for none of the page's memory unless
+    /// `read` does.
     #[inline]
-    pub fn glance(&self, id: PageId, read: impl FnOnce(&Page)) -> bool {
+    pub fn peek_if_ready(&self, id: PageId, read: impl FnOnce(&Page)) -> bool {
         let bucket = self.bucket(id).read();
         let entry = bucket.iter().find(|entry| entry.id == id);
         let Some(Entry { state: State::Ready(frame), .. }) = entry else { return false };
@@ -268,7 +317,7 @@ impl Cache {
         true
     }
 
-    /// Like `peek`, and the page stays until the applier's round ends.
+    /// Works like `peek`, and keeps the page cached until the applier's round ends.
     #[inline]
     pub fn peek_and_pin<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
         self.peek(id, |frame| {
@@ -277,25 +326,43 @@ impl Cache {
         })
     }
 
+    /// Keeps the page until the applier's round ends, if it is ready and has lost no cell after the
+    /// batch `since`. Says whether that is so.
+    #[inline]
+    pub fn pin_if_whole(&self, id: PageId, since: Lsn) -> bool {
+        let bucket = self.bucket(id).read();
+        match bucket.iter().find(|entry| entry.id == id) {
+            Some(Entry { state: State::Ready(frame), .. }) if frame.reshaped <= since => {
+                frame.pinned.store(self.round.load(Relaxed), Relaxed);
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// Starts or ends a round of the applier.
     pub fn turn_round(&self) {
         self.round.fetch_add(1, Release);
     }
 
     /// Applies a batch on the writer, where each page is pinned or else starts afresh. Each record's
-    /// bucket, page and cell are asked for in turn, some records ahead.
+    /// bucket, page and cell are prefetched in turn, some records ahead.
     pub fn apply(&self, lsn: Lsn, records: &[Record<'_>]) {
-        let mut wishes = prefetch::Wishes::default();
+        let mut prefetches = prefetch::PrefetchBatch::default();
         for records in records.chunks(APPLY_STRIDE) {
-            records.iter().for_each(|record| self.expect(record.page));
+            records.iter().for_each(|record| self.prefetch_bucket(record.page));
             for record in records {
-                self.glance(record.page, |page| page.expect_record(record.change, &mut wishes));
+                self.peek_if_ready(record.page, |page| {
+                    page.prefetch_record(record.change, &mut prefetches)
+                });
             }
-            wishes.ask();
+            prefetches.issue();
             for record in records {
-                self.glance(record.page, |page| page.expect_cell(record.change, &mut wishes));
+                self.peek_if_ready(record.page, |page| {
+                    page.prefetch_cell(record.change, &mut prefetches)
+                });
             }
-            wishes.ask();
+            prefetches.issue();
             let turn = self.undo.take_turn();
             records.iter().for_each(|&record| self.apply_own(lsn, turn, record));
         }
@@ -322,7 +389,8 @@ impl Cache {
         self.add_afresh(&mut bucket, lsn, record).expect("a new page's cells fit");
     }
 
-    /// The writer planned the record for this very page, so one of the two is damaged.
+    /// Halts because a record does not fit its page. The writer planned the record for this very
+    /// page, so one of the two is damaged.
     #[cold]
     fn halt_on_misfit(&self, page: PageId, error: Malformed) {
         self.host.runtime.halt(&format!("cannot apply commits to page {}: {error}", page.0));
@@ -348,7 +416,11 @@ impl Cache {
 
     pub fn close(&self) {
         self.closed.store(true, Release);
-        for bucket in self.shelves.iter().filter_map(OnceLock::get).flat_map(|shelf| &shelf.buckets)
+        for bucket in self
+            .bucket_blocks
+            .iter()
+            .filter_map(OnceLock::get)
+            .flat_map(|bucket_block| &bucket_block.buckets)
         {
             bucket.write().clear();
         }
@@ -381,13 +453,15 @@ impl Cache {
         Ok(())
     }
 
-    /// Like `apply_to`, for a record that has waited. No snapshot may be left that would undo it.
+    /// Works like `apply_to`, for a record that has waited. No snapshot may be left that would undo
+    /// it.
     #[inline]
     fn catch_up(&self, frame: &mut Frame, lsn: Lsn, change: &[u8]) -> Result<(), Malformed> {
         if lsn > self.oldest_base() || frame.page.lsn() >= lsn {
             return self.apply_to(frame, (lsn, self.undo.take_turn()), change);
         }
-        (frame.reshaped, frame.undo) = (lsn, Link::NONE);
+        frame.reshaped = lsn;
+        frame.undo = Link::NONE;
         frame.page.apply(lsn, change)?;
         frame.usage.note_level(&frame.page);
         Ok(())
@@ -408,7 +482,7 @@ impl Cache {
 
     fn bring_up(&self, Entry { id, state }: &mut Entry) -> Result<(), Malformed> {
         match state {
-            State::Loading(_) | State::Ready(_) => {}
+            State::Loading(_) | State::Ready(_) | State::Filtered(_) => {}
             State::Packed(packed) => *state = State::Ready(self.unpack(*id, packed)?),
             State::Behind(behind) => {
                 self.settle(behind)?;
@@ -431,7 +505,8 @@ impl Cache {
                 self.tally.frames.fetch_sub(1, Relaxed);
                 self.tally.waiting_bytes.fetch_sub(Behind::BYTES, Relaxed);
             }
-            State::Packed(packed) => self.chunks.free(&packed.chain),
+            State::Packed(packed) => self.free_packed(&packed),
+            State::Filtered(filter) => _ = self.count_dropped_filter(&filter),
         }
     }
 
@@ -443,21 +518,24 @@ impl Cache {
 
     #[inline]
     fn bucket(&self, id: PageId) -> &Bucket {
-        let (shelf, index) = self.shelf(id);
-        &shelf.buckets[index]
+        let (bucket_block, index) = self.bucket_block(id);
+        &bucket_block.buckets[index]
     }
 
-    /// With the place of the page's bucket on it.
+    /// Returns the block that has the page's bucket, and that bucket's index in it.
     #[inline]
-    fn shelf(&self, id: PageId) -> (&Shelf, usize) {
+    fn bucket_block(&self, id: PageId) -> (&BucketBlock, usize) {
         let index = id.0 as usize & (self.buckets - 1);
-        (self.shelves[index / SHELF_BUCKETS].get_or_init(new_shelf), index % SHELF_BUCKETS)
+        (
+            self.bucket_blocks[index / BUCKETS_PER_BLOCK].get_or_init(new_bucket_block),
+            index % BUCKETS_PER_BLOCK,
+        )
     }
 }
 
 #[cold]
-fn new_shelf() -> Box<Shelf> {
-    Box::new(Shelf {
+fn new_bucket_block() -> Box<BucketBlock> {
+    Box::new(BucketBlock {
         buckets: std::array::from_fn(|_| Bucket::default()),
         framed: Default::default(),
     })

@@ -1,21 +1,24 @@
 //! Cached pages that are kept packed. That costs a tenth of a read from storage, and a page of short
 //! rows takes a quarter to a half of the room (`journal/page-misses.md`).
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use ledgerline_log::{Lsn, Malformed, PAGE_SIZE, Page, PageId, varint};
 
 use super::chunks::{Chain, MAX_CHAIN_BYTES};
 use super::evict::PACKED_STRIDE;
 use super::undo::Link;
-use super::usage::{Class, STORAGE_PASSES, WRITTEN_PASSES};
+use super::usage::{Class, PACKED_INNER_PASSES, STORAGE_PASSES, WRITTEN_PASSES};
 use super::{Cache, Frame};
 
 /// A page that packs to more than this is not worth the trouble.
 const MAX_PACKED_BYTES: usize = PAGE_SIZE * 3 / 4;
 /// A replica's records wait behind a packed page until it is read, or they take this much.
 const MAX_WAITING_BYTES: usize = 512;
-/// The frame's `reshaped` and `undo`.
+/// A packed page starts with its frame's `reshaped` and `undo`, which take this much.
 const HEADER_BYTES: usize = 16;
-/// For a record's distance from the one before it, and its length.
+/// The most that a waiting record takes besides its change: its LSN's distance from the one before,
+/// and its length.
 const MOST_OVERHEAD: usize = 12;
 
 const _: () = assert!(HEADER_BYTES + PAGE_SIZE + MAX_WAITING_BYTES <= MAX_CHAIN_BYTES);
@@ -23,7 +26,7 @@ const _: () = assert!(HEADER_BYTES + PAGE_SIZE + MAX_WAITING_BYTES <= MAX_CHAIN_
 pub(super) struct Packed {
     /// A header, the packed page, and the records that wait.
     pub chain: Chain,
-    /// Of the page with those records.
+    /// The LSN that the page will have once those records are applied.
     pub lsn: Lsn,
     page_end: u16,
     /// How many more looks of the clock it survives.
@@ -34,7 +37,8 @@ pub(super) struct Packed {
 /// Why a page was packed rather than dropped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reason {
-    /// It is an inner page, or a leaf that has been wanted more than once.
+    Inner,
+    /// It is a leaf that has been wanted more than once.
     Proven,
     /// It is on probation, and enough such leaves come back.
     MayReturn,
@@ -44,39 +48,59 @@ pub(super) enum Reason {
 }
 
 impl Packed {
-    /// The smaller it is, the longer it is worth its room.
+    /// Gives the page its full credit. The smaller it is, the longer it is worth keeping.
     pub fn renew_credit(&mut self) {
-        let passes = if self.reason == Reason::Awaited { WRITTEN_PASSES } else { STORAGE_PASSES };
+        let passes = match self.reason {
+            Reason::Inner => PACKED_INNER_PASSES,
+            Reason::Proven | Reason::MayReturn => STORAGE_PASSES,
+            Reason::Awaited => WRITTEN_PASSES,
+        };
         let looks = usize::from(passes) * PAGE_SIZE / self.chain.size() / PACKED_STRIDE;
         self.credit = looks.try_into().unwrap_or(u8::MAX);
     }
 }
 
 impl Cache {
-    /// `None` if that would save too little.
+    /// Compresses a frame's page. Gives `None` if that would save too little.
     pub(super) fn pack(&self, id: PageId, frame: &Frame) -> Option<Packed> {
-        frame.page.pack(|page| (page.len() <= MAX_PACKED_BYTES).then(|| self.keep(id, frame, page)))
+        let packed = frame
+            .page
+            .pack(|page| (page.len() <= MAX_PACKED_BYTES).then(|| self.keep(id, frame, page)))?;
+        if packed.reason == Reason::Inner {
+            self.tally.packed_inner_pages.fetch_add(1, Relaxed);
+        }
+        Some(packed)
+    }
+
+    /// Gives back the room of a page that is no longer kept packed.
+    pub(super) fn free_packed(&self, packed: &Packed) {
+        self.chunks.free(&packed.chain);
+        if packed.reason == Reason::Inner {
+            self.tally.packed_inner_pages.fetch_sub(1, Relaxed);
+        }
     }
 
     fn keep(&self, id: PageId, frame: &Frame, page: &[u8]) -> Packed {
         let header = [frame.reshaped.0, frame.undo.0].map(u64::to_le_bytes);
         let chain = self.chunks.write(id, &[header.as_flattened(), page]);
-        let (page_end, lsn) = (chain.len() as u16, frame.page.lsn());
+        let page_end = chain.len() as u16;
+        let lsn = frame.page.lsn();
         let reason = match frame.usage.class {
             Class::Probation if frame.usage.is_held_for_applier() => Reason::Awaited,
             Class::Probation => Reason::MayReturn,
-            Class::Proven | Class::Dense | Class::Inner => Reason::Proven,
+            Class::Proven | Class::Dense => Reason::Proven,
+            Class::Inner => Reason::Inner,
         };
         let mut packed = Packed { chain, lsn, page_end, credit: 0, reason };
         packed.renew_credit();
         packed
     }
 
-    /// The frame that is to take the packed page's place.
+    /// Returns the frame that is to take the packed page's place.
     pub(super) fn unpack(&self, id: PageId, packed: &Packed) -> Result<Frame, Malformed> {
         self.counters.cache_unpacks.inc();
         let frame = self.frame_of(packed)?;
-        self.chunks.free(&packed.chain);
+        self.free_packed(packed);
         self.count_frame(id);
         if packed.reason == Reason::MayReturn {
             self.admission.count_return();
@@ -84,7 +108,7 @@ impl Cache {
         Ok(frame)
     }
 
-    fn frame_of(&self, packed: &Packed) -> Result<Frame, Malformed> {
+    pub(super) fn frame_of(&self, packed: &Packed) -> Result<Frame, Malformed> {
         self.chunks.read(&packed.chain, |bytes| {
             let (bytes, mut waiting) = bytes.split_at(packed.page_end.into());
             let [reshaped, undo] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
@@ -96,6 +120,8 @@ impl Cache {
                 Frame { reshaped: Lsn(reshaped), undo: Link(undo), ..Frame::new(page, class) };
             if packed.reason == Reason::Awaited {
                 frame.usage.hold_for_applier();
+                // A leaf on probation has most likely been read for this very write.
+                frame.usage.note_fetch();
             }
             while !waiting.is_empty() {
                 lsn.0 += varint::take(&mut waiting)?;

@@ -15,7 +15,7 @@ const RINGS: usize = 16;
 /// An entry is three words (the length of its change, the page's LSN before it, and the link to
 /// the entry before it) and then the change.
 const HEADER_BYTES: usize = 24;
-/// A ring is far larger than the processor's caches, so its memory is asked for this much early.
+/// A ring is far larger than the processor's caches, so its memory is prefetched this much early.
 const WRITE_AHEAD_BYTES: usize = 512;
 
 /// A ring, and a position that counts all the bytes that ever passed through it.
@@ -86,13 +86,15 @@ impl Undo {
             }
             let mut offset = self.offset(ring.end);
             if offset + length > self.ring_bytes {
-                (ring.end, offset) = (ring.end.next_multiple_of(self.ring_bytes as u64), 0);
+                ring.end = ring.end.next_multiple_of(self.ring_bytes as u64);
+                offset = 0;
             }
             ring.bytes[offset..][..length].copy_from_slice(&ring.entry);
             *link = Link::new(turn, ring.end);
             ring.end += length as u64;
-            let ahead = ring.bytes.get(offset + length + WRITE_AHEAD_BYTES);
-            ahead.into_iter().for_each(prefetch::for_writing);
+            if let Some(ahead) = ring.bytes.get(offset + length + WRITE_AHEAD_BYTES) {
+                prefetch::for_writing(ahead);
+            }
         }
         Ok(shrank)
     }

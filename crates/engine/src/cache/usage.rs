@@ -7,11 +7,16 @@ use ledgerline_log::Page;
 /// Passes for which a page is kept from storage, if it takes its full size, and in proportion more
 /// if it takes less. About what a read from storage costs, in packings and unpackings.
 pub(super) const STORAGE_PASSES: u8 = 48;
-/// Without an inner page, every key under it costs a second read, which cannot overlap the first.
+/// An inner page is kept for this many passes. Without it, every key under it costs a second read,
+/// which cannot overlap the first.
 const INNER_PASSES: u8 = 64;
+/// A packed inner page is kept for this many passes, in place of [`STORAGE_PASSES`].
+pub(super) const PACKED_INNER_PASSES: u8 = u8::MAX;
 /// A leaf that has been used in [`HOT_USES`] passes or batches is kept for this many, and others for one.
 const HOT_LEAF_PASSES: u8 = 3;
 const HOT_USES: u8 = 2;
+/// Set in [`Usage::uses`] while the page has come from storage, and the writer has not changed it since.
+const FETCHED: u8 = 1 << 7;
 /// Passes for which a page that has just arrived waits for its reader, who may be queued for a lock.
 const UNREAD_PASSES: u8 = 8;
 /// Passes for which a leaf waits for the applier. The bound frees the leaves of transactions that
@@ -43,11 +48,12 @@ pub(super) struct Usage {
     hold: AtomicU8,
     /// The passes that found the frame used, and the batches that changed it. A transaction looks at
     /// its leaf several times in quick succession, so the looks themselves are not counted.
+    /// They are counted up to [`HOT_USES`], and share their byte with [`FETCHED`], as a bucket is full.
     uses: u8,
 }
 
 impl Usage {
-    /// `leaf_class` applies unless the page is an inner one.
+    /// Starts the record of a page's use. `leaf_class` applies unless the page is an inner one.
     pub fn new(page: &Page, leaf_class: Class) -> Self {
         let class = if page.level() > 0 { Class::Inner } else { leaf_class };
         let mut usage = Self { class, credit: 0.into(), hold: NOT_HELD.into(), uses: 0 };
@@ -60,7 +66,7 @@ impl Usage {
         match self.class {
             Class::Inner => INNER_PASSES,
             Class::Dense => STORAGE_PASSES,
-            Class::Probation | Class::Proven if self.uses >= HOT_USES => HOT_LEAF_PASSES,
+            Class::Probation | Class::Proven if self.uses() >= HOT_USES => HOT_LEAF_PASSES,
             Class::Probation | Class::Proven => 1,
         }
     }
@@ -77,12 +83,12 @@ impl Usage {
         }
     }
 
-    /// The page has come from storage. The hold ends with the first touch.
+    /// Holds a page that has come from storage. The hold ends with the first touch.
     pub fn hold_for_reader(&mut self) {
         (*self.hold.get_mut(), *self.credit.get_mut()) = (HELD_FOR_READER, UNREAD_PASSES);
     }
 
-    /// A transaction has written to the leaf. The hold ends when a batch changes it.
+    /// Holds a leaf that a transaction has written to. The hold ends when a batch changes it.
     #[inline]
     pub fn hold_for_applier(&self) {
         if self.hold.load(Relaxed) != HELD_FOR_APPLIER {
@@ -93,17 +99,18 @@ impl Usage {
         }
     }
 
-    /// The writer has applied a batch to the page. A leaf for which that is its first use has most
-    /// likely done what it was fetched for.
+    /// Notes that the writer has applied a batch to the page. A leaf for which that is its first
+    /// use has most likely done what it was fetched for.
     #[inline]
     pub fn note_write(&mut self) {
-        let is_spent = self.uses == 0 && matches!(self.class, Class::Probation | Class::Proven);
+        let is_spent = self.uses() == 0 && matches!(self.class, Class::Probation | Class::Proven);
         self.count_use();
+        self.uses &= !FETCHED;
         *self.hold.get_mut() = NOT_HELD;
         *self.credit.get_mut() = if is_spent { 0 } else { self.full_credit() };
     }
 
-    /// A record may have made the page an inner one, or a leaf again.
+    /// Notes the page's level, since a record may have made the page an inner one, or a leaf again.
     #[inline]
     pub fn note_level(&mut self, page: &Page) {
         if (page.level() > 0) != (self.class == Class::Inner) {
@@ -111,7 +118,8 @@ impl Usage {
         }
     }
 
-    /// On a replica, the writer changes this page often.
+    /// Keeps a page in a replica's cache because the writer changes it often, though nobody reads
+    /// it here.
     pub fn keep_warm(&mut self) {
         self.prove();
         if self.class != Class::Proven {
@@ -128,6 +136,13 @@ impl Usage {
     pub fn mark_dense(&mut self) {
         (self.class, *self.hold.get_mut()) = (Class::Dense, NOT_HELD);
         self.touch();
+    }
+
+    /// Whether it is an inner page that nobody has used for a few passes.
+    pub fn is_idle_inner_page(&self) -> bool {
+        self.class == Class::Inner
+            && !self.is_held()
+            && self.credit.load(Relaxed) < INNER_PASSES - HOT_LEAF_PASSES
     }
 
     pub fn is_held(&self) -> bool {
@@ -148,10 +163,24 @@ impl Usage {
         true
     }
 
+    pub fn note_fetch(&mut self) {
+        self.uses |= FETCHED;
+    }
+
+    #[inline]
+    pub fn was_fetched(&self) -> bool {
+        self.uses & FETCHED != 0
+    }
+
+    #[inline]
+    fn uses(&self) -> u8 {
+        self.uses & !FETCHED
+    }
+
     #[inline]
     fn count_use(&mut self) {
-        self.uses = self.uses.saturating_add(1);
-        if self.uses >= HOT_USES {
+        self.uses += u8::from(self.uses() < HOT_USES);
+        if self.uses() >= HOT_USES {
             self.prove();
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::PageId;
+use ledgerline_log::clock::CLOCK_PAGE;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -53,7 +54,7 @@ struct ChangeCount {
     count: u8,
 }
 
-/// By tree, while the cache has room.
+/// Counts each tree's misses of inner pages, for as long as the cache has room.
 #[derive(Default)]
 pub(super) struct InnerMisses(FxHashMap<TreeId, u8>);
 
@@ -65,11 +66,13 @@ impl Warming {
             let counters = (cache_pages * COUNTERS_PER_PAGE).next_power_of_two();
             self.counters = vec![ChangeCount::default(); counters];
         }
-        let (mask, bits) = (self.counters.len() - 1, self.counters.len().ilog2());
+        let mask = self.counters.len() - 1;
+        let bits = self.counters.len().ilog2();
         self.hand = (self.hand + 1) & mask;
         self.counters[self.hand].count /= 2;
 
-        let (counter, tag) = (&mut self.counters[id.0 as usize & mask], (id.0 >> bits) as u8);
+        let counter = &mut self.counters[id.0 as usize & mask];
+        let tag = (id.0 >> bits) as u8;
         if counter.tag != tag && counter.count > 0 {
             counter.count -= 1;
             return false;
@@ -82,6 +85,10 @@ impl Warming {
 impl Cache {
     #[inline]
     pub(super) fn note_uncached_change(&self, warming: &mut Warming, id: PageId) {
+        // Every batch changes it, and no engine reads it.
+        if id == CLOCK_PAGE {
+            return;
+        }
         let is_hot = warming.count_change(id, self.capacity_in_pages());
         let list = if is_hot { &mut warming.hot } else { &mut warming.others };
         if list.len() < WARMING_PAGES {
@@ -96,11 +103,13 @@ impl Cache {
             return;
         }
         match state {
-            State::Loading(_) => {}
+            State::Loading(_) | State::Filtered(_) => {}
             State::Ready(frame) => frame.usage.keep_warm(),
             State::Behind(behind) => behind.frame().usage.keep_warm(),
             State::Packed(packed) => {
-                packed.reason = Reason::Proven;
+                if packed.reason != Reason::Inner {
+                    packed.reason = Reason::Proven;
+                }
                 packed.renew_credit();
             }
         }
@@ -108,8 +117,8 @@ impl Cache {
 
     /// Ends a batch by sending for some of its uncached pages.
     pub(super) fn warm(self: &Arc<Self>, warming: &mut Warming) {
-        let (mut wanted, others) =
-            (std::mem::take(&mut warming.hot), std::mem::take(&mut warming.others));
+        let mut wanted = std::mem::take(&mut warming.hot);
+        let others = std::mem::take(&mut warming.others);
         if self.has_room() {
             wanted.extend(others.into_iter().take(WARMING_PAGES - wanted.len()));
         }
@@ -119,11 +128,13 @@ impl Cache {
         let now = self.host.now();
         if now >= warming.next_fetch {
             warming.next_fetch = now + WARMING_EVERY * wanted.len() as u32 / WARMING_PAGES as u32;
-            wanted.into_iter().for_each(|id| self.prefetch(id));
+            for id in wanted {
+                self.prefetch(id);
+            }
         }
     }
 
-    /// An inner page of the tree has come from storage.
+    /// Notes that an inner page of the tree has come from storage.
     pub(super) fn note_inner_miss(self: &Arc<Self>, tree: TreeId) {
         if !self.has_room() {
             return;

@@ -6,78 +6,116 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::port::Log;
 use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
 
-use super::lane::{Helper, Planned, Round};
 use super::progress::Shipped;
-use super::sharing::{Ranges, Sample};
-use super::writer::Closed;
-use super::{Chunk, RowKey, Task, Writer, Writes};
+use super::sharing::{Grain, Sample};
+use super::splits::SMALL_ROUND_ROWS;
+use super::threads::{Share, Threads};
+use super::worker::{Planned, Round};
+use super::writer::{Closed, Pending};
+use super::{Chunk, RowKey, Task, Writer, Writes, reclaim};
 use crate::cache::{Base, Cache};
 use crate::tree::{
-    CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Merger, Plan, Records, Space, Watch,
+    CATALOG_STAMP, ChangedPages, Hint, LeafNotes, Merger, Plan, Records, Replaced, Space, Watch,
 };
-use crate::{Error, Result, TreeId};
+use crate::{Config, Error, Result, TreeId};
 
 /// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
 /// for storage the longer one stays open, while a few clients are not held up at all.
 const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
 const MAX_LINGERING_COMMITS: u64 = 200;
-/// When a round makes more new pages than this, they go ahead in batches of this size.
-const PRELUDE_BYTES: usize = 2 << 20;
-/// How many of those may be in flight (R3).
-const PRELUDES_IN_FLIGHT: usize = 8;
+/// When a round makes more bytes of new pages than this, they are shipped first, in early batches
+/// of this size.
+const EARLY_BATCH_BYTES: usize = 2 << 20;
+/// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
+/// splits. So its LSN is known before it is planned.
+const SMALL_ROUND_BYTES: usize = EARLY_BATCH_BYTES / 2;
+/// How many early batches may be in flight (R3).
+const EARLY_BATCHES_IN_FLIGHT: usize = 8;
 /// Bounds the applied commits that are kept for old snapshots to check for conflicts.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
-/// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
+/// How many old chunks one round may free. Freeing all that a long snapshot held at once would stop
+/// commits for tens of milliseconds.
 const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// Lanes beside the applier's own: one for so many cores, up to a bound.
-const CORES_PER_HELPER: usize = 2;
-const MAX_HELPERS: usize = 3;
-const MIN_CORES_FOR_HELPERS: usize = 4;
+/// The applier has one more apply worker for so many cores, up to a bound.
+const CORES_PER_WORKER_THREAD: usize = 2;
+const MAX_WORKER_THREADS: usize = 3;
+const MIN_CORES_FOR_WORKER_THREADS: usize = 4;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
     cache: Arc<Cache>,
-    /// The last one published.
+    /// The pages as of the last batch, as readers have them.
     base: Arc<Base>,
     log: Arc<dyn Log>,
     space: Arc<Mutex<Space>>,
     notes: Arc<LeafNotes>,
-    helpers: Vec<Helper>,
+    threads: Threads,
+    grain: Grain,
     next_lsn: Lsn,
-    /// The last batch shipped.
+    /// The read point of the last batch that was shipped.
     point: ReadPoint,
     last_close: Instant,
     last_commits: usize,
-    /// The last round's, which is the best guess for the next.
+    /// A sample of the last round's keys, which is the best guess at how to share out the next
+    /// round.
     samples: Vec<Sample>,
     /// Applied chunks with their sizes, oldest first.
     history: VecDeque<(Arc<Chunk>, usize)>,
     history_bytes: usize,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
+    /// One for each transaction that is making shadow leaves.
+    shadowers: Vec<Weak<ChangedPages>>,
     /// Pages that this round erases, unless it puts them to use.
     to_erase: Vec<PageId>,
+    /// What the spilled commit of this round replaces, if it has one.
+    replaced: Option<Arc<Replaced>>,
+}
+
+impl Closed {
+    fn is_small(&self, cache: &Cache) -> bool {
+        let Pending { tasks, rows, rows_by_tree, bytes, .. } = &self.pending;
+        let root_level = |tree: TreeId| {
+            let mut level = None;
+            cache.peek_if_ready(tree.root(), |root| level = Some(root.level()));
+            level
+        };
+        tasks.is_empty()
+            && *rows <= SMALL_ROUND_ROWS
+            && *bytes <= SMALL_ROUND_BYTES
+            && !self.chunks.iter().any(|chunk| chunk.is_large())
+            && rows_by_tree.splits_fit_batch(root_level)
+    }
 }
 
 impl Applier {
-    pub fn new(writer: Arc<Writer>, cut: &Arc<Base>, log: Arc<dyn Log>, first: Lsn) -> Self {
-        let (host, cache) = (&writer.host, &cut.cache);
-        let helpers = match host.runtime.cores() {
-            ..MIN_CORES_FOR_HELPERS => 0,
-            cores => (cores / CORES_PER_HELPER).min(MAX_HELPERS),
+    pub fn new(
+        writer: Arc<Writer>,
+        cut: &Arc<Base>,
+        log: Arc<dyn Log>,
+        first: Lsn,
+        config: &Config,
+    ) -> Self {
+        let host = &writer.host;
+        let cache = &cut.cache;
+        let threads = match host.runtime.cores() {
+            ..MIN_CORES_FOR_WORKER_THREADS => 0,
+            cores => (cores / CORES_PER_WORKER_THREAD).min(MAX_WORKER_THREADS),
         };
         Self {
-            helpers: (1..=helpers).map(|lane| Helper::start(host, cache.clone(), lane)).collect(),
+            threads: Threads::start(host, threads),
+            grain: Grain::of(config),
+            notes: writer.notes.clone(),
             writer,
             cache: cache.clone(),
             base: cut.clone(),
             log,
             space: Arc::new(Mutex::new(Space::new(cache.clone()))),
-            notes: Arc::default(),
             next_lsn: first,
             point: cut.point.clone(),
             last_close: Instant::default(),
@@ -86,7 +124,9 @@ impl Applier {
             history: VecDeque::new(),
             history_bytes: 0,
             watches: Vec::new(),
+            shadowers: Vec::new(),
             to_erase: Vec::new(),
+            replaced: None,
         }
     }
 
@@ -110,16 +150,25 @@ impl Applier {
         }
     }
 
-    /// Once it has lingered or is full, a batch closes if none is in flight, and otherwise at the fleet's pace.
+    /// Group commit: waits until the open batch should close. Once it has lingered or is full, it
+    /// closes at once if no batch is in flight, and otherwise at the fleet's pace. One with an
+    /// urgent commit closes as soon as no more than one batch is in flight.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let waiting = self.writer.last_commit() - progress.durable_commit();
+        let waiting = self.writer.last_commit().since(progress.durable_commit());
         let earliest =
             self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
-        while earliest > host.now() && !self.writer.has_full_batch() {
+        while earliest > host.now()
+            && !self.writer.has_full_batch()
+            && !progress.has_urgent_commit()
+        {
             host.timeout(earliest.since(host.now()), self.writer.work.notified()).await;
         }
-        let caught_up = || progress.durable_lsn() >= self.point.lsn();
+        let caught_up = || {
+            let durable = progress.durable_lsn();
+            durable >= self.point.lsn()
+                || progress.has_urgent_commit() && durable.next() >= self.point.lsn()
+        };
         let wait = (self.last_close + self.log.pace()).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
@@ -127,19 +176,23 @@ impl Applier {
         self.last_close = host.now();
     }
 
+    /// Turns all the commits that have been ordered into one batch of the log, and into new pages
+    /// for readers.
     async fn round(&mut self) -> Result<()> {
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
         self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
         self.cache.turn_round();
-        let plans = self.plan(&mut closed).await?;
+        let is_small = closed.is_small(&self.cache);
+        let mut shares = self.plan(&mut closed, is_small).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
-        let (last_commit, weight) = (closed.last_commit, closed.weight);
-        self.ship(&plans, |lsn| Shipped { lsn, last_commit, weight }).await?;
+        let last_commit = closed.last_commit;
+        let weight = closed.weight;
+        self.ship(&mut shares, is_small, |lsn| Shipped { lsn, last_commit, weight }).await?;
         self.cache.turn_round();
-        self.note_changes(&plans);
+        self.note_changes(&shares);
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
@@ -147,10 +200,12 @@ impl Applier {
         Ok(())
     }
 
-    /// The plans of the helpers that took part, then that of the applier's own lane, and last that for
-    /// its tasks and for the pages above the lanes' ranges.
-    async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Planned>>> {
-        let (mut chores, mut own) = (Plan::default(), Writes::default());
+    /// Returns the workers' shares, and last that for the applier's tasks and for the pages above the
+    /// workers' ranges. In a small round the workers' threads are applying theirs already.
+    async fn plan(&mut self, closed: &mut Closed, is_small: bool) -> Result<Vec<Share>> {
+        let mut chores = Plan::default();
+        let mut own = Writes::default();
+        // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
             self.plan_task(task, &mut chores, &mut own).await?;
         }
@@ -158,13 +213,11 @@ impl Applier {
             chores.changes.disown(CATALOG_STAMP);
         }
 
+        // The workers each merge one range of keys, and the levels above them are merged last.
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, self.point.lsn());
-        let (rows, helpers) = (closed.pending.rows, self.helpers.len());
-        let ranges = Ranges::choose(&mut merger, &self.samples, rows, helpers).await?;
-        let helpers = ranges.helpers();
-        if helpers > 0 {
-            tracing::debug!("sharing a round among the lanes");
-        }
+        let rows = closed.pending.rows;
+        let threads = self.threads.len();
+        let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
         let round = Arc::new(Round {
             cache: self.cache.clone(),
             space: self.space.clone(),
@@ -173,19 +226,17 @@ impl Applier {
             chunks: closed.chunks.clone(),
             own,
             ranges,
+            grain: self.grain,
         });
-        let helping: Vec<_> =
-            self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
-        let own = round.plan(0).await?;
-        let mut plans = futures::future::try_join_all(helping).await?;
-        let in_key_order = || std::iter::once(&own).chain(plans.iter().map(|planned| &**planned));
-        self.samples = in_key_order().flat_map(|planned| &planned.samples).cloned().collect();
-        let lifts: Vec<_> = in_key_order().map(|planned| &planned.lifts).collect();
+        let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn)).await?;
+        let plans = || shares.iter().map(|share| &*share.planned);
+        self.samples.clear();
+        self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
+        let lifts: Vec<_> = plans().map(|planned| &planned.lifts).collect();
         let mut chores = merger.merge_upper_levels(chores, &lifts).await?;
-        plans.push(Arc::new(own));
 
         let mut space = self.space.lock().await;
-        // The lanes have freed the pages of whichever staged leaves they discarded.
+        // The workers have freed the pages of whichever staged leaves they discarded.
         for staged in closed.chunks.iter().filter_map(|chunk| chunk.staged()) {
             space.claim(&staged.pages).await?;
         }
@@ -198,29 +249,33 @@ impl Applier {
             }
         }
         space.finish(&mut chores.changes).await?;
-        // A commit that changes nothing here may change much after a failover. Only a batch that
-        // follows it can show that there has been none (P3).
-        let is_idle = |plan: &Plan| plan.records_of_old_pages().next().is_none();
-        if is_idle(&chores) && plans.iter().all(|planned| is_idle(&planned.plan)) {
-            chores.changes.disown(EMPTY_STAMP);
-        }
-        plans.push(Arc::new(Planned {
-            plan: chores,
-            lifts: Default::default(),
-            samples: Vec::new(),
-        }));
-        Ok(plans)
+        let (lifts, samples) = Default::default();
+        shares.push(Share::of_applier(Planned { plan: chores, lifts, samples }));
+        Ok(shares)
     }
 
-    /// Tells the transactions that are staging leaves which pages the last batch changed.
-    fn note_changes(&mut self, plans: &[Arc<Planned>]) {
+    /// Tells the transactions that are staging leaves which pages the last batch changed or unlinked.
+    fn note_changes(&mut self, shares: &[Share]) {
+        let (batch, replaced) = (self.point.lsn(), self.replaced.take());
+        let pages = || {
+            let records = shares.iter().flat_map(|share| share.planned.plan.records());
+            let unlinked = replaced.iter().flat_map(|it| &it.leaves).map(|leaf| leaf.first);
+            records.map(|record| record.page).chain(unlinked)
+        };
         self.watches.retain(|watch| {
             let Some(watch) = watch.upgrade() else { return false };
-            for record in plans.iter().flat_map(|planned| planned.plan.records()) {
-                watch.note(record.page, self.point.lsn());
-            }
+            pages().for_each(|page| watch.note(page, batch));
             true
         });
+        self.shadowers.retain(|changed| {
+            let Some(changed) = changed.upgrade() else { return false };
+            changed.note(batch, pages());
+            true
+        });
+        if let Some(replaced) = replaced {
+            replaced.trees.iter().for_each(|&tree| self.notes.relinks.note(tree, batch));
+            self.writer.host.spawn(reclaim::erase_replaced(self.writer.clone(), replaced));
+        }
     }
 
     async fn plan_task(&mut self, task: Task, plan: &mut Plan, own: &mut Writes) -> Result<()> {
@@ -233,35 +288,64 @@ impl Applier {
                 _ = slot.set(tree);
             }
             Task::Free { tree, extents } => {
-                tree.into_iter().for_each(|tree| plan.changes.disown(tree.root()));
-                extents.into_iter().for_each(|extent| space.free(extent));
+                if let Some(tree) = tree {
+                    plan.changes.disown(tree.root());
+                }
+                for extent in extents {
+                    space.free(extent);
+                }
             }
             Task::Erase(pages) => self.to_erase.extend(pages),
             Task::Prebuild { leaves, pages } => {
-                // A load fills free room in the cache, and pushes no other client's pages out.
-                let records =
-                    if self.cache.has_room() { &mut plan.fresh } else { &mut plan.unheld };
+                let records = self.records_for_load(plan);
                 for leaf in leaves.iter() {
-                    records.push(space.reserve(&pages).await?, leaf.change);
+                    records.push(space.reserve(&pages, 1).await?, leaf.change);
                 }
             }
             Task::Watch(watch) => self.watches.push(watch),
+            Task::WatchAll(changed) => self.shadowers.push(changed),
+            Task::Reserve { extents, length, pages } => {
+                for _ in 0..extents {
+                    space.reserve(&pages, length).await?;
+                }
+            }
+            Task::Fill { records, pages: _reserved_until_now, keep_cached } => {
+                let target =
+                    if keep_cached { &mut plan.fresh } else { self.records_for_load(plan) };
+                records.iter().for_each(|record| target.push(record.page, record.change));
+            }
+            Task::Link(shadow) => {
+                drop(space);
+                self.writer.counters.spilled_commits.inc();
+                self.replaced = Some(shadow.replaced.clone());
+                let merger = Merger::new(&self.cache, &self.space, &self.notes, self.point.lsn());
+                *plan = Box::pin(merger.link_shadow(std::mem::take(plan), *shadow)).await?;
+            }
         }
         Ok(())
+    }
+
+    /// A load fills free room in the cache, and pushes no other client's pages out.
+    fn records_for_load<'p>(&self, plan: &'p mut Plan) -> &'p mut Records {
+        if self.cache.has_room() { &mut plan.fresh } else { &mut plan.unheld }
     }
 
     /// Logs the plans and applies them.
     async fn ship(
         &mut self,
-        plans: &[Arc<Planned>],
+        shares: &mut [Share],
+        is_small: bool,
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
+        let plans: Vec<_> = shares.iter().map(|share| share.planned.clone()).collect();
         let all = || plans.iter().map(|planned| &planned.plan);
-        let preluded = all().map(|plan| plan.fresh.bytes()).sum::<usize>() > PRELUDE_BYTES;
-        let (mut records, mut stamps) = (Vec::new(), Records::default());
+        let has_early_batches =
+            !is_small && all().map(|plan| plan.fresh.bytes()).sum::<usize>() > EARLY_BATCH_BYTES;
+        let mut records = Vec::with_capacity(1 + all().map(Plan::len).sum::<usize>());
+        let mut stamps = Records::default();
         for plan in all() {
-            if preluded {
-                self.ship_preludes(plan).await?;
+            if has_early_batches {
+                self.ship_early_batches(plan).await?;
                 plan.fresh.iter().for_each(|record| stamps.stamp(record.page));
             } else {
                 records.extend(plan.fresh.iter());
@@ -270,39 +354,44 @@ impl Applier {
         }
         let lsn = self.next_lsn;
         self.writer.progress.ship(shipped(lsn));
-        if preluded {
+        if has_early_batches {
             let stamps: Vec<_> = stamps.iter().collect();
-            self.append(&[&stamps[..], &records].concat());
+            self.append([&stamps[..], &records].concat());
             self.cache.apply_unheld(lsn, &stamps);
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
-        let [helped @ .., own, upper] = plans else { unreachable!("the applier has two plans") };
-        let helping = self.helpers.iter().zip(helped).map(|(it, plan)| it.apply(plan.clone(), lsn));
-        let helping: Vec<_> = helping.collect();
-        self.append(&records);
-        own.plan.apply(&self.cache, lsn);
-        futures::future::try_join_all(helping).await?;
-        // This may lead readers to the lanes' new pages, so it comes last.
-        upper.plan.apply(&self.cache, lsn);
+        let (upper, shares) = shares.split_last_mut().expect("the applier has a share");
+        shares.iter_mut().for_each(|share| share.start_applying(lsn));
+        self.append(records);
+        for share in shares.iter().filter(|share| share.is_own()) {
+            share.planned.plan.apply(&self.cache, lsn);
+        }
+        for share in shares {
+            share.applied().await?;
+        }
+        // This may lead readers to the workers' new pages, so it comes last.
+        upper.planned.plan.apply(&self.cache, lsn);
         Ok(())
     }
 
     /// Ships a plan's new pages ahead. Until the round's last batch nothing refers to them and they
     /// count as free, so a cut in between loses nothing.
-    async fn ship_preludes(&mut self, plan: &Plan) -> Result<()> {
-        let (mut fresh, mut in_flight) = (plan.fresh.iter().peekable(), VecDeque::new());
+    async fn ship_early_batches(&mut self, plan: &Plan) -> Result<()> {
+        let mut fresh = plan.fresh.iter().peekable();
+        let mut in_flight = VecDeque::new();
         while fresh.peek().is_some() {
             let mut bytes = 0;
             let mut fits = |record: &Record<'_>| {
                 bytes += record.change.len();
-                bytes <= PRELUDE_BYTES
+                bytes <= EARLY_BATCH_BYTES
             };
             let records: Vec<_> = std::iter::from_fn(|| fresh.next_if(&mut fits)).collect();
-            in_flight.push_back(self.append(&records));
+            in_flight.push_back(self.append(records.clone()));
             self.cache.apply(self.point.lsn(), &records);
-            if in_flight.len() == PRELUDES_IN_FLIGHT {
-                let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
+            if in_flight.len() == EARLY_BATCHES_IN_FLIGHT {
+                let oldest = in_flight.pop_front();
+                let progress = &self.writer.progress;
                 progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
                 self.cache.trim();
             }
@@ -310,10 +399,19 @@ impl Applier {
         Ok(())
     }
 
-    fn append(&mut self, records: &[Record<'_>]) -> Lsn {
+    /// Hands one batch to the log with its time, and returns its LSN.
+    ///
+    /// So even a round that changes nothing makes a batch. It must: a commit that changes nothing
+    /// here may change much after a failover, and only a batch that follows it can show that there
+    /// has been none (P3).
+    fn append(&mut self, records: Vec<Record<'_>>) -> Lsn {
+        let time = clock_change(self.writer.host.runtime.wall_micros());
+        // The new binding may borrow for a shorter time than the caller's records do.
+        let mut records = records;
+        records.push(Record { page: CLOCK_PAGE, change: &time });
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
-        self.point = self.log.append(lsn, records);
+        self.point = self.log.append(lsn, &records);
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(records.iter().map(|record| record.change.len() as u64).sum());
@@ -335,7 +433,9 @@ impl Applier {
                 || self.history_bytes > MAX_HISTORY_BYTES)
         {
             self.history_bytes -= bytes;
-            self.history.pop_front();
+            if let Some(chunk) = self.history.pop_front().and_then(|it| Arc::into_inner(it.0)) {
+                self.writer.spares.recycle(chunk.into_commits());
+            }
         }
     }
 }

@@ -6,14 +6,13 @@
 //! key's lock finds every note on that key. If a row was at a key after some commit, then the key's
 //! first later note is about that row.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::RowKey;
+use super::{AtomicCommitNumber, CommitNumber, RowKey};
 use crate::TreeId;
 
 /// Two generations are kept, of some 15 MB each.
@@ -53,6 +52,16 @@ impl Departure {
         1 + self.to.as_ref().map_or(0, |key| key.len() / KEY_BYTES_PER_NOTE)
     }
 
+    /// Whether a transaction that has made `earlier`, each with its stamp, must keep this step too.
+    /// A commit of very many leaves no notes, but only a mark on each tree and whether any row moved.
+    /// The first step of each kind says that much, and is the last that a rollback undoes.
+    #[inline]
+    pub fn adds_to(&self, earlier: &[(u32, Departure)]) -> bool {
+        let kind = |step: &Departure| (step.from.0, step.to.is_some());
+        let excess = earlier.get(NOTES_PER_GENERATION..).unwrap_or_default();
+        excess.iter().all(|(_, step)| kind(step) != kind(self))
+    }
+
     /// What others can see of one transaction's departures, given in the order it made them: for
     /// each key, where the row that first had it ended up, unless that is the same key.
     pub fn net(steps: Vec<Departure>) -> Vec<Departure> {
@@ -84,7 +93,7 @@ pub(crate) enum Fate {
     Stayed,
     Deleted,
     Moved {
-        commit: u64,
+        commit: CommitNumber,
         to: Box<[u8]>,
     },
     /// Deletions have been forgotten, but no move has: it is here or nowhere.
@@ -94,7 +103,7 @@ pub(crate) enum Fate {
 
 pub(crate) struct Departures {
     /// The last commit with a note on any of the slot's trees. Spares most checks the mutex.
-    last_by_tree: [AtomicU64; TREE_SLOTS],
+    last_by_tree: [AtomicCommitNumber; TREE_SLOTS],
     notes: Mutex<Notes>,
 }
 
@@ -115,15 +124,15 @@ struct Generation {
 }
 
 struct Note {
-    commit: u64,
+    commit: CommitNumber,
     to: Option<Box<[u8]>>,
 }
 
 /// The last commit that made a note of any kind, and the last that moved a row.
 #[derive(Clone, Copy, Default)]
 struct Horizon {
-    any: u64,
-    moves: u64,
+    any: CommitNumber,
+    moves: CommitNumber,
 }
 
 impl Horizon {
@@ -135,16 +144,17 @@ impl Horizon {
 
 impl Departures {
     pub fn new() -> Self {
-        Self { last_by_tree: [const { AtomicU64::new(0) }; _], notes: Mutex::default() }
+        Self { last_by_tree: [const { AtomicCommitNumber::new() }; _], notes: Mutex::default() }
     }
 
     /// Takes a commit's [`Departure::net`] departures, while it still holds their keys' locks.
-    pub fn note(&self, commit: u64, departures: Vec<Departure>) {
+    pub fn note(&self, commit: CommitNumber, departures: Vec<Departure>) {
         for run in departures.chunk_by(|left, right| left.from.0 == right.from.0) {
             self.slot(run[0].from.0).fetch_max(commit, Release);
         }
         let has_moves = departures.iter().any(|departure| departure.to.is_some());
-        let horizon = Horizon { any: commit, moves: if has_moves { commit } else { 0 } };
+        let horizon =
+            Horizon { any: commit, moves: if has_moves { commit } else { CommitNumber::ZERO } };
         let weight: usize = departures.iter().map(Departure::weight).sum();
 
         // Declared before the guard, so that it is freed after the mutex is released.
@@ -166,12 +176,12 @@ impl Departures {
     }
 
     #[inline]
-    pub fn may_have_any_after(&self, commit: u64, tree: TreeId) -> bool {
+    pub fn may_have_any_after(&self, commit: CommitNumber, tree: TreeId) -> bool {
         self.slot(tree).load(Acquire) > commit
     }
 
     /// What first became of the row that had this key after `commit`.
-    pub fn fate_after(&self, commit: u64, row: RowKey<'_>) -> Fate {
+    pub fn fate_after(&self, commit: CommitNumber, row: RowKey<'_>) -> Fate {
         let (name, notes) = (RowName::of(row.tree, row.key), self.notes.lock());
         if notes.forgotten.moves > commit {
             return Fate::Unknown;
@@ -191,7 +201,7 @@ impl Departures {
     }
 
     #[inline]
-    fn slot(&self, tree: TreeId) -> &AtomicU64 {
+    fn slot(&self, tree: TreeId) -> &AtomicCommitNumber {
         &self.last_by_tree[tree.0 as usize % TREE_SLOTS]
     }
 }
@@ -207,18 +217,19 @@ mod tests {
     }
 
     fn fate(departures: &Departures, commit: u64, key: usize) -> Fate {
-        departures.fate_after(commit, RowKey::new(TreeId::CATALOG, &key.to_le_bytes()))
+        departures
+            .fate_after(CommitNumber(commit), RowKey::new(TreeId::CATALOG, &key.to_le_bytes()))
     }
 
     fn moved(commit: u64, to: usize) -> Fate {
-        Fate::Moved { commit, to: to.to_le_bytes().into() }
+        Fate::Moved { commit: CommitNumber(commit), to: to.to_le_bytes().into() }
     }
 
     #[test]
     fn a_forgotten_departure_is_never_denied() {
         let departures = Departures::new();
         let delete = |commit, keys: std::ops::Range<usize>| {
-            departures.note(commit, keys.map(|key| step(key, None)).collect());
+            departures.note(CommitNumber(commit), keys.map(|key| step(key, None)).collect());
         };
         let asked = |commit| fate(&departures, commit, 0);
         delete(1, 0..1);
@@ -230,18 +241,21 @@ mod tests {
         delete(4, 0..1 + NOTES_PER_GENERATION);
         assert_eq!([asked(3), asked(4)], [Fate::StayedOrDeleted, Fate::Stayed]);
 
-        departures.note(5, vec![step(0, Some(1))]);
+        departures.note(CommitNumber(5), vec![step(0, Some(1))]);
         assert_eq!([asked(3), asked(4)], [Fate::Unknown, moved(5, 1)]);
-        departures.note(6, (0..1 + NOTES_PER_GENERATION).map(|key| step(key, Some(0))).collect());
+        departures.note(
+            CommitNumber(6),
+            (0..1 + NOTES_PER_GENERATION).map(|key| step(key, Some(0))).collect(),
+        );
         assert_eq!([asked(5), asked(6)], [Fate::Unknown, Fate::Stayed]);
     }
 
     #[test]
     fn each_row_that_leaves_one_key_has_its_own_note() {
         let departures = Departures::new();
-        departures.note(1, vec![step(1, Some(2))]);
-        departures.note(2, vec![step(1, None)]);
-        departures.note(3, vec![step(1, Some(3))]);
+        departures.note(CommitNumber(1), vec![step(1, Some(2))]);
+        departures.note(CommitNumber(2), vec![step(1, None)]);
+        departures.note(CommitNumber(3), vec![step(1, Some(3))]);
         let fates = [0, 1, 2, 3].map(|commit| fate(&departures, commit, 1));
         assert_eq!(fates, [moved(1, 2), Fate::Deleted, moved(3, 3), Fate::Stayed]);
     }
@@ -251,7 +265,8 @@ mod tests {
         let departures = Departures::new();
         let steps =
             [(2, Some(3)), (1, Some(2)), (2, Some(1)), (4, None), (4, Some(5)), (3, Some(6))];
-        departures.note(1, Departure::net(steps.map(|(from, to)| step(from, to)).into()));
+        departures
+            .note(CommitNumber(1), Departure::net(steps.map(|(from, to)| step(from, to)).into()));
         let fates = [1, 2, 3, 4].map(|key| fate(&departures, 0, key));
         assert_eq!(fates, [Fate::Stayed, moved(1, 6), Fate::Stayed, Fate::Deleted]);
     }

@@ -2,24 +2,33 @@
 //! are read from the overlay until the applier has merged them into pages, and are acknowledged
 //! when their [`Ticket`] is ready.
 
+mod ahead;
 mod applier;
 mod departures;
-mod lane;
+mod gate;
+mod number;
 mod overlay;
 mod progress;
 mod reclaim;
 mod sharing;
-mod stages;
+mod spares;
+mod splits;
+mod threads;
 mod ticket;
 mod unsettled;
+mod worker;
 mod writer;
 mod writes;
 
+pub(crate) use ahead::{PageSupply, Steps};
 pub(crate) use departures::{Departure, Departures, Fate};
+pub(crate) use gate::Gate;
+use number::AtomicCommitNumber;
+pub(crate) use number::CommitNumber;
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
-pub(crate) use stages::StageTimes;
+pub(crate) use ticket::MAX_LEASE_WAIT;
 pub use ticket::Ticket;
-pub(crate) use unsettled::Unsettled;
-pub(crate) use writer::{Handle, Task, Writer};
+pub(crate) use unsettled::{RangeRead, RowRead, Unsettled};
+pub(crate) use writer::{Handle, Ordered, Task, Writer};
 pub(crate) use writes::{RowKey, Writes, keys_in};

@@ -3,6 +3,7 @@
 //! They lie in chunks that only grow, so readers take no lock and nothing is ever removed: a view
 //! just stops listing a chunk once it is applied.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -11,8 +12,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use ledgerline_log::prefetch;
 
 use super::writes::{RowKey, Write, Writes, keys_in};
-use crate::tree::{Direction, External, Graft, Hint, KeyRange, Staged};
-use crate::{Key, Padded, TreeId};
+use super::{CommitNumber, RangeRead, RowRead};
+use crate::tree::{Direction, External, Hint, KeyRange, PrebuiltRun, Staged};
+use crate::{Key, Padded, Result, TreeId};
 
 /// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
 /// than ordering a small one.
@@ -21,25 +23,33 @@ const SMALL_COMMIT_BYTES: usize = 64 << 10;
 const MIN_CHUNK_COMMITS: usize = 16;
 const MAX_CHUNK_COMMITS: usize = 1024;
 const BUCKETS_PER_COMMIT: usize = 8;
+/// Bounds the search of one chunk for a change to a busy row's columns. The next write counts as one.
+const MAX_WRITES_PASSED_OVER: usize = 256;
 
 pub(crate) struct Commit {
     pub writes: Writes,
     pub large: Option<Box<Large>>,
     pub changes_catalog: bool,
-    /// Whether some value must be external.
+    /// Whether some value is too long for a leaf, and needs pages of its own.
     pub large_values: bool,
 }
 
 pub(crate) struct Large {
-    /// What [`Writes::sort`] gave.
+    /// The positions of the commit's writes, in order of tree and key.
     pub sorted: Vec<u32>,
-    pub grafts: Vec<Graft>,
+    pub prebuilt_runs: Vec<PrebuiltRun>,
     pub staged: Option<Staged>,
 }
 
 impl Commit {
-    pub fn new(mut writes: Writes) -> Box<Self> {
-        let (mut changes_catalog, mut with_externals) = (false, BTreeSet::new());
+    pub fn new(writes: Writes) -> Box<Self> {
+        Self::new_in(None, writes)
+    }
+
+    /// Uses the memory of `spare`, if there is one.
+    pub fn new_in(spare: Option<Box<Self>>, mut writes: Writes) -> Box<Self> {
+        let mut changes_catalog = false;
+        let mut with_externals = BTreeSet::new();
         for write in writes.all() {
             let row = writes.row(write);
             changes_catalog |= row.tree == TreeId::CATALOG;
@@ -47,18 +57,27 @@ impl Commit {
                 with_externals.insert(row.tree.key());
             }
         }
+        if let Some(spill) = writes.spilled() {
+            with_externals.extend(spill.trees_with_externals().map(TreeId::key));
+        }
         for tree in &with_externals {
             writes.push(RowKey::new(TreeId::WITH_EXTERNALS, tree), Some(&[]), Hint::default());
         }
-        let large =
-            writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
-        let large = large
-            .then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new(), staged: None }));
-        Box::new(Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() })
+        let large = writes.all().len() > SMALL_COMMIT_WRITES
+            || writes.memory() > SMALL_COMMIT_BYTES
+            || writes.spilled().is_some();
+        let large = large.then(|| {
+            Box::new(Large { sorted: writes.sort(), prebuilt_runs: Vec::new(), staged: None })
+        });
+        let commit =
+            Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() };
+        let Some(mut spare) = spare else { return Box::new(commit) };
+        *spare = commit;
+        spare
     }
 
     #[inline]
-    pub fn expect(&self) {
+    pub fn prefetch(&self) {
         prefetch::for_reading(&self.writes);
         prefetch::for_reading(&self.large);
         prefetch::for_reading(&self.large_values);
@@ -66,8 +85,8 @@ impl Commit {
 }
 
 pub(crate) struct Chunk {
-    /// The number of the first commit. A term's commits are numbered from one.
-    pub first: u64,
+    /// The number of the first commit.
+    pub first: CommitNumber,
     commits: Box<[OnceLock<Box<Commit>>]>,
     /// The newest write's link in the low half; a filter of the chain's hashes in the high half. A
     /// link is one more than `commit << 16 | write`. No buckets if the chunk is for a large commit.
@@ -90,7 +109,7 @@ impl Chunk {
 
     fn with_room(commits: usize, buckets: usize) -> Self {
         Self {
-            first: 0,
+            first: CommitNumber::ZERO,
             commits: (0..commits).map(|_| OnceLock::new()).collect(),
             buckets: (0..buckets).map(|_| AtomicU64::new(0)).collect(),
             len: Padded::default(),
@@ -104,8 +123,13 @@ impl Chunk {
     }
 
     /// The number of its last commit so far.
-    pub fn last(&self) -> u64 {
-        self.first + self.len() as u64 - 1
+    pub fn last(&self) -> CommitNumber {
+        self.last_of(self.len())
+    }
+
+    /// The number of the last of its first `count` commits. With none, that is the commit before it.
+    fn last_of(&self, count: usize) -> CommitNumber {
+        CommitNumber(self.first.0 + count as u64 - 1)
     }
 
     /// What its commit has staged, if that is a large one.
@@ -121,7 +145,7 @@ impl Chunk {
         self.commits.len()
     }
 
-    /// Without its commits.
+    /// The bytes that the chunk takes, not counting its commits.
     pub fn memory(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.commits) + size_of_val(&*self.buckets)
     }
@@ -132,7 +156,8 @@ impl Chunk {
         self.len() < self.commits.len() && writes < self.buckets.len()
     }
 
-    /// Only under the writer's lock on the order.
+    /// Appends a commit, and makes it visible to readers. The caller must hold the writer's lock on
+    /// the order.
     #[inline]
     pub fn push(&self, commit: Box<Commit>) {
         let index = self.len.load(Relaxed);
@@ -158,9 +183,13 @@ impl Chunk {
         (0..count).map(|index| self.commit(index))
     }
 
-    /// Asks for the memory that `find` needs first.
+    pub(super) fn into_commits(self) -> impl Iterator<Item = Box<Commit>> {
+        self.commits.into_iter().map_while(OnceLock::into_inner)
+    }
+
+    /// Prefetches the memory that `find` needs first.
     #[inline]
-    pub fn expect(&self, hash: u64) {
+    pub fn prefetch(&self, hash: u64) {
         if !self.buckets.is_empty() {
             prefetch::for_reading(self.bucket(hash));
         }
@@ -168,23 +197,44 @@ impl Chunk {
 
     /// The key's newest write in the first `count` commits.
     #[inline]
-    pub fn find(&self, row: RowKey<'_>, count: usize) -> Option<Written<'_>> {
+    pub fn find(&self, row: RowKey<'_>, count: usize) -> Result<Option<Written<'_>>> {
         let written = |index: usize, write| {
-            let value = self.commit(index).writes.row(write).value;
-            Written { commit: self.first + index as u64, value }
+            let value = self.commit(index).writes.row(write).value.map(Cow::Borrowed);
+            Written { commit: self.first.plus(index), value }
         };
         if count == 0 {
-            return None;
+            return Ok(None);
         }
         if self.buckets.is_empty() {
-            return self.commit(0).writes.find(row, u32::MAX).map(|write| written(0, write));
+            let newest = self.commit(0).writes.find(row, u32::MAX)?;
+            return Ok(newest.map(|newest| Written { commit: self.first, value: newest.value }));
         }
         let mut chain = self.chain(row.hash);
         let found = chain.find(|&(index, writes, write)| index < count && writes.is_of(write, row));
-        found.map(|(index, _, write)| written(index, write))
+        Ok(found.map(|(index, _, write)| written(index, write)))
     }
 
-    /// At least the writes with this hash, newest first, each with its commit's index and writes.
+    /// Says whether a commit after `commit`, in this chunk or a later one, has written the key. Returns
+    /// `None` if some of those commits are forgotten.
+    pub fn was_written_after(
+        self: &Arc<Self>,
+        row: RowKey<'_>,
+        commit: CommitNumber,
+    ) -> Option<bool> {
+        let mut chunk = self.clone();
+        loop {
+            // The successor is read before the length, since a chunk that has one grows no more.
+            let next = chunk.next.get().map(Weak::upgrade);
+            if chunk.find(row, chunk.len()).ok()?.is_some_and(|written| written.commit > commit) {
+                return Some(true);
+            }
+            let Some(next) = next else { return Some(false) };
+            chunk = next?;
+        }
+    }
+
+    /// The writes in this hash's bucket, newest first, each with its commit's index and writes.
+    /// They include all that have this hash.
     #[inline]
     fn chain(&self, hash: u64) -> impl Iterator<Item = (usize, &Writes, &Write)> {
         let bucket = self.bucket(hash).load(Acquire);
@@ -198,28 +248,46 @@ impl Chunk {
         })
     }
 
-    /// The last commit that wrote a row with one of these hashes, or in one of these ranges, and
-    /// whose hash passes `counts`. Only for a chunk of small commits that grows no more.
+    /// The last commit that may have altered what one of these reads gives, by writing a row whose
+    /// hash passes `counts`. Only for a chunk of small commits that grows no more.
     pub fn last_write(
         &self,
-        hashes: &[u64],
-        ranges: &[(TreeId, KeyRange)],
+        rows: &[RowRead],
+        ranges: &[RangeRead],
         counts: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
-        let of_row = |&hash| self.chain(hash).find(|(.., write)| write.hash == hash);
+    ) -> Option<CommitNumber> {
         let in_range = |&index: &usize| {
             let writes = &self.commit(index).writes;
             writes.all().iter().any(|write| {
-                let holds = |(tree, range): &(_, KeyRange)| {
-                    *tree == write.tree && range.contains(writes.key(write))
+                let is_altered = |read: &RangeRead| {
+                    read.tree == write.tree
+                        && read.columns.are_altered_by(write.changed)
+                        && read.keys.contains(writes.key(write))
                 };
-                ranges.iter().any(holds) && counts(write.hash)
+                ranges.iter().any(is_altered) && counts(write.hash)
             })
         };
         let of_ranges = if ranges.is_empty() { None } else { (0..self.len()).rfind(in_range) };
-        let of_rows = hashes.iter().filter(|&&hash| counts(hash)).filter_map(of_row);
-        let last = of_rows.map(|(index, ..)| index).chain(of_ranges).max();
-        last.map(|index| self.first + index as u64)
+        let rows = rows.iter().filter(|row| counts(row.hash));
+        let of_rows = rows.filter_map(|&row| self.last_change(row, self.last()));
+        of_rows.chain(of_ranges.map(|index| self.first.plus(index))).max()
+    }
+
+    /// The last commit up to `newest` that may have altered what the read gives.
+    pub fn last_change(&self, read: RowRead, newest: CommitNumber) -> Option<CommitNumber> {
+        if self.is_large() {
+            return (self.first <= newest).then_some(self.first);
+        }
+        let mut passed_over = 0;
+        self.chain(read.hash).find_map(|(index, _, write)| {
+            let commit = self.first.plus(index);
+            if write.hash != read.hash || commit > newest {
+                return None;
+            }
+            passed_over += 1;
+            let counts = read.columns.are_altered_by(write.changed);
+            (counts || passed_over > MAX_WRITES_PASSED_OVER).then_some(commit)
+        })
     }
 
     #[inline]
@@ -234,9 +302,9 @@ fn filter_bit(hash: u64) -> u64 {
 }
 
 pub(crate) struct Written<'a> {
-    pub commit: u64,
+    pub commit: CommitNumber,
     /// `None` for a delete.
-    pub value: Option<&'a [u8]>,
+    pub value: Option<Cow<'a, [u8]>>,
 }
 
 /// The commits that one snapshot sees above its pages.
@@ -250,13 +318,15 @@ pub(crate) struct Overlay<'a> {
 
 impl<'a> Overlay<'a> {
     #[inline]
-    pub fn find(self, row: RowKey<'_>) -> Option<Written<'a>> {
-        self.newest_first().find_map(|(chunk, count)| chunk.find(row, count))
+    pub fn find(self, row: RowKey<'_>) -> Result<Option<Written<'a>>> {
+        self.newest_first()
+            .find_map(|(chunk, count)| chunk.find(row, count).transpose())
+            .transpose()
     }
 
     /// The number of the last commit that is in, here or in the pages.
-    pub fn last_commit(self) -> u64 {
-        self.chunks.last().map_or(0, |chunk| chunk.first + self.visible as u64 - 1)
+    pub fn last_commit(self) -> CommitNumber {
+        self.chunks.last().map_or(CommitNumber::ZERO, |chunk| chunk.last_of(self.visible))
     }
 
     /// The keys in `range` that small commits wrote, in order.
@@ -282,9 +352,12 @@ impl<'a> Overlay<'a> {
         direction: Direction,
         limit: usize,
         keys: &mut Vec<Key>,
-    ) {
+    ) -> Result<()> {
         for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.is_large()) {
             for Commit { writes, large, .. } in chunk.commits(count) {
+                if let Some(spill) = writes.spilled() {
+                    spill.keys((tree, u32::MAX), window, direction, limit, keys)?;
+                }
                 let write = |at: u32| &writes.all()[at as usize];
                 let sorted = large.as_ref().map_or(&[][..], |large| &large.sorted);
                 let sorted = &sorted[sorted.partition_point(|&at| write(at).tree < tree)..];
@@ -298,6 +371,7 @@ impl<'a> Overlay<'a> {
                 );
             }
         }
+        Ok(())
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use ledgerline_log::Lsn;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::{AtomicCommitNumber, CommitNumber};
 use crate::{Error, Padded, Result, wait_until};
 
 const WAIT_LISTS: usize = 16;
@@ -19,7 +20,7 @@ const TIMED_BATCHES: usize = 256;
 /// from pages.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Seen {
-    pub commit: u64,
+    pub commit: CommitNumber,
     pub lsn: Lsn,
 }
 
@@ -31,7 +32,7 @@ impl Seen {
     }
 
     #[inline]
-    pub fn add_commit(&mut self, commit: u64) {
+    pub fn add_commit(&mut self, commit: CommitNumber) {
         self.commit = self.commit.max(commit);
     }
 
@@ -44,8 +45,8 @@ impl Seen {
 /// Commits that become durable with one batch.
 pub(super) struct Shipped {
     pub lsn: Lsn,
-    pub last_commit: u64,
-    /// Of all the term's commits up to here.
+    pub last_commit: CommitNumber,
+    /// The total weight of the term's commits up to `last_commit`.
     pub weight: u64,
 }
 
@@ -55,17 +56,19 @@ type WaitList = Mutex<Vec<(Seen, oneshot::Sender<()>)>>;
 #[derive(Default)]
 pub(crate) struct Progress {
     durable_lsn: AtomicU64,
-    durable_commit: AtomicU64,
+    durable_commit: AtomicCommitNumber,
     durable_weight: AtomicU64,
-    applied_commit: AtomicU64,
+    applied_commit: AtomicCommitNumber,
+    /// The last commit whose wait for storage keeps a contended lock held.
+    urgent_commit: AtomicCommitNumber,
     lease_end: AtomicU64,
     deposed: AtomicBool,
     shipped: Padded<Mutex<VecDeque<Shipped>>>,
     /// The last commit of each recent batch, and when it became durable. Oldest first.
-    durable_times: Mutex<VecDeque<(u64, Instant)>>,
+    durable_times: Mutex<VecDeque<(CommitNumber, Instant)>>,
     /// Replies wait here, so that a batch wakes only its own.
     wait_lists: [Padded<WaitList>; WAIT_LISTS],
-    /// For rarer waits. Notified whenever anything above changes.
+    /// Every wait but that of a reply is on this. It is notified whenever anything above changes.
     pub changed: Notify,
 }
 
@@ -85,7 +88,7 @@ impl Progress {
     }
 
     #[inline]
-    pub fn durable_commit(&self) -> u64 {
+    pub fn durable_commit(&self) -> CommitNumber {
         self.durable_commit.load(Acquire)
     }
 
@@ -104,6 +107,22 @@ impl Progress {
         Instant::from_nanos(self.lease_end.load(Acquire))
     }
 
+    /// Whether an urgent commit has yet to be taken by the applier, which alone may ask.
+    pub(super) fn has_urgent_commit(&self) -> bool {
+        self.urgent_commit.load(Acquire) > self.applied_commit.load(Acquire)
+    }
+
+    /// Asks for the commit's batch to be closed early. Returns whether the applier has to be woken
+    /// for that.
+    pub(super) fn make_urgent(&self, commit: CommitNumber) -> bool {
+        let is_news = commit > self.applied_commit.load(Acquire)
+            && self.urgent_commit.fetch_max(commit, Release) < commit;
+        if is_news {
+            self.changed.notify_waiters();
+        }
+        is_news
+    }
+
     /// Waits for a condition on this struct, unless the term ends first.
     pub async fn until(&self, mut ready: impl FnMut() -> bool) -> Result<()> {
         wait_until(&self.changed, || match self.is_deposed() {
@@ -113,7 +132,7 @@ impl Progress {
         .await
     }
 
-    pub async fn applied(&self, commit: u64) -> Result<()> {
+    pub async fn applied(&self, commit: CommitNumber) -> Result<()> {
         self.until(|| self.applied_commit.load(Acquire) >= commit).await
     }
 
@@ -135,11 +154,13 @@ impl Progress {
         _ = woken.await;
     }
 
-    /// Comes before the batch is handed to the log.
+    /// Notes which commits a batch holds. This must come before the batch is handed to the log,
+    /// which may report it durable at once.
     pub(super) fn ship(&self, shipped: Shipped) {
         self.shipped.lock().push_back(shipped);
     }
 
+    /// Takes the volume's new durable point, and releases the replies that waited for it.
     pub fn set_durable(&self, lsn: Lsn, now: Instant) {
         let mut shipped = self.shipped.lock();
         self.durable_lsn.fetch_max(lsn.0, Release);
@@ -153,7 +174,7 @@ impl Progress {
         self.wake();
     }
 
-    fn note_durable_time(&self, last_commit: u64, now: Instant) {
+    fn note_durable_time(&self, last_commit: CommitNumber, now: Instant) {
         let mut times = self.durable_times.lock();
         if times.len() == TIMED_BATCHES {
             times.pop_front();
@@ -162,12 +183,12 @@ impl Progress {
     }
 
     /// When a commit became durable. For one of long ago, the answer is too late.
-    pub fn durable_time(&self, commit: u64) -> Option<Instant> {
+    pub fn durable_time(&self, commit: CommitNumber) -> Option<Instant> {
         let times = self.durable_times.lock();
         times.get(times.partition_point(|&(last, _)| last < commit)).map(|&(_, at)| at)
     }
 
-    pub(super) fn set_applied(&self, commit: u64) {
+    pub(super) fn set_applied(&self, commit: CommitNumber) {
         self.applied_commit.store(commit, Release);
         self.changed.notify_waiters();
     }
@@ -185,7 +206,10 @@ impl Progress {
 
     fn wake(&self) {
         let mut woken = Vec::new();
-        for list in &self.wait_lists {
+        // Waking takes a while, so the lists take turns at being first. In a fixed order some clients
+        // would always be answered sooner than others, and would get more than their share.
+        let (later, sooner) = self.wait_lists.split_at(self.durable_lsn().0 as usize % WAIT_LISTS);
+        for list in sooner.iter().chain(later) {
             let settled = |(seen, _): &mut (Seen, _)| self.is_durable(*seen) || self.is_deposed();
             woken.extend(list.lock().extract_if(.., settled));
         }

@@ -1,7 +1,8 @@
 //! Giving the pages of doomed trees back, in the background.
 //!
 //! A tree is listed as doomed when it is created, struck off when its creator commits, and listed
-//! again by the commit that drops it. So whatever a rollback or a crash leaves behind is on the list.
+//! again by the commit that drops it. So whatever a rollback or a crash leaves behind is on the list. A
+//! temporary tree stays on it with a mark, which keeps only its own writer from freeing it.
 //!
 //! Storage knows nothing of the bitmaps, so the freed pages are then erased, each by a record of two
 //! bytes. That comes after they are freed, since a tree must stay whole while it is on the list. A
@@ -10,12 +11,15 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use ledgerline_host::Backoff;
 use ledgerline_log::{Malformed, PageId};
 use tokio::sync::mpsc;
 
 use super::{RowKey, Task, Writer, Writes};
 use crate::cache::Base;
-use crate::tree::{Direction, Extent, Hint, KeyRange, Rows, Scan, list_pages, lookup};
+use crate::tree::{
+    Direction, Extent, Hint, KeyRange, Replaced, Rows, Scan, TEMPORARY, list_pages, lookup,
+};
 use crate::{Error, Result, TreeId};
 
 /// Keeps one commit's changes to the bitmaps small. A crash between the commits of a tree this
@@ -23,7 +27,7 @@ use crate::{Error, Result, TreeId};
 const MAX_EXTENTS_PER_COMMIT: usize = 1 << 20;
 /// Erasing a cached page saves its contents for older snapshots, which other commits wait for.
 const ERASED_PAGES_PER_COMMIT: usize = 512;
-const RETRY: Duration = Duration::from_secs(1);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 
 pub(super) async fn run(
     writer: Arc<Writer>,
@@ -33,10 +37,11 @@ pub(super) async fn run(
     let inherited = persist(&writer, || list_doomed(&cut)).await;
     drop(cut);
     for tree in inherited.unwrap_or_default() {
-        writer.suspect(Arc::new(tree.into()));
+        let tree = OnceLock::from(tree);
+        persist(&writer, || free_if_doomed(&writer, &tree, true)).await;
     }
     while let Some(Some(tree)) = suspects.recv().await {
-        persist(&writer, || free_if_doomed(&writer, &tree)).await;
+        persist(&writer, || free_if_doomed(&writer, &tree, false)).await;
     }
 }
 
@@ -44,11 +49,12 @@ async fn persist<T, F>(writer: &Writer, mut attempt: impl FnMut() -> F) -> Optio
 where
     F: Future<Output = Result<T>>,
 {
+    let mut backoff = RETRIES;
     while !writer.progress.is_deposed() {
         match attempt().await {
             Ok(done) => return Some(done),
             Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => {
-                writer.host.sleep(RETRY).await
+                writer.host.sleep(backoff.pause(writer.host.random())).await
             }
             Err(Error::Deposed) => break,
             Err(error) => {
@@ -61,7 +67,8 @@ where
 }
 
 async fn list_doomed(base: &Base) -> Result<Vec<TreeId>> {
-    let (mut scan, mut rows) = (Scan::new(TreeId::DOOMED, Direction::Forward), Rows::default());
+    let mut scan = Scan::new(TreeId::DOOMED, Direction::Forward);
+    let mut rows = Rows::default();
     let mut rest = Some(KeyRange::ALL);
     while let Some(range) = rest {
         let mut window = range.clone();
@@ -72,11 +79,16 @@ async fn list_doomed(base: &Base) -> Result<Vec<TreeId>> {
     ids.map(|id| Ok(TreeId(u64::from_be_bytes(id?)))).collect()
 }
 
-async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result<()> {
+async fn free_if_doomed(
+    writer: &Arc<Writer>,
+    tree: &OnceLock<TreeId>,
+    is_inherited: bool,
+) -> Result<()> {
     writer.progress.applied(writer.last_commit()).await?;
     let base = writer.views.current().base.clone();
     let Some(&tree) = tree.get() else { return Ok(()) };
-    if lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value.is_none() {
+    let listed = lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value;
+    if listed.as_deref().is_none_or(|value| value == TEMPORARY && !is_inherited) {
         return Ok(());
     }
     let mut extents = list_pages(&base, tree).await?;
@@ -93,6 +105,11 @@ async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result
         writer.progress.applied(writer.order_task(task, writes)?).await?;
     }
     erase(writer, &extents).await
+}
+
+/// Erases the leaves that a spilled commit has freed.
+pub(super) async fn erase_replaced(writer: Arc<Writer>, replaced: Arc<Replaced>) {
+    persist(&writer, || erase(&writer, &replaced.leaves)).await;
 }
 
 async fn erase(writer: &Arc<Writer>, extents: &[Extent]) -> Result<()> {

@@ -1,23 +1,25 @@
-//! Dividing a round's rows among the lanes.
+//! Dividing a round's rows among the workers.
 //!
-//! Each lane takes one range of all keys, in order of tree and key. A range ends between two parents of
-//! leaves, so no two lanes share a leaf or a parent. The few changes above the parents are left to the
+//! Each worker takes one range of all keys, in order of tree and key. A range ends between two parents of
+//! leaves, so no two workers share a leaf or a parent. The few changes above the parents are left to the
 //! applier. The ranges are chosen so that the last round would have been shared evenly.
 
 use ledgerline_log::page::compare_keys;
 
 use crate::tree::{AsRow, Merger, Row};
-use crate::{Key, Result, TreeId};
+use crate::{Config, Key, Result, TreeId};
 
-/// One row in so many is kept as a sample of its round.
-const SAMPLE_EVERY: usize = 16;
-/// A blind row costs a search of its parent and a record for that too, and now and then a split.
-const BLIND_WEIGHT: usize = 4;
-/// A lighter round is done in about the time that it takes to wake the helpers twice.
-const MIN_WEIGHT_FOR_HELPERS: usize = 640;
-/// The applier's own lane also hands the batch to the log, so it gets fewer shares than a helper.
-const OWN_SHARES: usize = 2;
-const HELPER_SHARES: usize = 3;
+/// A blind row costs a record for its parent too, and now and then a split.
+const BLIND_WEIGHT: usize = 3;
+
+/// How finely rounds are divided.
+#[derive(Clone, Copy)]
+pub(super) struct Grain {
+    /// One row in so many is kept as a sample of its round.
+    sample_every: usize,
+    /// A thread costs a wake-up and a pass over all the commits, which a lighter share does not repay.
+    least_share: usize,
+}
 
 #[derive(Clone)]
 pub(super) struct Sample {
@@ -26,58 +28,61 @@ pub(super) struct Sample {
     weight: usize,
 }
 
-/// `rows` are in order, and so are the samples.
-pub(super) fn sample(rows: &[impl AsRow]) -> Vec<Sample> {
-    let sample = |Row { tree, key, hint, .. }| {
-        let weight = if hint.is_blind() { BLIND_WEIGHT } else { 1 };
-        Sample { tree, key: Key::from_slice(key), weight }
-    };
-    rows.iter()
-        .skip(SAMPLE_EVERY / 2)
-        .step_by(SAMPLE_EVERY)
-        .map(AsRow::as_row)
-        .map(sample)
-        .collect()
-}
-
-/// Where each helper's range begins. Lane zero, which is the applier's own, has all before the first.
-#[derive(Default)]
+/// Where each worker thread's range begins. Worker zero, which is the applier itself, has all before the first.
 pub(super) struct Ranges(Vec<(TreeId, Key)>);
 
-impl Ranges {
-    /// `samples` are the last round's, in order, and `rows` is how many this round has.
-    pub async fn choose(
+impl Grain {
+    pub fn of(config: &Config) -> Self {
+        match config.always_shares {
+            true => Self { sample_every: 1, least_share: 1 },
+            false => Self { sample_every: 16, least_share: 300 },
+        }
+    }
+
+    /// Takes samples of `rows`, which are in order, and keeps that order.
+    pub fn sample(self, rows: &[impl AsRow]) -> Vec<Sample> {
+        let sample = |Row { tree, key, hint, .. }| {
+            let weight = if hint.is_blind() { BLIND_WEIGHT } else { 1 };
+            Sample { tree, key: Key::from_slice(key), weight }
+        };
+        let rows = rows.iter().skip(self.sample_every / 2).step_by(self.sample_every);
+        rows.map(AsRow::as_row).map(sample).collect()
+    }
+
+    /// Chooses the ranges for a round of so many `rows`. `samples` are the last round's, in order.
+    pub async fn divide(
+        self,
         merger: &mut Merger<'_>,
         samples: &[Sample],
         rows: usize,
-        helpers: usize,
-    ) -> Result<Self> {
+        threads: usize,
+    ) -> Result<Ranges> {
         let total: usize = samples.iter().map(|sample| sample.weight).sum();
-        if samples.is_empty() || rows * total < MIN_WEIGHT_FOR_HELPERS * samples.len() {
-            return Ok(Self::default());
-        }
-        let shares = OWN_SHARES + helpers * HELPER_SHARES;
-        let (mut starts, mut before, mut helper) = (Vec::new(), 0, 0);
+        let weight = (rows * total).checked_div(samples.len()).unwrap_or(0);
+        let workers = (weight / self.least_share).min(1 + threads);
+        let mut starts = Vec::new();
+        let mut before = 0;
         for Sample { tree, key, weight } in samples {
-            if helper < helpers && before * shares >= total * (OWN_SHARES + helper * HELPER_SHARES)
-            {
+            let worker = starts.len() + 1;
+            if worker < workers && before * workers >= total * worker {
                 starts.push((*tree, merger.start_of_parent(*tree, key).await?));
-                helper += 1;
             }
             before += weight;
         }
         starts.dedup();
-        assert!(starts.is_sorted(), "the lanes' ranges do not overlap");
-        Ok(Self(starts))
+        assert!(starts.is_sorted(), "the workers' ranges do not overlap");
+        Ok(Ranges(starts))
     }
+}
 
-    pub fn helpers(&self) -> usize {
+impl Ranges {
+    pub fn threads(&self) -> usize {
         self.0.len()
     }
 
     /// The key is looked at only in a tree that is divided.
     #[inline]
-    pub fn lane_of<'k>(&self, tree: TreeId, key: impl Fn() -> &'k [u8]) -> usize {
+    pub fn worker_of<'k>(&self, tree: TreeId, key: impl Fn() -> &'k [u8]) -> usize {
         let has_begun = |(first, start): &&(TreeId, Key)| {
             *first < tree
                 || *first == tree && (start.is_empty() || compare_keys(start, key()).is_le())

@@ -7,10 +7,11 @@ use super::{Handle, Seen};
 use crate::{Error, Result};
 
 /// A writer that cannot renew its lease is probably cut off, and its readers should go elsewhere.
-const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
 
-/// Leave to send a reply: what it depends on is durable (R2), and a read was made within the
-/// writer's lease (R11). The default is ready, as is every ticket from a replica.
+/// Says when a reply may be sent: once what it depends on is durable (R2), and, for a read, once
+/// the writer's lease covers it (R11). The default ticket is ready, as is every ticket from a
+/// replica.
 #[derive(Clone, Default)]
 pub struct Ticket {
     pub(crate) writer: Option<Arc<Handle>>,
@@ -48,10 +49,29 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Unconfirmed)))
     }
 
+    /// Asks that the commits which the reply depends on be shipped without waiting for company.
+    pub fn hurry(&self) {
+        if let Some(writer) = &self.writer
+            && writer.progress.make_urgent(self.seen.commit)
+        {
+            writer.wake_applier();
+        }
+    }
+
     /// For how long the commit that the reply depends on has been durable.
     pub fn durable_for(&self) -> Option<Duration> {
         let writer = self.writer.as_ref()?;
         Some(writer.host.now().since(writer.progress.durable_time(self.seen.commit)?))
+    }
+
+    /// Whether the writer that gave the ticket has been deposed, or has handed over.
+    pub fn has_term_ended(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.progress.is_deposed())
+    }
+
+    /// The same ticket for another client, who is told of the commit and has no outcome to learn.
+    pub fn for_observer(&self) -> Ticket {
+        Ticket { commits: false, ..self.clone() }
     }
 
     /// Makes this ticket cover `other` too.

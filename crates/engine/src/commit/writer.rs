@@ -1,5 +1,6 @@
 //! One term as the writer: the order of its commits (R12), and the bound on those in flight (R3).
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,14 +15,16 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::progress::Progress;
-use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
+use super::spares::Spares;
+use super::splits::{RowsByTree, SMALL_ROUND_ROWS};
+use super::{Chunk, Commit, CommitNumber, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
-use crate::engine::Counters;
+use crate::counters::Counters;
 use crate::escrow::Escrow;
 use crate::transaction::Sequences;
-use crate::tree::{Extent, Records, Reservation, Watch};
+use crate::tree::{ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Watch};
 use crate::view::{State, View, Views};
-use crate::{Error, Padded, Result, TreeId};
+use crate::{Engine, Error, Padded, Result, TreeId};
 
 /// Bounds the commits that are ordered and not durable. A unit of weight is a row, which may hold a
 /// page in the cache, or [`BYTES_PER_WEIGHT`] of them.
@@ -33,11 +36,13 @@ const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
 const FULL_BATCH_ROWS: usize = 700;
 /// How long a commit waits at the bound before it is refused.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
-/// Longer, as a load that is refused has much to do again.
+/// How long one step of a bulk load waits for storage. It is longer than a commit's wait, as a load
+/// that is refused has much to do again.
 const MAX_STEP_WAIT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Writer {
-    /// Counts this process's terms.
+    /// Counts the times that this process has become the writer. Locks and tickets belong to one
+    /// term.
     pub term: u64,
     pub epoch: Epoch,
     pub host: Host,
@@ -47,6 +52,8 @@ pub(crate) struct Writer {
     pub sequences: Sequences,
     pub departures: Box<super::Departures>,
     pub escrow: Escrow,
+    pub notes: Arc<LeafNotes>,
+    pub spares: Padded<Spares>,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -58,23 +65,56 @@ pub(crate) struct Writer {
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
 }
 
+/// The order of this term's commits. A commit is ordered, and becomes visible, under this one lock
+/// (R12). The crate's README gives its place in the lock order.
 struct Order {
+    /// The pages as of the last batch that the applier finished. Once the writer is deposed, this
+    /// can read nothing.
     base: Arc<Base>,
-    /// The commits that are not in `base`. Never empty; only the last chunk grows.
+    /// The commits after those in `base`, oldest first and without a gap. It is never empty, only
+    /// the last chunk grows, and that one ends at `last_commit`.
     chunks: Vec<Arc<Chunk>>,
+    /// Covers every commit in `base` that may not be durable yet.
     unsettled: Arc<Unsettled>,
-    /// In the last chunk.
+    /// How many writes the last chunk holds.
     writes: usize,
-    last_commit: u64,
+    /// The newest commit. It never falls, and no number is skipped.
+    last_commit: CommitNumber,
     /// How many of the commits so far were neither large nor tasks without writes.
     small_commits: u64,
+    /// The sum of the weights of all the term's commits. What it exceeds the durable weight by is
+    /// in flight (R3).
     weight: u64,
+    /// Rises by one with each commit that writes to the catalog. Such a commit starts a chunk, so
+    /// that it appears in the same view as its version.
     catalog_version: u64,
-    catalog_commit: u64,
-    /// Whether the applier has taken every commit so far.
+    /// The commit that made `catalog_version`, or zero if that is from before this term.
+    catalog_commit: CommitNumber,
+    /// Whether the applier has taken every commit so far. The commit that clears this must wake it.
     idle: bool,
+    /// Describes exactly the commits that were ordered since the applier last closed a batch.
     pending: Pending,
+    /// Set for good once the term is draining or deposed. `last_commit` then stays as it is.
     refusing: bool,
+    /// The trees whose commits are held back (`gate.rs`). `None` while the gate is open.
+    gated: Option<BTreeSet<TreeId>>,
+}
+
+pub(crate) enum Ordered {
+    As(CommitNumber),
+    /// It writes to a tree behind the gate, and must be offered again.
+    HeldBack(Box<Commit>),
+}
+
+impl Ordered {
+    /// The number of a commit that cannot have been held back, because it writes only to built-in
+    /// trees or to its transaction's own.
+    fn number(self) -> CommitNumber {
+        match self {
+            Self::As(number) => number,
+            Self::HeldBack(_) => unreachable!("its trees are never behind the gate"),
+        }
+    }
 }
 
 /// Work that only the applier can do. It takes a place in the order like a commit.
@@ -94,23 +134,42 @@ pub(crate) enum Task {
     },
     /// From now on, notes the changes to leaves that a transaction is staging.
     Watch(Weak<Watch>),
+    /// From now on, notes the changes to all pages, for a transaction that is making shadow leaves.
+    WatchAll(Weak<ChangedPages>),
+    /// Adds so many extents of one length to a reservation.
+    Reserve {
+        extents: u32,
+        length: u32,
+        pages: Arc<Reservation>,
+    },
+    /// Logs pages of a reservation, which must last until then.
+    Fill {
+        records: Records,
+        pages: Arc<Reservation>,
+        /// Whether they go into the cache even if it is full.
+        keep_cached: bool,
+    },
+    /// Puts the rows that its commit has on disk into the trees.
+    Link(Box<Shadow>),
 }
 
-/// About the commits that the applier has not taken yet.
+/// Sums up the commits that the applier has not taken yet.
 #[derive(Default)]
 pub(super) struct Pending {
     pub tasks: Vec<Task>,
     pub rows: usize,
+    /// It is whole only while there are at most [`SMALL_ROUND_ROWS`].
+    pub rows_by_tree: RowsByTree,
     pub bytes: usize,
     pub changes_catalog: bool,
-    /// When a sample of them were ordered.
+    /// The times at which a sample of those commits were ordered.
     pub sampled: Vec<Instant>,
 }
 
 /// The commits that the applier takes in one round.
 pub(super) struct Closed {
     pub chunks: Vec<Arc<Chunk>>,
-    pub last_commit: u64,
+    pub last_commit: CommitNumber,
     pub weight: u64,
     pub pending: Pending,
 }
@@ -131,29 +190,27 @@ impl Deref for Handle {
 }
 
 impl Writer {
-    /// Takes over from the current view, which is the cut.
-    pub fn start(
-        (host, views, counters): (Host, Arc<Views>, Arc<Counters>),
-        term: u64,
-        log: Arc<dyn Log>,
-        first: Lsn,
-    ) -> Arc<Self> {
+    /// Begins a term. The current view must be the volume's cut, and `first` is the LSN of the
+    /// term's first batch.
+    pub fn start(engine: &Engine, term: u64, log: Arc<dyn Log>, first: Lsn) -> Arc<Self> {
+        let Engine { host, views, counters, config, .. } = engine;
         let cut = views.current();
         let mut chunk = Chunk::for_small(0);
-        chunk.first = 1;
+        chunk.first = CommitNumber::ZERO.next();
         let order = Order {
             base: cut.base.clone(),
             chunks: vec![Arc::new(chunk)],
             unsettled: Arc::default(),
             writes: 0,
-            last_commit: 0,
+            last_commit: CommitNumber::ZERO,
             small_commits: 0,
             weight: 0,
             catalog_version: cut.catalog_version,
-            catalog_commit: 0,
+            catalog_commit: CommitNumber::ZERO,
             idle: true,
             pending: Pending::default(),
             refusing: false,
+            gated: None,
         };
         let (suspects, suspected) = mpsc::unbounded_channel();
         let writer = Arc::new(Self {
@@ -161,19 +218,21 @@ impl Writer {
             epoch: first.epoch(),
             departures: Box::new(super::Departures::new()),
             escrow: Escrow::new(),
+            notes: Arc::default(),
+            spares: Padded::default(),
             host: host.clone(),
             log: log.clone(),
             progress: Progress::new(cut.base.lsn()),
             sequences: Sequences::default(),
-            counters,
-            views,
+            counters: counters.clone(),
+            views: views.clone(),
             order: Padded(Mutex::new(order)),
             weight_ordered: AtomicU64::new(0),
             work: Notify::new(),
             suspects,
         });
         writer.publish(&writer.order.lock());
-        let applier = Applier::new(writer.clone(), &cut.base, log, first);
+        let applier = Applier::new(writer.clone(), &cut.base, log, first, config);
         host.runtime.spawn_dedicated("applier", Priority::Foreground, Box::pin(applier.run()));
         host.spawn(reclaim::run(writer.clone(), cut.base.clone(), suspected));
         writer
@@ -185,32 +244,35 @@ impl Writer {
         (end.as_nanos() > 0).then(|| self.host.now().since(end))
     }
 
-    pub fn last_commit(&self) -> u64 {
+    pub fn last_commit(&self) -> CommitNumber {
         self.order.lock().last_commit
     }
 
-    /// Rises for as long as clients commit who would mind waiting behind a load.
+    /// Counts the small commits so far. A bulk load watches it to learn whether other clients would
+    /// have to wait behind its pages.
     pub fn small_commits(&self) -> u64 {
         self.order.lock().small_commits
     }
 
+    /// Whether the commits in flight are within their bound, so that another may be ordered (R3).
     #[inline]
     pub fn has_room(&self) -> bool {
         self.weight_ordered.load(Relaxed) < self.progress.durable_weight() + MAX_WEIGHT_IN_FLIGHT
     }
 
-    /// For background work, which is never refused.
+    /// Waits until there is room in flight, however long that takes. Only background work may wait
+    /// like this.
     pub async fn room(&self) -> Result<()> {
         self.progress.until(|| self.has_room()).await
     }
 
     /// Paces work that a client has asked for by its own earlier steps.
-    pub async fn wait_for_durable(&self, commit: u64) -> Result<()> {
+    pub async fn wait_for_durable(&self, commit: CommitNumber) -> Result<()> {
         let durable = self.progress.until(|| self.progress.durable_commit() >= commit);
         self.host.timeout(MAX_STEP_WAIT, durable).await.unwrap_or(Err(Error::Overloaded))
     }
 
-    /// For a client's commit, once `has_room` has said no.
+    /// Admission control: waits for room in flight, and fails with `Overloaded` if none comes soon.
     pub async fn admit(&self) -> Result<()> {
         self.host.timeout(MAX_ADMISSION_WAIT, self.room()).await.unwrap_or_else(|| {
             self.counters.refused_commits.inc();
@@ -220,50 +282,105 @@ impl Writer {
 
     /// Gives a commit its number and makes it visible, unless `validate`, which sees every earlier
     /// commit, objects.
-    pub fn order(
+    #[inline]
+    pub fn offer(
         self: &Arc<Self>,
         commit: Box<Commit>,
         validate: impl FnOnce() -> Result<()>,
-    ) -> Result<u64> {
+    ) -> Result<Ordered> {
         self.order_with(commit, 0, |_| validate())
     }
 
-    /// Orders a task, together with some writes.
-    pub fn order_task(self: &Arc<Self>, task: Task, writes: Writes) -> Result<u64> {
-        let bytes = if let Task::Prebuild { leaves, .. } = &task { leaves.bytes() } else { 0 };
-        self.order_with(Commit::new(writes), bytes, |pending| {
-            pending.tasks.push(task);
-            Ok(())
-        })
+    /// Orders a commit to built-in trees, or to trees that no other transaction can see.
+    pub fn order(self: &Arc<Self>, commit: Box<Commit>) -> Result<CommitNumber> {
+        self.offer(commit, || Ok(())).map(Ordered::number)
     }
 
+    /// Orders a task, together with some writes to built-in trees.
+    pub fn order_task(self: &Arc<Self>, task: Task, writes: Writes) -> Result<CommitNumber> {
+        self.order_with_task(Commit::new(writes), task, || Ok(()))
+    }
+
+    pub(super) fn order_with_task(
+        self: &Arc<Self>,
+        commit: Box<Commit>,
+        task: Task,
+        validate: impl FnOnce() -> Result<()>,
+    ) -> Result<CommitNumber> {
+        let bytes = match &task {
+            Task::Prebuild { leaves: records, .. } | Task::Fill { records, .. } => records.bytes(),
+            _ => 0,
+        };
+        let add_task = |pending: &mut Pending| validate().map(|()| pending.tasks.push(task));
+        self.order_with(commit, bytes, add_task).map(Ordered::number)
+    }
+
+    /// Starts holding back commits to `trees`. Returns false, and does nothing, if the gate is
+    /// closed already.
+    pub(super) fn try_close_gate(&self, trees: &BTreeSet<TreeId>) -> bool {
+        let gated = &mut self.order.lock().gated;
+        let was_open = gated.is_none();
+        gated.get_or_insert_with(|| trees.clone());
+        was_open
+    }
+
+    pub(super) fn is_gate_open(&self) -> bool {
+        self.order.lock().gated.is_none()
+    }
+
+    pub(super) fn open_gate(&self) {
+        self.order.lock().gated = None;
+        self.progress.changed.notify_waiters();
+    }
+
+    /// The pages as of the last batch.
+    pub fn newest_base(&self) -> Result<Arc<Base>> {
+        let order = self.order.lock();
+        if self.progress.is_deposed() { Err(Error::Deposed) } else { Ok(order.base.clone()) }
+    }
+
+    /// Gives a commit the next number, and adds it to the overlay. `first` runs under the lock
+    /// before anything has changed, and can refuse the commit.
     #[inline]
     fn order_with(
         self: &Arc<Self>,
         commit: Box<Commit>,
         task_bytes: usize,
         first: impl FnOnce(&mut Pending) -> Result<()>,
-    ) -> Result<u64> {
-        let bytes = size_of::<Commit>() + commit.writes.memory();
+    ) -> Result<Ordered> {
+        let bytes = size_of::<Commit>() + commit.writes.memory() + commit.writes.spill_memory();
         let writes = commit.writes.all().len();
         let weight = (1 + writes + (bytes + task_bytes) / BYTES_PER_WEIGHT) as u64;
-        let (large, changes_catalog) = (commit.large.is_some(), commit.changes_catalog);
+        let large = commit.large.is_some();
+        let changes_catalog = commit.changes_catalog;
 
         let mut order = self.order.lock();
         if order.refusing {
             return Err(Error::Deposed);
         }
+        if let Some(gated) = &order.gated
+            && commit.writes.all().iter().any(|write| gated.contains(&write.tree))
+        {
+            return Ok(Ordered::HeldBack(commit));
+        }
         first(&mut order.pending)?;
+
+        // The commit can no longer fail. It is counted towards the next batch.
         let fills =
             (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
         order.pending.rows += writes;
+        if order.pending.rows <= SMALL_ROUND_ROWS {
+            commit.writes.all().iter().for_each(|write| order.pending.rows_by_tree.add(write.tree));
+        }
         order.pending.bytes += bytes;
         order.pending.changes_catalog |= changes_catalog;
-        let number = order.last_commit + 1;
-        if number.is_multiple_of(STAGE_SAMPLE) {
+        let number = order.last_commit.next();
+        if number.0.is_multiple_of(STAGE_SAMPLE) {
             order.pending.sampled.push(self.host.now());
         }
         order.weight += weight.min(MAX_COMMIT_WEIGHT);
+
+        // Other transactions can read it as soon as it is in a chunk.
         let open = order.chunks.last().expect("there is always a chunk");
         if !large && !changes_catalog && open.has_room(order.writes) {
             open.push(commit);
@@ -281,12 +398,14 @@ impl Writer {
         order.writes += writes;
         order.last_commit = number;
         order.small_commits += u64::from(!large && writes > 0);
+
+        // The applier is woken by a batch's first commit, and again by the one that fills it.
         let idle = std::mem::take(&mut order.idle);
         drop(order);
         if idle || fills {
             self.work.notify_one();
         }
-        Ok(number)
+        Ok(Ordered::As(number))
     }
 
     /// Frees the tree in the background if, with all commits so far applied, it is doomed.
@@ -311,7 +430,7 @@ impl Writer {
         (order.refusing && applied && self.progress.is_durable(all)).then(|| order.base.clone())
     }
 
-    /// No view is published from now on.
+    /// Ends the term at once. No commit is ordered and no view is published from now on.
     pub fn depose(&self) {
         let mut order = self.order.lock();
         order.refusing = true;
@@ -344,7 +463,7 @@ impl Writer {
         Closed { chunks, last_commit: order.last_commit, weight: order.weight, pending }
     }
 
-    /// `base` has the commits of `closed`.
+    /// Publishes `base`, in whose pages the applier has put the commits of `closed`.
     pub(super) fn finish_batch(self: &Arc<Self>, closed: &Closed, base: Arc<Base>) {
         let mut order = self.order.lock();
         if self.progress.is_deposed() {
@@ -360,14 +479,14 @@ impl Writer {
         self.progress.set_applied(closed.last_commit);
     }
 
-    fn refuse(&self) -> u64 {
+    fn refuse(&self) -> CommitNumber {
         let mut order = self.order.lock();
         order.refusing = true;
         order.last_commit
     }
 
     fn start_chunk(self: &Arc<Self>, order: &mut Order, mut chunk: Chunk) {
-        chunk.first = order.last_commit + 1;
+        chunk.first = order.last_commit.next();
         let chunk = Arc::new(chunk);
         _ = order.chunks.last().expect("there is always a chunk").next.set(Arc::downgrade(&chunk));
         order.chunks.push(chunk);

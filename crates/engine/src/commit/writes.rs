@@ -1,6 +1,7 @@
 //! One transaction's writes, in the order it made them. Nothing is overwritten, so a statement or a
 //! savepoint is just a stamp.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
@@ -10,13 +11,20 @@ use ledgerline_log::page::compare_keys;
 use ledgerline_log::prefetch;
 use rustc_hash::FxHashMap;
 
+use crate::spill::{FileWriter, Record, Spill, Value};
 use crate::tree::{Direction, Hint, KeyRange, Row};
-use crate::{Key, TreeId};
+use crate::{Client, Columns, Key, Result, TreeId};
 
 /// Up to this many writes are searched one by one.
 const UNINDEXED_WRITES: usize = 16;
 /// A load may begin with this many writes out of order, such as a row that describes it.
 const MAX_HEAD_WRITES: usize = 8;
+/// Bounds the time for which sorting and writing one temporary file keeps a thread.
+const WRITES_PER_FILE: usize = 64 << 10;
+const BYTES_PER_FILE: u32 = 8 << 20;
+/// The room with which a transaction starts.
+const FIRST_WRITES: usize = 8;
+const FIRST_BYTES: usize = 256;
 const NONE: u32 = u32::MAX;
 
 /// A key with its hash, which also names the row's lock.
@@ -41,6 +49,8 @@ pub(crate) struct Write {
     pub tree: TreeId,
     pub hint: Hint,
     pub stamp: u32,
+    /// What may differ from the row as it was before the transaction.
+    pub changed: Columns,
     /// The next write in the same bucket of the overlay.
     pub(super) next: AtomicU32,
     /// The write of this key before this one. Kept only once there is an index.
@@ -49,6 +59,13 @@ pub(crate) struct Write {
     key_bytes: u32,
     /// `NONE` for a delete.
     value_bytes: u32,
+}
+
+/// One version of a row, from memory or from disk.
+pub(crate) struct Version<'a> {
+    pub hint: Hint,
+    /// `None` for a delete.
+    pub value: Option<Cow<'a, [u8]>>,
 }
 
 #[derive(Default)]
@@ -65,9 +82,50 @@ pub(crate) struct Writes {
     /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
     /// many writes that covers.
     ordered: FxHashMap<TreeId, (BTreeSet<Key>, usize)>,
+    /// The writes that have moved to disk. It is not empty, and has nothing of the built-in trees. A
+    /// key's versions there are older than those in memory.
+    spilled: Option<Box<Spill>>,
+}
+
+/// The empty buffers of a small transaction.
+pub(crate) struct Buffers {
+    bytes: Vec<u8>,
+    writes: Vec<Write>,
+}
+
+impl Buffers {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch::room_of(&self.writes, FIRST_WRITES);
+        prefetch::room_of(&self.bytes, FIRST_BYTES);
+    }
 }
 
 impl Writes {
+    /// `None` unless they still have their first size. Only their contents are charged to a
+    /// transaction, so it must not be given more room than it would have taken.
+    pub(super) fn into_buffers(self) -> Option<Buffers> {
+        let Self { mut bytes, mut writes, .. } = self;
+        bytes.clear();
+        writes.clear();
+        let have_first_size = writes.capacity() == FIRST_WRITES && bytes.capacity() == FIRST_BYTES;
+        have_first_size.then_some(Buffers { bytes, writes })
+    }
+
+    #[inline]
+    pub fn has_buffers(&self) -> bool {
+        self.writes.capacity() > 0
+    }
+
+    /// Takes over the buffers of an earlier transaction. There must be no writes yet.
+    #[inline]
+    pub fn use_buffers(&mut self, buffers: Buffers) {
+        debug_assert!(!self.has_buffers());
+        self.bytes = buffers.bytes;
+        self.writes = buffers.writes;
+    }
+
+    /// The writes that are in memory, without those that have been spilled.
     #[inline]
     pub fn all(&self) -> &[Write] {
         &self.writes
@@ -75,7 +133,18 @@ impl Writes {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty()
+        self.writes.is_empty() && self.spilled.is_none()
+    }
+
+    #[inline]
+    pub fn spilled(&self) -> Option<&Spill> {
+        self.spilled.as_deref()
+    }
+
+    /// What the writes on disk take of memory.
+    #[inline]
+    pub fn spill_memory(&self) -> usize {
+        self.spilled().map_or(0, Spill::memory)
     }
 
     #[inline]
@@ -83,14 +152,14 @@ impl Writes {
         self.bytes.len() + self.writes.len() * size_of::<Write>()
     }
 
-    /// Asks for the memory of the first writes.
+    /// Prefetches the memory of the first writes.
     #[inline]
-    pub fn expect(&self) {
+    pub fn prefetch(&self) {
         prefetch::start_of(&self.writes, 16);
         prefetch::start_of(&self.bytes, 8);
     }
 
-    /// Above the stamps of all writes so far, and not above any later one.
+    /// A stamp that is above those of all writes so far, and not above that of any later one.
     #[inline]
     pub fn stamp(&self) -> u32 {
         self.next_stamp
@@ -121,7 +190,60 @@ impl Writes {
 
     /// The key's newest write with a stamp below `before`.
     #[inline]
-    pub fn find(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
+    pub fn find(&self, row: RowKey<'_>, before: u32) -> Result<Option<Version<'_>>> {
+        let Some(write) = self.find_in_memory(row, before) else {
+            return self.spilled().map_or(Ok(None), |spill| Self::find_on_disk(spill, row, before));
+        };
+        Ok(Some(Version { hint: write.hint, value: self.row(write).value.map(Cow::Borrowed) }))
+    }
+
+    /// That write's stamp. This spares reading a long value from disk.
+    #[inline]
+    pub fn stamp_of(&self, row: RowKey<'_>, before: u32) -> Result<Option<u32>> {
+        match (self.find_in_memory(row, before), self.spilled()) {
+            (None, Some(spill)) => spill.find(row, before, |record| Some(record.stamp)),
+            (write, _) => Ok(write.map(|write| write.stamp)),
+        }
+    }
+
+    /// Whether the key has a write with a stamp below `before`.
+    #[inline]
+    pub fn has(&self, row: RowKey<'_>, before: u32) -> Result<bool> {
+        Ok(self.stamp_of(row, before)?.is_some())
+    }
+
+    /// Returns what all the writes so far may have changed in the row.
+    #[inline]
+    pub fn changed_in(&self, row: RowKey<'_>) -> Columns {
+        match self.find_in_memory(row, u32::MAX) {
+            Some(write) => write.changed,
+            None if self.spilled.is_some() => Columns::ALL,
+            None => Columns::NONE,
+        }
+    }
+
+    /// Says that the newest write, with those of its key before it, has changed no more than this.
+    #[inline]
+    pub fn narrow_newest(&mut self, changed: Columns) {
+        self.writes.last_mut().expect("a write has just been pushed").changed = changed;
+    }
+
+    #[cold]
+    fn find_on_disk(
+        spill: &Spill,
+        row: RowKey<'_>,
+        before: u32,
+    ) -> Result<Option<Version<'static>>> {
+        let read = |Record { value, .. }: Record<'_>| {
+            let value = value.map(Value::read).transpose()?;
+            let value = value.map(|value| Cow::Owned(value.into_owned()));
+            Ok(Version { hint: Hint::default(), value })
+        };
+        spill.find(row, before, |record| Some(read(record)))?.transpose()
+    }
+
+    #[inline]
+    fn find_in_memory(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
         if self.writes.len() <= UNINDEXED_WRITES {
             let mut writes = self.writes.iter().rev();
             return writes.find(|write| self.is_of(write, row) && write.stamp < before);
@@ -139,15 +261,16 @@ impl Writes {
 
     #[inline]
     pub fn push(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) {
-        if self.writes.capacity() == 0 {
-            self.writes.reserve(8);
-            self.bytes.reserve(256);
+        if !self.has_buffers() {
+            self.writes.reserve(FIRST_WRITES);
+            self.bytes.reserve(FIRST_BYTES);
         }
         self.writes.push(Write {
             hash: row.hash,
             tree: row.tree,
             hint,
             stamp: self.next_stamp,
+            changed: Columns::ALL,
             next: AtomicU32::new(0),
             older: NONE,
             offset: self.bytes.len() as u32,
@@ -179,22 +302,66 @@ impl Writes {
         for (_, covered) in self.ordered.values_mut() {
             *covered = self.writes.len().min(*covered);
         }
+        if let Some(spill) = &mut self.spilled {
+            spill.truncate(stamp);
+            self.spilled.take_if(|spill| spill.is_empty());
+        }
     }
 
-    /// Takes one tree's writes out. The others keep their stamps.
+    /// Takes out the writes of one tree, which has none on disk. The others keep their stamps.
     pub fn extract(&mut self, tree: TreeId) -> Self {
-        let (mut taken, all) = (Self::default(), std::mem::take(self));
-        for write in &all.writes {
-            let target = if write.tree == tree { &mut taken } else { &mut *self };
-            let Row { tree, key, value, hint } = all.row(write);
-            target.next_stamp = write.stamp;
-            target.push(RowKey { tree, key, hash: write.hash }, value, hint);
-        }
-        self.next_stamp = all.next_stamp;
+        let taken = self.copy_where(|other| other == tree);
+        *self = Self { spilled: self.spilled.take(), ..self.copy_where(|other| other != tree) };
         taken
     }
 
-    /// At least the keys of `tree` that were written with stamps below `before`, in order. So a
+    /// Moves all writes to disk, but for those of the built-in trees. Every commit may write to those,
+    /// so their rows are left to the applier. If it fails or is dropped, nothing has changed.
+    pub async fn spill(&mut self, client: &Client) -> Result<()> {
+        let mut spill = self.spilled().cloned().unwrap_or_default();
+        let mut rest = &self.writes[..];
+        while let Some(first) = rest.first() {
+            let within_bytes = rest.partition_point(|it| it.offset - first.offset < BYTES_PER_FILE);
+            let (writes, later) = rest.split_at(within_bytes.min(WRITES_PER_FILE));
+            let mut sorted: Vec<_> = writes.iter().filter(|it| !it.tree.is_built_in()).collect();
+            sorted.sort_by(|left, right| {
+                self.compare(left, right).then(right.stamp.cmp(&left.stamp))
+            });
+            let mut file = FileWriter::new(client.engine().host(), sorted.len())?;
+            for (count, write) in sorted.into_iter().enumerate() {
+                let Row { tree, key, value, hint } = self.row(write);
+                file.push(Record {
+                    tree,
+                    key,
+                    stamp: write.stamp,
+                    value: value.map(Value::InMemory),
+                    is_checked: hint.is_checked(),
+                })?;
+                if count % 1024 == 1023 {
+                    client.pause().await?;
+                }
+            }
+            spill.add(file)?;
+            spill.compact(client).await?;
+            rest = later;
+        }
+        let spilled = (!spill.is_empty()).then(|| Box::new(spill));
+        *self = Self { spilled, ..self.copy_where(TreeId::is_built_in) };
+        Ok(())
+    }
+
+    /// The writes in memory to some trees, with their stamps.
+    fn copy_where(&self, wanted: impl Fn(TreeId) -> bool) -> Self {
+        let mut copy = Self::default();
+        for write in self.writes.iter().filter(|write| wanted(write.tree)) {
+            let Row { tree, key, value, hint } = self.row(write);
+            copy.next_stamp = write.stamp;
+            copy.push(RowKey { tree, key, hash: write.hash }, value, hint);
+        }
+        Self { next_stamp: self.next_stamp, ..copy }
+    }
+
+    /// At least the keys of `tree` in memory that were written with stamps below `before`, in order. So a
     /// statement that updates the rows that it scans does not index its own writes as it goes.
     pub fn ordered_keys(&mut self, tree: TreeId, before: u32) -> &BTreeSet<Key> {
         let (keys, covered) = self.ordered.entry(tree).or_default();
@@ -275,7 +442,8 @@ pub(crate) fn keys_in<'k>(
     keys: &mut Vec<Key>,
 ) {
     let partition = |is_before: &dyn Fn(&[u8]) -> bool| {
-        let (mut low, mut high) = (0, count);
+        let mut low = 0;
+        let mut high = count;
         while low < high {
             let middle = (low + high) / 2;
             if is_before(key(middle)) { low = middle + 1 } else { high = middle }
@@ -311,10 +479,10 @@ mod tests {
             keys.truncate(kept as usize);
             for next in [500, 502, 2, 3, 502].map(u32::to_be_bytes) {
                 for probe in (0..510).map(u32::to_be_bytes) {
-                    let found = writes.find(row(&probe), u32::MAX);
+                    let found = writes.stamp_of(row(&probe), u32::MAX).unwrap();
                     let newest = keys.iter().rposition(|key| *key == probe);
-                    assert_eq!(found.map(|it| it.stamp), newest.map(|at| writes.all()[at].stamp));
-                    assert!(writes.find(row(&probe), 0).is_none());
+                    assert_eq!(found, newest.map(|at| writes.all()[at].stamp));
+                    assert!(writes.find(row(&probe), 0).unwrap().is_none());
                 }
                 writes.push(row(&next), None, Hint::default());
                 keys.push(next);

@@ -7,6 +7,7 @@
 mod mode;
 mod reservation;
 mod runs;
+mod spilled;
 mod table;
 mod wait;
 
@@ -23,11 +24,13 @@ use parking_lot::Mutex;
 use reservation::ReservedRanges;
 use runs::Runs;
 pub(crate) use runs::{RUN_ENTRY_BYTES, RUN_LOCK, Run};
+use spilled::Spillers;
+pub(crate) use spilled::{LockFiles, SpilledLocks, TreeMask};
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
 use wait::Waiting;
 
-use crate::engine::Counters;
+use crate::counters::Counters;
 use crate::{Error, Result};
 
 /// Roughly what one lock takes in the table, in its owner's list and in their spare room.
@@ -43,9 +46,11 @@ pub(crate) struct Locks {
     table: Table,
     pub reserved_ranges: ReservedRanges,
     runs: Box<Runs>,
-    /// By the hash of a name: the strong locks on objects that are held or wanted.
+    spillers: Spillers,
+    /// Counts the strong locks on objects that are held or wanted, by the hash of their names.
     strong: Box<[AtomicU32]>,
-    /// Locked before any owner's state, which is locked before the table.
+    /// Every owner, by id. This is locked before any owner's state, which is locked before the
+    /// table.
     owners: Mutex<BTreeMap<u32, Arc<Owner>>>,
     next_owner: AtomicU32,
     /// Until when, by the host's clock, a deadlock counts as recent.
@@ -60,9 +65,12 @@ pub(crate) struct Owner {
     label: i32,
     wake: Notify,
     cancelled: AtomicBool,
-    /// It held a session lock when this node stopped being the writer.
+    /// Whether the owner held a session lock when this node stopped being the writer.
     pub revoked: AtomicBool,
-    /// Of late.
+    /// Whether the owner's transaction was granted a lock for which others were left waiting. This
+    /// is only a hint: they may have given up since, and those who come later do not set it.
+    pub blocks_others: AtomicBool,
+    /// How many times in a row spinning for a lock has not got it, up to a bound.
     spins_in_vain: AtomicU8,
     /// When its reservations lapse, by the host's clock.
     lease_end: AtomicU64,
@@ -81,11 +89,12 @@ impl Owner {
 struct OwnerState {
     /// The transaction's named locks, oldest first.
     named: Vec<Named>,
-    /// With the number of times each was taken.
+    /// The session-level locks, each with the number of times that it was taken.
     session: BTreeMap<(LockName, LockMode), (Named, usize)>,
-    /// Some may have been revoked.
+    /// The owner's reservations, some of which may have been revoked.
     reservations: Vec<Request>,
-    /// Taken away, to make the owner give up, by whoever finds it on a cycle.
+    /// The owner's present wait. Whoever finds the owner on a cycle takes this away, to make it
+    /// give up.
     waiting: Option<Waiting>,
     waits: u64,
     timeout: Option<Duration>,
@@ -95,7 +104,7 @@ struct OwnerState {
 struct Named {
     name: LockName,
     request: Request,
-    /// Not in the table.
+    /// Whether the lock is only noted here, and has not been entered in the lock table.
     noted: bool,
 }
 
@@ -133,6 +142,7 @@ impl Locks {
             table: Table::new(),
             reserved_ranges: ReservedRanges::default(),
             runs: Box::default(),
+            spillers: Spillers::default(),
             strong: (0..STRONG_SLOTS).map(|_| AtomicU32::new(0)).collect(),
             owners: Mutex::default(),
             next_owner: AtomicU32::new(0),
@@ -153,6 +163,7 @@ impl Locks {
                 wake,
                 cancelled,
                 revoked,
+                blocks_others: AtomicBool::new(false),
                 spins_in_vain,
                 lease_end,
                 state,
@@ -165,19 +176,20 @@ impl Locks {
         self.owners.lock().remove(&owner.id);
     }
 
-    /// Asks for the memory that locking the row with this [`HeldRow::key`] will touch.
+    /// Prefetches the memory that locking the row with this [`HeldRow::key`] will touch.
     #[inline]
-    pub fn expect_row(&self, key: u64) {
-        self.table.expect(key);
+    pub fn prefetch_row(&self, key: u64) {
+        self.table.prefetch(key);
     }
 
-    /// Says whether the lock is new to its owner. `None` if it must be waited for.
+    /// Tries to lock a row without sleeping. Says whether the lock is new to its owner, or returns
+    /// `None` if it must be waited for.
     #[inline]
     pub fn try_lock_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Option<bool> {
         self.try_acquire(owner, row.request(), wait)
     }
 
-    /// After `try_lock_row` has failed.
+    /// Queues for a row lock that `try_lock_row` could not grant at once.
     pub async fn wait_for_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
         if wait == Wait::No
             && self.revoke_all(owner, row.request())
@@ -206,7 +218,7 @@ impl Locks {
             return true;
         }
         let key = name.key(term);
-        let noted = matches!(name, LockName::Object(_))
+        let noted = name.can_be_noted()
             && mode.is_weak()
             && state.named.len() < MAX_NOTED_LOCKS
             && self.strong[key as usize % STRONG_SLOTS].load(SeqCst) == 0;
@@ -268,7 +280,7 @@ impl Locks {
         }
     }
 
-    /// False if it was not held.
+    /// Releases a session-level lock once. Returns false if the owner did not hold it.
     pub fn unlock_session_name(&self, owner: &Owner, name: LockName, mode: LockMode) -> bool {
         let mut state = owner.state.lock();
         let Some((named, times)) = state.session.get_mut(&(name, mode)) else { return false };
@@ -280,7 +292,8 @@ impl Locks {
         true
     }
 
-    /// For the end of a term: the next writer knows nothing of these locks, and will grant them.
+    /// Marks the owners of session locks as having lost them. This is for the end of a term: the
+    /// next writer knows nothing of these locks, and will grant them.
     pub fn revoke_session_locks(&self) {
         for owner in self.owners.lock().values() {
             owner.revoked.fetch_or(!owner.state.lock().session.is_empty(), Relaxed);
@@ -346,7 +359,7 @@ impl Locks {
     }
 
     fn strong_count(&self, named: Named) -> Option<&AtomicU32> {
-        let strong = matches!(named.name, LockName::Object(_)) && named.request.mode.is_strong();
+        let strong = named.name.can_be_noted() && named.request.mode.is_strong();
         strong.then(|| &self.strong[named.request.key as usize % STRONG_SLOTS])
     }
 

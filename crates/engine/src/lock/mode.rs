@@ -1,6 +1,7 @@
 //! Lock modes and names, as PostgreSQL has them.
 
-/// On tables the first three are nearly free. Advisory locks use `Share` and `Exclusive`.
+/// The modes of a named lock. On tables the first three are nearly free. Advisory locks use `Share`
+/// and `Exclusive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LockMode {
     AccessShare,
@@ -42,7 +43,7 @@ pub enum Wait {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LockInfo {
-    /// `None` for a row.
+    /// The lock's name, or `None` if it is on a row.
     pub name: Option<LockName>,
     pub client: i32,
     pub mode: LockMode,
@@ -110,8 +111,18 @@ impl RowLock {
 }
 
 impl LockName {
-    /// Locks on objects, like those on rows, belong to one term: a transaction left over from an
-    /// earlier one is in nobody's way.
+    /// Objects numbered from here on are seldom locked by more than one client.
+    pub const FIRST_PRIVATE_OBJECT: u64 = 1 << 30;
+
+    /// Whether weak locks on it may stay out of the table. That spares many readers a shared entry,
+    /// but makes each strong lock search every client's notes, which a private object would not repay.
+    #[inline]
+    pub(super) fn can_be_noted(self) -> bool {
+        matches!(self, Self::Object(key) if key < Self::FIRST_PRIVATE_OBJECT)
+    }
+
+    /// Hashes the name into its key in the lock table. Locks on objects, like those on rows, belong
+    /// to one term: a transaction left over from an earlier one is in nobody's way.
     #[inline]
     pub(super) fn key(self, term: u64) -> u64 {
         let (space, key, term) = match self {

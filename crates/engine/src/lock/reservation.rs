@@ -38,7 +38,7 @@ pub(crate) struct ReservedRanges {
 }
 
 struct ReservedRange {
-    /// Names its lock.
+    /// The key of the range's lock in the lock table.
     key: u64,
     tree: TreeId,
     range: KeyRange,
@@ -52,7 +52,8 @@ impl ReservedRanges {
         self.count.load(Relaxed) == 0
     }
 
-    /// False if there are too many. Otherwise [`ReservedRanges::withdraw`] must follow.
+    /// Makes a range known to commits. Returns false if there are too many already; otherwise
+    /// [`ReservedRanges::withdraw`] must follow.
     pub fn announce(&self, key: u64, tree: TreeId, range: &KeyRange) -> bool {
         let mut ranges = self.ranges.write();
         if let Some(known) = ranges.iter_mut().find(|known| known.key == key) {
@@ -85,16 +86,23 @@ impl ReservedRanges {
 impl Locks {
     /// Waits for a reservation, until the owner's lease ends at the latest. `Deadlock` and
     /// `LockTimeout` mean only that it was not had; after the first, drop the others.
-    pub async fn reserve(&self, owner: &Arc<Owner>, row: HeldRow) -> Result<()> {
+    pub async fn reserve(&self, owner: &Arc<Owner>, term: u64, row: HeldRow) -> Result<()> {
         let request = Request { session: true, ..row.request() };
-        let is_new = match self.try_acquire(owner, request, Wait::Block) {
-            Some(is_new) => is_new,
-            None => self.wait(owner, request, None).await? == Outcome::Granted,
-        };
-        if is_new {
-            owner.state.lock().reservations.push(request);
+        loop {
+            let is_new = match self.try_acquire(owner, request, Wait::Block) {
+                Some(is_new) => is_new,
+                None => self.wait(owner, request, None).await? == Outcome::Granted,
+            };
+            if !is_new {
+                return Ok(());
+            }
+            // No answer rests on a reservation, so it stands if another's files cannot be read.
+            if self.reveal_listed(owner.id, term, row) != Ok(true) {
+                owner.state.lock().reservations.push(request);
+                return Ok(());
+            }
+            self.table.release(owner.id, request);
         }
-        Ok(())
     }
 
     /// All of the owner's reservations, and its waits for more, now last for this long.
@@ -109,7 +117,8 @@ impl Locks {
         }
     }
 
-    /// Takes away the reservations that keep a row's lock from `owner`. False if there were none.
+    /// Takes away the reservations that keep a row's lock from `owner`. Returns false if there were
+    /// none.
     pub(super) fn revoke_all(&self, owner: &Owner, request: Request) -> bool {
         let reservers = self.table.reservers(owner.id, request);
         for &reserver in &reservers {
@@ -118,7 +127,7 @@ impl Locks {
         !reservers.is_empty()
     }
 
-    /// The same, but only those whose leases have ended.
+    /// Takes away those reservations in the way of `owner` whose leases have ended.
     pub(super) fn revoke_lapsed(&self, owner: &Owner, request: Request) {
         for reserver in self.table.reservers(owner.id, request) {
             let lease_end = self.owners.lock().get(&reserver).map(|it| it.lease_end.load(Relaxed));

@@ -22,7 +22,8 @@ use ledgerline_log::page::compare_keys;
 use parking_lot::{Mutex, RwLock};
 
 use super::{HeldRow, Locks, Owner, RowLock};
-use crate::{Key, TreeId};
+use crate::spill::{FileWriter, Record};
+use crate::{Key, Result, TreeId};
 
 /// The mode in which a run holds its keys: that of an insert, or of an update that keeps its key.
 pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
@@ -37,12 +38,15 @@ pub(crate) type Keyspace = (u64, TreeId);
 
 /// All the runs that are held.
 pub(super) struct Runs {
-    /// How many there are, by the tree's id. While that is zero, a row lock costs nothing more.
+    /// Counts the runs by their tree's id. While a tree's count is zero, a row lock in it costs
+    /// nothing more.
     counts: [AtomicU32; TREE_SLOTS],
-    /// By their first keys. Locked before a run's keys, which are locked before the table.
+    /// Each tree's runs, by their first keys. This is locked before a run's keys, which are locked
+    /// before the table.
     by_start: RwLock<BTreeMap<Keyspace, BTreeMap<Key, Arc<Run>>>>,
 }
 
+/// The rising keys of one tree that one owner holds locked, without entries in the lock table.
 pub(crate) struct Run {
     owner: u32,
     space: Keyspace,
@@ -53,15 +57,15 @@ pub(crate) struct Run {
 
 #[derive(Default)]
 struct Keys {
-    /// In rising order of both keys and stamps. None is empty.
+    /// The keys, in rising order of both key and stamp. No block is empty.
     blocks: Vec<Block>,
-    /// Above every key of the run, and not above the start of the tree's next run.
+    /// A bound that is above every key of the run, and not above the start of the tree's next run.
     limit: Option<Key>,
     /// The locks that others have entered in the table for this run, by stamp and hash.
     explicit: BTreeMap<(u32, u64), HeldRow>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Block {
     bytes: Vec<u8>,
     entries: Vec<Entry>,
@@ -71,7 +75,7 @@ struct Block {
 struct Entry {
     start: u32,
     end: u32,
-    /// That of the write for which the key was locked.
+    /// The stamp of the write for which the key was locked.
     stamp: u32,
 }
 
@@ -90,6 +94,32 @@ impl Runs {
     /// The only run that may have this key.
     fn covering(&self, space: Keyspace, key: &[u8]) -> Option<Arc<Run>> {
         last_starting_by(self.by_start.read().get(&space)?, key).cloned()
+    }
+}
+
+impl Run {
+    pub fn tree(&self) -> TreeId {
+        self.space.1
+    }
+
+    pub fn start(&self) -> &[u8] {
+        &self.start
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.lock().blocks.iter().map(|block| block.entries.len()).sum()
+    }
+
+    /// Writes out the keys of one block. False if there is no such block.
+    pub fn copy_block(&self, index: usize, file: &mut FileWriter) -> Result<bool> {
+        let Some(block) = self.keys.lock().blocks.get(index).cloned() else { return Ok(false) };
+        for entry in &block.entries {
+            let tree = self.tree();
+            let key = block.key(entry);
+            let stamp = entry.stamp;
+            file.push(Record { tree, key, stamp, value: None, is_checked: false })?;
+        }
+        Ok(true)
     }
 }
 
@@ -125,7 +155,14 @@ impl Locks {
         };
         let is_free = rises
             && keys.limit.as_ref().is_none_or(|limit| compare_keys(key, limit).is_lt())
-            && !self.table.has_entry(hash);
+            && !self.table.has_entry(hash)
+            && !(self.may_be_spilled(run.space)
+                && self.is_spilled(
+                    run.owner,
+                    run.space,
+                    key,
+                    HeldRow { key: hash, lock: RUN_LOCK },
+                ));
         if is_free {
             keys.push(key, stamp);
         }
@@ -153,13 +190,31 @@ impl Locks {
         self.runs.count(run.space).fetch_sub(1, Release);
     }
 
-    /// Must follow each grant of a row lock by the table. False if another owner's run has the key.
-    /// The grant is then undone, and the next request finds the run's owner holding the lock.
+    /// Checks a row lock against the locks that the table does not know of, and must follow each
+    /// grant by the table. Returns false if another owner has the key in a run or on disk. The
+    /// grant is then undone, and the next request finds that owner holding the lock. An error
+    /// undoes it too.
     #[inline]
-    pub fn confirm_row(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
+    pub fn confirm_row(
+        &self,
+        owner: &Owner,
+        space: Keyspace,
+        key: &[u8],
+        row: HeldRow,
+    ) -> Result<bool> {
         // With the fence in `start_run`: either this sees a run's count, or that run sees the entry.
         fence(SeqCst);
-        self.runs.count(space).load(Acquire) == 0 || !self.yield_to_run(owner, space, key, row)
+        if self.runs.count(space).load(Acquire) > 0 && self.yield_to_run(owner, space, key, row) {
+            return Ok(false);
+        }
+        if !self.may_be_spilled(space) {
+            return Ok(true);
+        }
+        let is_free = self.reveal_spilled(owner.id, space, key, row).map(|is_taken| !is_taken);
+        if is_free != Ok(true) {
+            self.unlock_row(owner, row);
+        }
+        is_free
     }
 
     /// Whether one of this owner's runs has the key.

@@ -82,7 +82,11 @@ struct Waiter {
 #[derive(Default)]
 struct Shard {
     first: Option<(u64, Lock)>,
-    others: HashTable<(u64, Lock)>,
+    /// The shard's other locks. They are boxed, so that the rest fits in that line. It is kept when
+    /// it empties, unless it is large.
+    others: Option<Box<HashTable<(u64, Lock)>>>,
+    /// The length of `others`, which can then be skipped without a read of another line.
+    other_count: usize,
 }
 
 impl Shard {
@@ -90,8 +94,11 @@ impl Shard {
     fn get(&mut self, key: u64) -> Option<&mut Lock> {
         match &mut self.first {
             Some((first, lock)) if *first == key => Some(lock),
-            _ if self.others.is_empty() => None,
-            _ => self.others.find_mut(key, |entry| entry.0 == key).map(|entry| &mut entry.1),
+            _ if self.other_count == 0 => None,
+            _ => {
+                let entry = self.others.as_mut()?.find_mut(key, |entry| entry.0 == key)?;
+                Some(&mut entry.1)
+            }
         }
     }
 
@@ -99,18 +106,24 @@ impl Shard {
     fn insert(&mut self, key: u64, lock: Lock) {
         match self.first {
             None => self.first = Some((key, lock)),
-            Some(_) => _ = self.others.insert_unique(key, (key, lock), |entry| entry.0),
+            Some(_) => {
+                let others = self.others.get_or_insert_default();
+                others.insert_unique(key, (key, lock), |entry| entry.0);
+                self.other_count += 1;
+            }
         }
     }
 
     #[inline]
     fn remove(&mut self, key: u64) {
         if self.first.take_if(|entry| entry.0 == key).is_none()
-            && let Ok(entry) = self.others.find_entry(key, |entry| entry.0 == key)
+            && let Some(others) = &mut self.others
+            && let Ok(entry) = others.find_entry(key, |entry| entry.0 == key)
         {
             entry.remove();
-            if self.others.is_empty() && self.others.capacity() > MAX_IDLE_CAPACITY {
-                self.others = HashTable::new();
+            self.other_count -= 1;
+            if others.is_empty() && others.capacity() > MAX_IDLE_CAPACITY {
+                self.others = None;
             }
         }
     }
@@ -121,10 +134,14 @@ struct Guarded {
     shard: Mutex<Shard>,
     /// Counts releases. Those who spin watch this, and leave the mutex to the holder.
     releases: AtomicU32,
+    /// One more than `releases` was when somebody last spun here in vain.
+    stalled_before: AtomicU32,
     /// Whether the shard has any lock. Written under the mutex, and read without it by loads, which
     /// would otherwise take each shard's cache line from one another for every row.
     occupied: AtomicBool,
 }
+
+const _: () = assert!(size_of::<Padded<Guarded>>() == 64, "a lock costs one cache line");
 
 pub(super) struct Table {
     shards: Box<[Padded<Guarded>]>,
@@ -135,7 +152,8 @@ impl Table {
         Self { shards: (0..SHARDS).map(|_| Padded::default()).collect() }
     }
 
-    /// `queued` says that an earlier attempt joined the queue. A grant leaves it.
+    /// Grants a request if it can, and otherwise does what `stance` says. `queued` says that an
+    /// earlier attempt joined the queue, which a grant then leaves.
     #[inline]
     pub fn attempt(
         &self,
@@ -239,7 +257,7 @@ impl Table {
 
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
-        let Guarded { shard, releases, occupied } = self.guarded(key);
+        let Guarded { shard, releases, occupied, .. } = self.guarded(key);
         let mut shard = shard.lock();
         let Some(lock) = shard.get(key) else { return };
         change(lock);
@@ -251,7 +269,7 @@ impl Table {
         };
         if unused {
             shard.remove(key);
-            occupied.store(shard.first.is_some() || !shard.others.is_empty(), Release);
+            occupied.store(shard.first.is_some() || shard.other_count > 0, Release);
         }
         releases.store(releases.load(Relaxed).wrapping_add(1), Relaxed);
         drop(shard);
@@ -259,7 +277,7 @@ impl Table {
     }
 
     #[inline]
-    pub fn expect(&self, key: u64) {
+    pub fn prefetch(&self, key: u64) {
         ledgerline_log::prefetch::for_writing(self.guarded(key));
     }
 
@@ -277,10 +295,23 @@ impl Table {
         }
     }
 
-    /// Changes whenever the lock is released, and now and then for another lock.
+    /// Returns a count that changes whenever the lock is released, and now and then for another
+    /// lock.
     #[inline]
     pub fn releases(&self, key: u64) -> u32 {
         self.guarded(key).releases.load(Relaxed)
+    }
+
+    /// Notes that a whole spin has passed with the count of releases at this figure.
+    pub fn note_stall(&self, key: u64, releases: u32) {
+        self.guarded(key).stalled_before.store(releases.wrapping_add(1), Relaxed);
+    }
+
+    /// Says whether a stall was noted at this count of releases. Like the count, it may be about
+    /// another lock.
+    #[inline]
+    pub fn is_stalled(&self, key: u64, releases: u32) -> bool {
+        self.guarded(key).stalled_before.load(Relaxed) == releases.wrapping_add(1)
     }
 
     #[inline]
@@ -323,6 +354,7 @@ impl Queue {
         stance: Stance,
         queued: bool,
     ) -> Outcome {
+        // Grant the lock, unless a holder or a waiter that may not be passed is in the way.
         let mode = request.mode;
         let place = if queued { self.place(owner.id) } else { None };
         let passes = self.passes_as_holder(owner.id, mode) || stance == Stance::Jump;
@@ -336,8 +368,12 @@ impl Queue {
                 self.remove_waiter(place);
                 self.streak = self.streak.saturating_add(1);
             }
+            if self.waiters.front().is_some_and(|it| mode.conflicts_with(it.mode.bit(false))) {
+                owner.blocks_others.store(true, Relaxed);
+            }
             return self.grant(owner.id, mode.bit(request.session));
         };
+        // Otherwise join the queue, or renew the owner's place in it.
         if stance != Stance::Leave {
             // Behind increments a waiter is never woken in vain, so it would never come to insist.
             let insists = stance != Stance::Queue
@@ -359,8 +395,9 @@ impl Queue {
         outcome
     }
 
-    /// A holder does not queue behind those who may be waiting for it. For an increment they must
-    /// really be, or a stream of transactions that each check a foreign key first would starve them.
+    /// Says whether an owner passes the queue because it holds the lock already. A holder does not
+    /// queue behind those who may be waiting for it. For an increment they must really be, or a
+    /// stream of transactions that each check a foreign key first would starve them.
     fn passes_as_holder(&self, owner: u32, mode: LockMode) -> bool {
         let Some(&(_, held)) = self.holders.iter().find(|(holder, _)| *holder == owner) else {
             return false;
@@ -379,11 +416,15 @@ impl Queue {
         }
     }
 
-    /// The waiters that could have the lock now, and have not been told. Those that were told
-    /// earlier are passed over: their threads may be busy for longer than a thousand holders take.
+    /// Marks as woken, and returns, the waiters that could have the lock now, and have not been
+    /// told. Those that were told earlier are passed over: their threads may be busy for longer
+    /// than a thousand holders take.
     fn wake(&mut self) -> SmallVec<[Arc<Owner>; 2]> {
-        let (mut woken, mut claimed, mut wanted) = (SmallVec::new(), 0, 0);
-        let (mut rivals, mut awake) = (1 + usize::from(self.streak >= LUCKY_STREAK), 0);
+        let mut woken = SmallVec::new();
+        let mut claimed = 0;
+        let mut wanted = 0;
+        let mut rivals = 1 + usize::from(self.streak >= LUCKY_STREAK);
+        let mut awake = 0;
         for place in 0..self.waiters.len() {
             let Waiter { owner, mode, .. } = &self.waiters[place];
             let yields_to = if *mode == LockMode::RowExclusive { wanted } else { claimed };
@@ -396,7 +437,8 @@ impl Queue {
                 woken.push(waiter.owner.clone());
             }
             if !blocked && waiter.mode >= LockMode::Exclusive {
-                (rivals, awake) = (rivals - usize::from(is_news), awake + 1);
+                rivals -= usize::from(is_news);
+                awake += 1;
                 // Whoever is behind is woken by that waiter's release.
                 if rivals == 0 || awake == MAX_AWAKE || waiter.insists {
                     break;

@@ -11,12 +11,14 @@ use super::table::{Outcome, Request, Stance};
 use super::{LockName, Locks, Owner};
 use crate::{Error, Result};
 
-/// For one holder. One that is running is soon done, and a sleep costs it a wake-up too.
+/// Bounds the spinning while one owner holds the lock. A holder that is running is soon done, and a
+/// sleep costs it a wake-up too.
 const SPINS_PER_HOLDER: usize = 2048;
-/// For all of them: every other thread may get the row first.
+/// Bounds the spinning over all holders, since every other thread may get the row first.
 const MAX_SPINS: usize = 4096;
 const PAUSES_PER_SPIN: usize = 4;
-/// The shortest spin must still outlast a running holder, or a queue once formed never clears.
+/// Bounds how often an owner's spin is halved. The shortest spin must still outlast a running
+/// holder, or a queue once formed never clears.
 const MAX_HALVINGS: u8 = 3;
 /// How often a row's waiter is woken in vain before it lets nobody overtake it. That is a last
 /// resort: while it wakes the row stands idle, and everyone else joins the queue.
@@ -71,15 +73,21 @@ impl Locks {
         }
     }
 
-    /// Goes on while the lock changes hands. Spinning is no use against holders that are waiting for
-    /// their clients, so an owner that has outwaited one gives the next less time.
+    /// Spins for as long as the lock changes hands, up to a bound. Spinning is no use against
+    /// holders that are waiting for their clients, so an owner that has outwaited one gives the
+    /// next less time. Nor is it any use against a holder that has lost its core, so only the first
+    /// to find that out pays for it.
     fn keep_spinning(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
         let in_vain = owner.spins_in_vain.load(Relaxed);
-        let (mut tried_at, mut patience) = (None, 0);
+        let mut tried_at = None;
+        let mut patience = 0;
         for _ in 0..MAX_SPINS {
             (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
-            let releases = Some(self.table.releases(request.key));
-            if std::mem::replace(&mut tried_at, releases) != releases {
+            let releases = self.table.releases(request.key);
+            if self.table.is_stalled(request.key, releases) {
+                break;
+            }
+            if tried_at.replace(releases) != Some(releases) {
                 let outcome = self.table.attempt(owner, request, Stance::Leave, queued);
                 if outcome != Outcome::Busy {
                     owner.spins_in_vain.store(0, Relaxed);
@@ -90,13 +98,15 @@ impl Locks {
             patience -= 1;
             if patience == 0 {
                 owner.spins_in_vain.store(MAX_HALVINGS.min(in_vain + 1), Relaxed);
+                self.table.note_stall(request.key, releases);
                 break;
             }
         }
         Outcome::Busy
     }
 
-    /// Named locks are granted in order of arrival; those of rows roughly so.
+    /// Queues for a lock until it is granted, or until a timeout, a cancel or a deadlock ends the
+    /// wait. Named locks are granted in order of arrival, and those of rows roughly so.
     pub(super) async fn wait(
         &self,
         owner: &Arc<Owner>,
@@ -109,16 +119,19 @@ impl Locks {
         if !waiting.is_for_reservation() {
             self.drop_reservations(owner);
         }
+        // Publish the wait, so that searches for deadlocks can see it.
         let deadline = {
             let mut state = owner.state.lock();
             state.waits += 1;
             state.waiting = Some(Waiting { serial: state.waits, ..waiting });
             state.timeout.map(|timeout| started + timeout)
         };
+        // Join the queue.
         let mut last_holders = (Vec::new(), started);
         let mut queued = Queued { locks: self, owner, key: Some(request.key) };
         let mut stance = if name.is_some() { Stance::Insist } else { Stance::Queue };
-        let (mut interval, mut next_check) = (DEADLOCK_CHECKS[0], started + DEADLOCK_CHECKS[0]);
+        let mut interval = DEADLOCK_CHECKS[0];
+        let mut next_check = started + DEADLOCK_CHECKS[0];
         let mut setbacks = 0;
         let mut outcome = self.table.attempt(owner, request, stance, false);
         let is_queued = matches!(outcome, Outcome::Busy | Outcome::Behind);
@@ -128,6 +141,8 @@ impl Locks {
         while matches!(outcome, Outcome::Busy | Outcome::Behind) {
             owner.check_cancelled()?;
             self.check_not_victim(owner, waiting)?;
+            // Sleep until woken or until the next deadline. A waiter that is woken tries for the
+            // lock.
             let alarm = deadline.map_or(next_check, |deadline| deadline.min(next_check));
             let nap = alarm.since(self.host.now());
             if self.host.timeout(nap, owner.wake.notified()).await.is_some() {
@@ -142,6 +157,7 @@ impl Locks {
                 }
             }
             let now = self.host.now();
+            // At the timeout, fail unless there were reservations in the way to revoke.
             if deadline.is_some_and(|deadline| now >= deadline) {
                 let was_reserved = name.is_none()
                     && !waiting.is_for_reservation()
@@ -150,6 +166,7 @@ impl Locks {
                     return Err(Error::LockTimeout);
                 }
             }
+            // Now and then, end lapsed reservations and look for a deadlock.
             if now >= next_check {
                 if name.is_none() {
                     self.revoke_lapsed(owner, request);
@@ -177,7 +194,8 @@ impl Locks {
         request: Request,
         last_holders: &mut (Vec<u32>, Instant),
     ) -> Result<()> {
-        let (holders, now) = (self.table.blockers(owner.id, request, false), self.host.now());
+        let holders = self.table.blockers(owner.id, request, false);
+        let now = self.host.now();
         if holders != last_holders.0 || holders.is_empty() {
             *last_holders = (holders, now);
         }
@@ -198,14 +216,15 @@ impl Locks {
         Err(Error::Deadlock)
     }
 
-    /// True if the owner waits for itself only through the order of a queue, which can be changed.
+    /// Breaks any deadlock that the owner is in. Returns true if the owner waits for itself only
+    /// through the order of a queue, which can be changed.
     fn check_for_deadlock(&self, owner: &Owner) -> bool {
         let owners = self.owners.lock();
         self.check_holders(&owners, owner) && self.find_cycle(&owners, owner.id, true).is_some()
     }
 
-    /// True if the owner is on no cycle through holders. One that it is on is broken, by ending a
-    /// member's wait. `owners` is locked throughout, so that two do not both give up.
+    /// Breaks a cycle through holders that the owner is on, by ending a member's wait. Returns true
+    /// if there was none. `owners` is locked throughout, so that two do not both give up.
     fn check_holders(&self, owners: &BTreeMap<u32, Arc<Owner>>, owner: &Owner) -> bool {
         // The search is not atomic. But owners that were in the same waits during two searches
         // released nothing in between, so a cycle that is found twice is real.
@@ -231,7 +250,7 @@ impl Locks {
         cycle.is_none()
     }
 
-    /// The owners on a cycle through `start`, each with the serial of its wait.
+    /// Finds the owners on a cycle through `start`, each with the serial of its wait.
     fn find_cycle(
         &self,
         owners: &BTreeMap<u32, Arc<Owner>>,

@@ -9,28 +9,33 @@ use std::sync::{Arc, Weak};
 use ledgerline_host::Instant;
 use rustc_hash::FxHashSet;
 
+use super::reused_keys::ReusedKeys;
 use super::rows::{Newest, Source};
 use super::seniority::{Claim, MAX_CLAIMS};
 use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, RowKey};
+use crate::spill::Spill;
 use crate::tree::KeyRange;
+use crate::tree::TEMPORARY;
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId};
 
-/// Beyond these, a read counts as a read of its whole tree.
+/// These bound the keys and ranges that are noted. Beyond them, a read counts as a read of its
+/// whole tree.
 const MAX_READ_KEYS: usize = 1 << 18;
 const MAX_READ_RANGES: usize = 128;
 
-pub(super) struct Fixed {
+pub(super) struct FixedSnapshot {
     pub snapshot: Snapshot,
     /// When the snapshot was taken, and when the commit began to wait for others, if it has.
     began: Instant,
     finished: Option<Instant>,
-    /// Only for SERIALIZABLE.
+    /// What the transaction has read. It is tracked only under SERIALIZABLE.
     reads: Option<Reads>,
     /// Trees that are known to be whole in the snapshot.
     sound_trees: FxHashSet<TreeId>,
     /// Trees that the transaction filled from rows that are newer than its snapshot.
     newer_trees: FxHashSet<TreeId>,
+    pub reused_keys: ReusedKeys,
 }
 
 #[derive(Default)]
@@ -46,12 +51,20 @@ struct Reads {
     outdated: bool,
 }
 
-impl Fixed {
+impl FixedSnapshot {
     pub fn new(snapshot: Snapshot, isolation: Isolation, began: Instant) -> Box<Self> {
         let reads = (isolation == Isolation::Serializable).then(|| Reads::since(&snapshot));
         let snapshot = Snapshot { fixed: true, ..snapshot };
-        let (sound_trees, newer_trees) = Default::default();
-        Box::new(Self { snapshot, began, finished: None, reads, sound_trees, newer_trees })
+        let (sound_trees, newer_trees, reused_keys) = Default::default();
+        Box::new(Self {
+            snapshot,
+            began,
+            finished: None,
+            reads,
+            sound_trees,
+            newer_trees,
+            reused_keys,
+        })
     }
 
     /// Fails if a commit since the snapshot has written what was read.
@@ -59,7 +72,7 @@ impl Fixed {
         self.reads.as_mut().filter(|reads| !reads.is_empty()).map_or(Ok(()), Reads::validate)
     }
 
-    /// The rows and ranges that were read, and that commits since the snapshot have written.
+    /// Lists the rows and ranges that were read, and that commits since the snapshot have written.
     fn lost_reads(&self, with_ranges: bool) -> Vec<Claim> {
         let (Some(reads), mut claims) = (&self.reads, Vec::new()) else { return Vec::new() };
         let mut unread = Reads::since(&self.snapshot).unchecked;
@@ -77,15 +90,19 @@ impl Fixed {
         claims
     }
 
-    /// Whether anything in the tree was written since the snapshot. `None` if that is forgotten.
+    /// Says whether anything in the tree was written since the snapshot, or returns `None` if those
+    /// commits are forgotten.
     fn was_tree_written(&self, tree: TreeId) -> Option<bool> {
         let (mut chunk, mut first) =
             (self.snapshot.view.chunks.last()?.clone(), self.snapshot.visible);
         loop {
-            // In this order: a chunk that has a successor grows no more.
+            // The successor is read before the length, since a chunk that has one grows no more.
             let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
-            let mut writes = (first..len).flat_map(|index| chunk.commit(index).writes.all());
-            if writes.any(|write| write.tree == tree) {
+            let writes_to_tree = |Commit { writes, .. }: &Commit| {
+                writes.all().iter().any(|write| write.tree == tree)
+                    || writes.spilled().is_some_and(|spill| spill.trees().contains(&tree))
+            };
+            if (first..len).any(|index| writes_to_tree(chunk.commit(index))) {
                 return Some(true);
             }
             let Some(next) = next else { return Some(false) };
@@ -93,8 +110,9 @@ impl Fixed {
         }
     }
 
-    /// Whether the key was written since the snapshot. `None` if that is forgotten.
-    fn was_written(&self, row: RowKey<'_>, source: Source) -> Option<bool> {
+    /// Says whether the key was written since the snapshot, or returns `None` if those commits are
+    /// forgotten.
+    pub fn was_written(&self, row: RowKey<'_>, source: Source) -> Option<bool> {
         let last_commit = self.snapshot.overlay().last_commit();
         match source {
             Source::Own => return Some(false),
@@ -102,14 +120,7 @@ impl Fixed {
             Source::Pages(lsn) if lsn <= self.snapshot.view.base.lsn() => return Some(false),
             Source::Pages(_) => {}
         }
-        let mut chunk = self.snapshot.view.chunks.last()?.clone();
-        loop {
-            if chunk.find(row, chunk.len()).is_some_and(|written| written.commit > last_commit) {
-                return Some(true);
-            }
-            let Some(next) = chunk.next.get() else { return Some(false) };
-            chunk = next.upgrade()?;
-        }
+        self.snapshot.view.chunks.last()?.was_written_after(row, last_commit)
     }
 }
 
@@ -125,7 +136,7 @@ impl Reads {
             return Err(Error::Serialization);
         }
         while let Some((chunk, first)) = self.unchecked.take() {
-            // In this order: a chunk that has a successor grows no more.
+            // The successor is read before the length, since a chunk that has one grows no more.
             let (next, len) = (chunk.next.get().map(Weak::upgrade), chunk.len());
             if (first..len).any(|index| self.overlap(chunk.commit(index))) {
                 return Err(Error::Serialization);
@@ -149,7 +160,8 @@ impl Reads {
             || self.ranges.iter().any(|(tree, range)| *tree == row.tree && range.contains(row.key))
     }
 
-    /// What would have kept another transaction from writing this row, if it was read.
+    /// Returns the claim that would have kept another transaction from writing this row, if it was
+    /// read.
     fn claim_against(&self, row: RowKey<'_>, with_ranges: bool) -> Option<Claim> {
         if !self.contains(row) {
             return None;
@@ -161,23 +173,38 @@ impl Reads {
         Some(Claim::range(row.tree, noted.map_or(KeyRange::ALL, |(_, range)| range.clone())))
     }
 
-    /// Dropping a tree counts as writing all of it: later writes go to its successor, or to other
-    /// indexes, and would never be seen to overlap.
+    /// Says whether a commit wrote anything that was read. Dropping a tree counts as writing all of
+    /// it: later writes go to its successor, or to other indexes, and would never be seen to
+    /// overlap.
     fn overlap(&self, Commit { writes, .. }: &Commit) -> bool {
+        if writes.spilled().is_some_and(|spill| self.may_overlap_spill(spill)) {
+            return true;
+        }
         writes.all().iter().any(|write| {
             let key = writes.key(write);
             if write.tree == TreeId::DOOMED {
-                let is_drop = writes.row(write).value.is_some();
+                let is_drop = writes.row(write).value.is_some_and(|it| it != TEMPORARY);
                 return is_drop && self.visited.iter().any(|tree| tree.key() == key);
             }
             self.contains(RowKey { tree: write.tree, key, hash: write.hash })
         })
     }
+
+    /// Says whether a commit's spilled rows may include one that was read. Single rows are noted
+    /// only by their hashes, so for those the files' filters must decide. They now and then fail a
+    /// transaction that read another row of the same tree.
+    fn may_overlap_spill(&self, spill: &Spill) -> bool {
+        let written = spill.trees();
+        written.iter().any(|tree| self.visited.contains(tree))
+            && (written.iter().any(|tree| self.trees.contains(tree))
+                || self.ranges.iter().any(|(tree, range)| spill.may_have_any_in(*tree, range))
+                || self.hashes.iter().any(|&hash| spill.may_have_hash(hash)))
+    }
 }
 
 impl Transaction {
-    /// False if the transaction sees the newest committed rows of `tree`, whose writers the caller
-    /// has locked out.
+    /// Says whether others may have written to `tree` since the snapshot. If not, the transaction
+    /// sees its newest committed rows. The caller must have locked the tree's writers out.
     pub fn may_have_changed_since_snapshot(&self, tree: TreeId) -> bool {
         let Some(fixed) = self.fixed.as_ref().filter(|_| !self.owns(tree)) else { return false };
         let mut whole_tree = Reads::since(&fixed.snapshot);
@@ -194,7 +221,8 @@ impl Transaction {
         }
     }
 
-    /// The time that its commit spends waiting from now on says nothing of how long a retry will take.
+    /// Records that the transaction's work is over. The time that its commit spends waiting from
+    /// now on says nothing of how long a retry will take.
     pub(super) fn note_end_of_work(&mut self) {
         if let Some(fixed) = &mut self.fixed {
             fixed.finished = Some(self.client.engine().host.now());
@@ -233,7 +261,8 @@ impl Transaction {
         }
     }
 
-    /// `range` is all that a cursor has read so far; `entry` is where it was noted before.
+    /// Notes a cursor's reads. `range` is all that it has read so far, and `entry` is where that
+    /// was noted before.
     pub(super) fn note_range(&mut self, tree: TreeId, range: KeyRange, entry: &mut Option<usize>) {
         let Some(reads) = self.reads(tree) else { return };
         if let Some(noted) = entry.and_then(|entry| reads.ranges.get_mut(entry)) {
@@ -246,8 +275,8 @@ impl Transaction {
         }
     }
 
-    /// An insert found its key taken. If the transaction had seen it free, no serial order explains
-    /// that.
+    /// Notes that an insert found its key taken. It fails if the transaction had seen the key free,
+    /// since no serial order explains that.
     pub(super) fn note_duplicate(&mut self, row: RowKey<'_>, source: Source) -> Result<()> {
         if self.reads(row.tree).is_some_and(|reads| reads.contains(row))
             && self.fixed.as_ref().is_some_and(|fixed| fixed.was_written(row, source) == Some(true))
@@ -258,28 +287,9 @@ impl Transaction {
         Ok(())
     }
 
-    /// An insert found its key free. If the snapshot still has a row there, the new one would hide it
-    /// in this tree and not in the table's others, so that reads would mix the two rows.
-    pub(super) async fn check_free_in_snapshot(
-        &mut self,
-        row: RowKey<'_>,
-        source: Source,
-    ) -> Result<()> {
-        let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
-        if row.tree.is_built_in()
-            || self.owns(row.tree)
-            || fixed.was_written(row, source) == Some(false)
-        {
-            return Ok(());
-        }
-        let snapshot = fixed.snapshot.clone();
-        match self.read_committed(&snapshot, row).await? {
-            Some(_) => Err(Error::ConcurrentUpdate),
-            None => Ok(()),
-        }
-    }
-
-    /// The value that a locked row has for this transaction. `found_in` is where the caller looks.
+    /// Returns the value that a locked row has above READ COMMITTED, or fails if another
+    /// transaction has changed the row since the snapshot. `found_in` is the snapshot in which the
+    /// caller looks.
     pub(super) async fn check_unchanged(
         &mut self,
         row: RowKey<'_>,
@@ -288,7 +298,8 @@ impl Transaction {
         found_in: Option<&Snapshot>,
     ) -> Result<Option<Blob>> {
         let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
-        let (written, snapshot) = (fixed.was_written(row, newest.source), fixed.snapshot.clone());
+        let written = fixed.was_written(row, newest.source);
+        let snapshot = fixed.snapshot.clone();
         // A key-share lock only asks that the row is still there.
         let only_the_key = mode == RowLock::KeyShare && newest.value.is_some();
         if !only_the_key {
@@ -325,14 +336,15 @@ impl Transaction {
 
     #[inline]
     pub(super) fn check_not_newer(&self, snapshot: &Snapshot, tree: TreeId) -> Result<()> {
-        let is_newer = |fixed: &Fixed| fixed.newer_trees.contains(&tree);
+        let is_newer = |fixed: &FixedSnapshot| fixed.newer_trees.contains(&tree);
         if snapshot.fixed && self.fixed.as_deref().is_some_and(is_newer) {
             return Err(Error::ConcurrentUpdate);
         }
         Ok(())
     }
 
-    /// The catalog may be newer than the snapshot, and name a tree that was then half built.
+    /// Fails if the tree is not whole in `snapshot`. The catalog may be newer than the snapshot,
+    /// and name a tree that was then half built.
     pub(super) async fn check_tree_is_in(
         &mut self,
         snapshot: &Snapshot,
@@ -343,8 +355,9 @@ impl Transaction {
         if known || tree.is_built_in() || self.catalog_version() == snapshot.catalog_version() {
             return Ok(());
         }
-        if self.read_committed(snapshot, RowKey::new(TreeId::DOOMED, &tree.key())).await?.is_some()
-        {
+        let listed =
+            self.read_committed(snapshot, RowKey::new(TreeId::DOOMED, &tree.key())).await?;
+        if listed.as_deref().is_some_and(|value| value != TEMPORARY) {
             return Err(Error::ConcurrentUpdate);
         }
         self.fixed.iter_mut().for_each(|fixed| _ = fixed.sound_trees.insert(tree));

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use crate::commit::{Commit, Handle, RowKey, Writes};
+use crate::commit::{Commit, CommitNumber, Handle, RowKey, Writes};
 use crate::tree::Hint;
 use crate::{Padded, Result, TreeId};
 
@@ -35,9 +35,9 @@ struct Sequence {
     covered: u32,
     stride: u32,
     /// The commit that covers the current value.
-    commit: u64,
+    commit: CommitNumber,
     /// A later commit, and the number of steps that it covers beyond those.
-    further: Option<(u64, u32)>,
+    further: Option<(CommitNumber, u32)>,
 }
 
 impl Sequences {
@@ -86,7 +86,7 @@ impl Transaction {
         Ok(next.map(|next| next.last))
     }
 
-    /// Also call this when the counter's `step` changes.
+    /// Sets a counter, outside the transaction. Call this too when the counter's `step` changes.
     pub async fn set_counter(&mut self, id: u64, to: Counter) -> Result<()> {
         let handle = self.writer()?.clone();
         handle.admit().await?;
@@ -97,7 +97,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// A replica sees the value that was logged ahead.
+    /// Reads a counter without stepping it. A replica sees the value that was logged ahead.
     pub async fn read_counter(&mut self, id: u64) -> Result<Option<Counter>> {
         if let Some(writer) = &self.writer
             && let Some(sequence) = writer.sequences.shard(id).lock().get(&id)
@@ -108,7 +108,7 @@ impl Transaction {
         self.read_stored(id).await
     }
 
-    /// Takes effect at commit. The id must not be used again.
+    /// Deletes a counter when the transaction commits. The id must not be used again.
     pub async fn drop_counter(&mut self, id: u64) -> Result<()> {
         self.write_unlocked(TreeId::COUNTERS, &id.to_be_bytes(), None).await
     }
@@ -126,9 +126,9 @@ impl Transaction {
     }
 }
 
-fn log(handle: &Handle, id: u64, counter: Counter) -> Result<u64> {
+fn log(handle: &Handle, id: u64, counter: Counter) -> Result<CommitNumber> {
     let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
     let mut writes = Writes::default();
     writes.push(RowKey::new(TreeId::COUNTERS, &id.to_be_bytes()), Some(&value), Hint::default());
-    handle.writer.order(Commit::new(writes), || Ok(()))
+    handle.writer.order(Commit::new(writes))
 }

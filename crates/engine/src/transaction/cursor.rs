@@ -7,9 +7,9 @@ use ledgerline_log::page::Cell;
 use super::Transaction;
 use crate::commit::{RowKey, keys_in};
 use crate::tree::{Direction, External, KeyRange, Rows, Scan};
-use crate::{Blob, Key, Result, Snapshot, TreeId};
+use crate::{Blob, Columns, Key, Result, Snapshot, TreeId};
 
-/// Rows copied at a time. Few at first, as many scans stop early.
+/// A cursor copies rows a window at a time. The first window is small, as many scans stop early.
 const FIRST_WINDOW_ROWS: usize = 16;
 const MAX_WINDOW_ROWS: usize = 1024;
 /// Ends a window that takes large values from buffered writes.
@@ -19,11 +19,13 @@ pub struct Cursor {
     snapshot: Snapshot,
     tree: TreeId,
     direction: Direction,
+    /// What the caller uses of each row.
+    columns: Columns,
     whole: KeyRange,
     /// What has not been copied yet.
     rest: Option<KeyRange>,
     scan: Scan,
-    /// The keys that the overlay's small commits wrote. `None` until the first read.
+    /// The keys that the overlay's small commits wrote. This is `None` until the first read.
     overlay_keys: Option<Vec<Key>>,
     limit: usize,
     rows: Rows,
@@ -52,6 +54,7 @@ impl Transaction {
             snapshot: if own { self.newest(snapshot.stamp) } else { snapshot.clone() },
             tree,
             direction,
+            columns: Columns::ALL,
             rest: (!whole.is_empty()).then(|| whole.clone()),
             whole,
             scan: Scan::new(tree, direction),
@@ -66,7 +69,12 @@ impl Transaction {
 }
 
 impl Cursor {
-    /// The next key and value. Neither suspends nor allocates, except between pages.
+    /// Promises that the caller will use only these columns, as [`Transaction::get_columns`] does.
+    pub fn of_columns(self, columns: Columns) -> Self {
+        Self { columns, ..self }
+    }
+
+    /// Returns the next key and value. It neither suspends nor allocates, except between pages.
     #[inline]
     pub async fn next(&mut self, transaction: &mut Transaction) -> Result<Option<(&[u8], &[u8])>> {
         if !self.is_ready() && !Box::pin(self.prepare(transaction)).await? {
@@ -77,11 +85,25 @@ impl Cursor {
         Ok(Some((row.key, if row.external { &self.external } else { row.value })))
     }
 
-    /// The next row if it is at hand. `None` means that `next` must be asked.
+    /// Returns the next row if it is at hand. `None` means that `next` must be asked.
     #[inline]
     pub fn try_next(&mut self) -> Option<(&[u8], &[u8])> {
         let row = self.rows.get(self.position).filter(|row| !row.external)?;
         self.position += 1;
+        Some((row.key, row.value))
+    }
+
+    /// Makes the next row ready, if there is one, and says how many rows are at hand.
+    pub async fn fill(&mut self, transaction: &mut Transaction) -> Result<usize> {
+        if self.position == self.rows.len() {
+            Box::pin(self.prepare(transaction)).await?;
+        }
+        Ok(self.rows.len() - self.position)
+    }
+
+    /// Returns the row that is so far after the next one, if it is at hand.
+    pub fn peek(&self, distance: usize) -> Option<(&[u8], &[u8])> {
+        let row = self.rows.get(self.position + distance).filter(|row| !row.external)?;
         Some((row.key, row.value))
     }
 
@@ -91,15 +113,18 @@ impl Cursor {
         self.rows.get(self.position).is_some_and(|row| !row.external)
     }
 
-    /// False at the end.
+    /// Makes the next row ready, reading a window or an external value if need be. Returns false at
+    /// the end of the scan.
     async fn prepare(&mut self, transaction: &mut Transaction) -> Result<bool> {
         loop {
             if let Some(row) = self.rows.get(self.position) {
                 if row.external {
                     let base = &self.snapshot.view.base;
                     let value = Box::pin(External::decode(row.value)?.read(base)).await?;
-                    let (row, stamp) = (RowKey::new(self.tree, row.key), self.snapshot.stamp);
-                    let value = transaction.with_own_increments(row, Some(value), stamp)?;
+                    let row = RowKey::new(self.tree, row.key);
+                    let stamp = self.snapshot.stamp;
+                    let value =
+                        transaction.with_own_increments(row, self.columns, Some(value), stamp)?;
                     self.external = value.expect("an increment deletes nothing");
                 }
                 return Ok(true);
@@ -112,6 +137,8 @@ impl Cursor {
         }
     }
 
+    /// Copies the next rows of `rest` from the pages, and lays the overlay and the transaction's
+    /// own writes over them.
     async fn read_window(&mut self, transaction: &mut Transaction, rest: KeyRange) -> Result<()> {
         if self.overlay_keys.is_none() {
             if self.snapshot.fixed {
@@ -123,11 +150,11 @@ impl Cursor {
         self.position = 0;
         let mut window = rest.clone();
         self.scan.read(&self.snapshot.view.base, &mut window, self.limit, &mut self.rows).await?;
-        transaction.depend_on_range(self.tree, &window, self.scan.lsn);
+        transaction.depend_on_range(self.tree, &window, self.columns, self.scan.lsn);
 
-        let written = self.written_keys(transaction, &mut window);
+        let written = self.written_keys(transaction, &mut window)?;
         if !written.is_empty() {
-            self.lay_over(transaction, &written, &mut window);
+            self.lay_over(transaction, &written, &mut window)?;
         }
         if transaction.increments.has_any_in(self.tree) {
             self.add_own_increments(transaction)?;
@@ -142,12 +169,13 @@ impl Cursor {
         Ok(())
     }
 
-    /// An external value gets them when it is read.
+    /// Adds the transaction's increments to the window's rows. An external value gets them when it
+    /// is read.
     fn add_own_increments(&mut self, transaction: &mut Transaction) -> Result<()> {
         for row in std::mem::take(&mut self.rows).iter() {
             let value = (!row.external).then(|| Blob::from_slice(row.value));
             let key = RowKey::new(self.tree, row.key);
-            match transaction.with_own_increments(key, value, self.snapshot.stamp)? {
+            match transaction.with_own_increments(key, self.columns, value, self.snapshot.stamp)? {
                 Some(value) => self.rows.push(Cell::new(row.key, &value)),
                 None => self.rows.push(row),
             }
@@ -155,14 +183,29 @@ impl Cursor {
         Ok(())
     }
 
-    /// The keys in the window that may differ from the pages, in the order of the scan. If there are
-    /// many, the window ends early.
-    fn written_keys(&self, transaction: &mut Transaction, window: &mut KeyRange) -> Vec<Key> {
-        let (direction, limit, mut keys) = (self.direction, self.limit, Vec::new());
+    /// Lists the keys in the window that may differ from the pages, in the order of the scan. If
+    /// there are many, the window ends early.
+    fn written_keys(
+        &self,
+        transaction: &mut Transaction,
+        window: &mut KeyRange,
+    ) -> Result<Vec<Key>> {
+        let direction = self.direction;
+        let limit = self.limit;
+        let mut keys = Vec::new();
         let small = self.overlay_keys.as_deref().unwrap_or_default();
         keys_in((small.len(), |at| &small[at][..]), window, direction, limit, &mut keys);
-        self.snapshot.overlay().large_keys(self.tree, window, direction, limit, &mut keys);
+        self.snapshot.overlay().large_keys(self.tree, window, direction, limit, &mut keys)?;
         if self.snapshot.stamp > 0 && !window.is_empty() {
+            if let Some(spill) = transaction.writes.spilled() {
+                spill.keys(
+                    (self.tree, self.snapshot.stamp),
+                    window,
+                    direction,
+                    limit,
+                    &mut keys,
+                )?;
+            }
             let own = transaction.writes.ordered_keys(self.tree, self.snapshot.stamp);
             let own = own.range::<[u8], _>(window.bounds());
             match direction {
@@ -179,14 +222,21 @@ impl Cursor {
             *window.far_end(direction) = Included(last.clone());
             keys.truncate(limit);
         }
-        keys
+        Ok(keys)
     }
 
-    fn lay_over(&mut self, transaction: &mut Transaction, keys: &[Key], window: &mut KeyRange) {
+    /// Merges the newer versions of `keys` into the rows that were copied from the pages.
+    fn lay_over(
+        &mut self,
+        transaction: &mut Transaction,
+        keys: &[Key],
+        window: &mut KeyRange,
+    ) -> Result<()> {
         let from_pages = std::mem::take(&mut self.rows);
         let mut from_pages = from_pages.iter().peekable();
-        let mut shows_own_write = false;
+        let mut own_rows = Vec::new();
         for key in keys {
+            // Pass on the pages' rows that come before this key.
             let comes_first = |row: &Cell<'_>| match self.direction {
                 Direction::Forward => row.key < &key[..],
                 Direction::Backward => row.key > &key[..],
@@ -194,26 +244,31 @@ impl Cursor {
             while let Some(row) = from_pages.next_if(comes_first) {
                 self.rows.push(row);
             }
+            // The transaction's own write hides the overlay's, and either hides the page's row.
             let row = RowKey::new(self.tree, key);
-            let value = if let Some(write) = transaction.writes.find(row, self.snapshot.stamp) {
-                shows_own_write = true;
-                transaction.writes.row(write).value
-            } else if let Some(written) = self.snapshot.overlay().find(row) {
-                transaction.depend_on_commit(row, written.commit);
+            let value = if let Some(write) = transaction.writes.find(row, self.snapshot.stamp)? {
+                if self.snapshot.fixed {
+                    transaction.check_not_reused(self.tree, key)?;
+                }
+                own_rows.push(row);
+                write.value
+            } else if let Some(written) = self.snapshot.overlay().find(row)? {
+                transaction.depend_on_commit(row, self.columns, written.commit);
                 written.value
             } else {
                 continue;
             };
             from_pages.next_if(|row| row.key == &key[..]);
-            value.into_iter().for_each(|value| self.rows.push(Cell::new(key, value)));
+            if let Some(value) = value {
+                self.rows.push(Cell::new(key, &value));
+            }
             if self.rows.bytes() > MAX_WINDOW_BYTES {
                 *window.far_end(self.direction) = Included(key.clone());
                 break;
             }
         }
         from_pages.take_while(|row| window.contains(row.key)).for_each(|row| self.rows.push(row));
-        if shows_own_write {
-            transaction.depend_on_own_write();
-        }
+        own_rows.into_iter().for_each(|row| transaction.depend_on_own_write(row, self.columns));
+        Ok(())
     }
 }

@@ -6,6 +6,11 @@
 //! due before that batch is, they are looked for among the commits in flight. What none of those
 //! wrote, a row or a gap, is as it was at the durable point.
 //!
+//! **Which columns.** A read may say which columns it uses, and an update which it assigns. The read
+//! then passes over the updates that changed none of those, and depends on the last write that did,
+//! or that made or removed the row. It would have given the same at that commit. It passes over the
+//! transaction's own updates likewise, so those bring back no deferred reads.
+//!
 //! **Which reads a reply depends on.** The transaction's end, and any error, waits for all of them.
 //! A reply with rows waits for all but the *deferred* ones:
 //!
@@ -18,39 +23,43 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::commit::{RowKey, Seen};
+use crate::commit::{CommitNumber, RangeRead, RowKey, RowRead, Seen};
 use crate::tree::KeyRange;
-use crate::view::State;
-use crate::{RowLock, Ticket, TreeId};
+use crate::view::{State, View};
+use crate::{Columns, RowLock, Ticket, TreeId};
 
-/// Beyond these, a read depends on its page's batch.
+/// These bound the rows and ranges that are noted. Beyond them, a read depends on its page's batch.
 const MAX_ROWS: usize = 16;
 const MAX_RANGES: usize = 8;
 /// With early results, a statement's rows are told apart up to this many. It waits for the rest.
 const MAX_EARLY_ROWS: usize = 256;
+/// Bounds a statement's noted reads from the overlay. Any more depend on the commits that they found.
+const MAX_OVERLAY_ROWS: usize = 256;
 /// With early results, this many of the newest row locks are looked at. Older ones' rows are waited for.
 const MAX_EARLY_LOCKS: usize = 4096;
 
 /// The reads that are not in [`Transaction::seen`].
 #[derive(Default)]
 pub(super) struct Dependence {
-    /// Outlasts the transaction.
+    /// Whether rows that are locked for writing may be shown before they are durable. The setting
+    /// outlasts the transaction.
     early_results: bool,
     /// What a reply with rows need not wait for.
     deferred: Seen,
     /// What may have left a trace outside the transaction's writes, and so is never deferred.
     kept: Seen,
-    /// The newest of the pages from which `hashes` and `ranges` were read.
+    /// The newest of the pages from which `rows` and `ranges` were read.
     lsn: Lsn,
-    /// A collision would cause a needless wait.
-    hashes: SmallVec<[u64; MAX_ROWS]>,
-    ranges: Vec<(TreeId, KeyRange)>,
-    /// Only with early results: the hashes of rows from the overlay, each with its commit.
-    from_overlay: Vec<(u64, u64)>,
+    rows: SmallVec<[RowRead; MAX_ROWS]>,
+    ranges: Vec<RangeRead>,
+    /// Reads from the overlay, each with the newest commit that it can depend on. They are noted
+    /// only if they are of some columns, or with early results.
+    from_overlay: Vec<(RowRead, CommitNumber)>,
 }
 
 impl Transaction {
-    /// Covers all that this transaction has seen so far. Errors and its end wait for this (R2).
+    /// Returns a ticket that covers all that this transaction has seen so far. Errors and its end
+    /// wait for this (R2).
     #[inline]
     pub fn ticket(&mut self) -> Ticket {
         let mut ticket = self.ticket_for_rows();
@@ -58,7 +67,8 @@ impl Transaction {
         ticket
     }
 
-    /// Covers what the rows that are about to be sent may have been computed from.
+    /// Returns a ticket that covers what the rows that are about to be sent may have been computed
+    /// from.
     #[inline]
     pub fn ticket_for_rows(&mut self) -> Ticket {
         self.settle_reads();
@@ -85,7 +95,8 @@ impl Transaction {
         self.dependence.kept.add(self.seen);
     }
 
-    /// Call on using something that an earlier statement may have computed from its reads.
+    /// Makes later rows wait for the deferred reads again. Call on using something that an earlier
+    /// statement may have computed from its reads.
     #[inline]
     pub fn recall_deferred_reads(&mut self) {
         self.seen.add(self.dependence.deferred);
@@ -100,43 +111,75 @@ impl Transaction {
         }
     }
 
-    /// The transaction has read a write of its own, whose row it holds locked.
+    /// Notes that the transaction has read a write of its own, whose row it holds locked.
     #[inline]
-    pub(super) fn depend_on_own_write(&mut self) {
-        if !self.dependence.early_results {
-            self.recall_deferred_reads();
+    pub(super) fn depend_on_own_write(&mut self, row: RowKey<'_>, columns: Columns) {
+        if self.dependence.early_results {
+            return;
         }
+        if columns == Columns::ALL || columns.are_altered_by(self.writes.changed_in(row)) {
+            return self.recall_deferred_reads();
+        }
+        // These columns are as the first update found them. If that read has not been deferred, it
+        // still counts as a whole.
+        let Seen { commit, lsn } = self.dependence.deferred;
+        self.seen.add_lsn(lsn);
+        self.depend_on_commit(row, columns, commit);
     }
 
-    /// The row was read from the overlay.
+    /// Notes that the row was read as `commit` left it.
     #[inline]
-    pub(super) fn depend_on_commit(&mut self, row: RowKey<'_>, commit: u64) {
+    pub(super) fn depend_on_commit(
+        &mut self,
+        row: RowKey<'_>,
+        columns: Columns,
+        commit: CommitNumber,
+    ) {
         let Dependence { early_results, from_overlay, .. } = &mut self.dependence;
-        if *early_results && !row.tree.is_built_in() && from_overlay.len() < MAX_EARLY_ROWS {
-            from_overlay.push((row.hash, commit));
-        } else {
+        let may_narrow = (*early_results || columns != Columns::ALL) && !row.tree.is_built_in();
+        let read = (RowRead { hash: row.hash, columns }, commit);
+        if !may_narrow || from_overlay.len() == MAX_OVERLAY_ROWS {
             self.seen.add_commit(commit);
+        } else if from_overlay.last() != Some(&read) {
+            from_overlay.push(read);
         }
     }
 
-    /// The row was read as of a view that this transaction has had, from pages of batch `lsn`.
+    /// Notes that the row was read as of a view that this transaction has had, from pages of batch
+    /// `lsn`.
     #[inline]
-    pub(super) fn depend_on_row(&mut self, row: RowKey<'_>, lsn: Lsn) {
+    pub(super) fn depend_on_row(&mut self, row: RowKey<'_>, columns: Columns, lsn: Lsn) {
         let most = if self.dependence.early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
-        if self.is_unsure(row.tree, lsn, self.dependence.hashes.len() < most) {
-            self.dependence.hashes.push(row.hash);
+        if self.is_unsure(row.tree, lsn, self.dependence.rows.len() < most) {
+            self.dependence.rows.push(RowRead { hash: row.hash, columns });
         }
     }
 
-    pub(super) fn depend_on_range(&mut self, tree: TreeId, range: &KeyRange, lsn: Lsn) {
+    pub(super) fn depend_on_range(
+        &mut self,
+        tree: TreeId,
+        keys: &KeyRange,
+        columns: Columns,
+        lsn: Lsn,
+    ) {
         if self.is_unsure(tree, lsn, self.dependence.ranges.len() < MAX_RANGES) {
-            self.dependence.ranges.push((tree, range.clone()));
+            self.dependence.ranges.push(RangeRead { tree, keys: keys.clone(), columns });
         }
     }
 
-    /// If not, the read has been accounted for.
+    /// The rows of `tree` may be as new as this batch, even in a leaf that is older. Ask after taking
+    /// the view in which they are read.
+    #[inline]
+    pub(super) fn relinked(&self, tree: TreeId) -> Lsn {
+        self.writer.as_ref().map_or(Lsn::ZERO, |writer| writer.notes.relinks.last(tree))
+    }
+
+    /// Says whether a read from pages of batch `lsn` must be noted, to be looked for later among
+    /// the commits in flight. If not, the read is accounted for here, by a dependence on that
+    /// batch.
     #[inline]
     fn is_unsure(&mut self, tree: TreeId, lsn: Lsn, has_room: bool) -> bool {
+        let lsn = lsn.max(self.relinked(tree));
         // The applier writes to built-in trees outside any commit.
         let unsure = has_room
             && !tree.is_built_in()
@@ -152,22 +195,27 @@ impl Transaction {
     #[inline]
     fn settle_reads(&mut self) {
         let locked = self.rows_shown_early();
-        let Dependence { deferred, lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
-        for (hash, commit) in from_overlay.drain(..) {
-            let waiter = if locked.contains(&hash) { &mut *deferred } else { &mut self.seen };
-            waiter.add_commit(commit);
-        }
+        let Dependence { deferred, lsn, rows, ranges, from_overlay, .. } = &mut self.dependence;
         if let (State::Writer(current), Some(own)) = (&self.view.state, &self.writer)
             && current.term == own.term
-            && *lsn > own.progress.durable_lsn()
         {
-            let (unsettled, durable) = (&self.view.unsettled, own.progress.durable_commit());
-            if !locked.is_empty() {
-                deferred.add_commit(unsettled.last_write(hashes, ranges, |_| true, durable));
+            let View { chunks, unsettled, .. } = &**self.view;
+            let durable = || own.progress.durable_commit();
+            for (read, commit) in from_overlay.drain(..) {
+                if locked.contains(&read.hash) {
+                    deferred.add_commit(commit);
+                } else {
+                    self.seen.add_commit(unsettled.last_change(chunks, read, commit, durable()));
+                }
             }
-            let is_unlocked = |hash| !locked.contains(&hash);
-            self.seen.add_commit(unsettled.last_write(hashes, ranges, is_unlocked, durable));
-            *lsn = Lsn::ZERO;
+            if *lsn > own.progress.durable_lsn() {
+                if !locked.is_empty() {
+                    deferred.add_commit(unsettled.last_write(rows, ranges, |_| true, durable()));
+                }
+                let is_unlocked = |hash| !locked.contains(&hash);
+                self.seen.add_commit(unsettled.last_write(rows, ranges, is_unlocked, durable()));
+                *lsn = Lsn::ZERO;
+            }
         }
         self.settle_reads_broadly();
     }
@@ -186,16 +234,16 @@ impl Transaction {
 
     #[inline]
     pub(super) fn settle_reads_broadly(&mut self) {
-        let Dependence { lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
+        let Dependence { lsn, rows, ranges, from_overlay, .. } = &mut self.dependence;
         self.seen.add_lsn(std::mem::take(lsn));
-        hashes.clear();
+        rows.clear();
         ranges.clear();
         for (_, commit) in from_overlay.drain(..) {
             self.seen.add_commit(commit);
         }
     }
 
-    /// For a new transaction, which has seen nothing.
+    /// Starts afresh for a new transaction, which has seen nothing.
     pub(super) fn forget_reads(&mut self) {
         self.settle_reads_broadly();
         (self.seen, self.dependence.deferred, self.dependence.kept) = Default::default();

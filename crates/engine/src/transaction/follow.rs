@@ -6,7 +6,8 @@
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
 use crate::commit::{Fate, RowKey};
-use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId, Wait};
+use crate::lock::HeldRow;
+use crate::{Blob, Columns, Error, Result, RowLock, Snapshot, TreeId, Wait};
 
 /// What a statement finds when it comes to lock a row of its snapshot.
 pub enum Followed {
@@ -17,18 +18,69 @@ pub enum Followed {
     Rewritten,
 }
 
+/// How far a transaction's row locks had got just before it locked a row.
+#[derive(Clone, Copy)]
+pub struct LockMark {
+    row_locks: usize,
+    stamp: u32,
+}
+
 impl Transaction {
-    /// Locks the newest version of the row that `snapshot` has at `key`, and leaves its key there.
-    /// Above READ COMMITTED, fails if another transaction has changed the row.
-    pub async fn follow_and_lock(
+    #[inline]
+    pub fn lock_mark(&self) -> LockMark {
+        LockMark { row_locks: self.count_row_locks(), stamp: self.writes.stamp() }
+    }
+
+    /// Strengthens the `NoKeyUpdate` on a row to `Update`, if that needs no wait. Otherwise it frees
+    /// the weaker lock, unless that is older than `mark`, so that the holders of `KeyShare` can update
+    /// the row while the caller waits for them. The caller must not have written the row since `mark`.
+    pub async fn upgrade_or_unlock(
+        &mut self,
+        mark: LockMark,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<bool> {
+        let row = RowKey::new(tree, key);
+        match self.take_lock(row, RowLock::Update, Wait::No, None).await {
+            Err(Error::LockNotAvailable) => {}
+            other => return other,
+        }
+        let weaker = HeldRow { key: row.hash ^ self.term(), lock: RowLock::NoKeyUpdate };
+        // A lock that has moved to disk meanwhile stays.
+        let position = mark.row_locks.checked_sub(self.count_row_locks() - self.row_locks.len());
+        if let Some(position) = position.filter(|&at| self.row_locks.get(at) == Some(&weaker)) {
+            self.row_locks.remove(position);
+            self.client.engine().locks.unlock_row(self.client.owner(), weaker);
+        } else if self.newest_in_run == Some(row.hash) && self.writes.stamp() == mark.stamp + 1 {
+            self.truncate_runs(mark.stamp);
+        }
+        Ok(false)
+    }
+
+    /// Locks the newest version of the row that `snapshot` has at `key`, and leaves that version's
+    /// key in `key`. Above READ COMMITTED, it fails if another transaction has changed the row.
+    pub fn follow_and_lock(
         &mut self,
         snapshot: &Snapshot,
         tree: TreeId,
         key: &mut Vec<u8>,
         mode: RowLock,
         wait: Wait,
+    ) -> impl Future<Output = Result<Followed>> {
+        self.follow_to_read(snapshot, (tree, key), Columns::ALL, mode, wait)
+    }
+
+    /// Does what [`Transaction::follow_and_lock`] does, for a caller that will use only `columns` of
+    /// the value, as in [`Transaction::get_columns`].
+    pub async fn follow_to_read(
+        &mut self,
+        snapshot: &Snapshot,
+        (tree, key): (TreeId, &mut Vec<u8>),
+        columns: Columns,
+        mode: RowLock,
+        wait: Wait,
     ) -> Result<Followed> {
-        let found = self.lock_in_place(snapshot, true, (tree, key), mode, wait).await?;
+        let found = self.lock_in_place(snapshot, true, (tree, key), columns, mode, wait).await?;
         if matches!(found, Followed::Locked(_)) || !self.may_have_moved_rows(snapshot, tree) {
             return Ok(found);
         }
@@ -44,7 +96,8 @@ impl Transaction {
             })
     }
 
-    /// Each key is locked before its notes are read, since its holder may be about to add one.
+    /// Follows a row from key to key, until it is found or is known to be deleted. Each key is
+    /// locked before its notes are read, since its holder may be about to add one.
     async fn follow(
         &mut self,
         snapshot: &Snapshot,
@@ -53,15 +106,16 @@ impl Transaction {
         mode: RowLock,
         wait: Wait,
     ) -> Result<Followed> {
-        let held = self.row_locks.len();
+        let LockMark { row_locks: held, stamp } = self.lock_mark();
         let mut arrived = snapshot.overlay().last_commit();
         if self.read_committed(snapshot, RowKey::new(tree, key)).await?.is_none()
-            && !self.wrote_since(snapshot, tree, key)
+            && !self.wrote_since(snapshot, tree, key)?
         {
             return Ok(Followed::Gone);
         }
         loop {
-            let found = self.lock_in_place(snapshot, false, (tree, key), mode, wait).await?;
+            let found =
+                self.lock_in_place(snapshot, false, (tree, key), Columns::ALL, mode, wait).await?;
             let fate = self.writer()?.departures.fate_after(arrived, RowKey::new(tree, key));
             match (fate, found) {
                 (Fate::Stayed, found) => return Ok(found),
@@ -70,12 +124,13 @@ impl Transaction {
                 }
                 (Fate::StayedOrDeleted | Fate::Unknown, _) => return Err(Error::ConcurrentUpdate),
                 (Fate::Deleted, _) => {
-                    self.unlock_rows(held);
+                    self.unlock_rows_since(held, stamp);
                     return Ok(Followed::Gone);
                 }
                 (Fate::Moved { commit, to }, _) => {
-                    self.unlock_rows(held);
-                    (arrived, *key) = (commit, to.into());
+                    self.unlock_rows_since(held, stamp);
+                    arrived = commit;
+                    *key = to.into();
                 }
             }
         }
@@ -88,13 +143,16 @@ impl Transaction {
         snapshot: &Snapshot,
         only_if_same: bool,
         (tree, key): (TreeId, &[u8]),
+        columns: Columns,
         mode: RowLock,
         wait: Wait,
     ) -> Result<Followed> {
-        if self.wrote_since(snapshot, tree, key) {
+        if self.wrote_since(snapshot, tree, key)? {
+            self.check_not_reused(tree, key)?;
             return Ok(Followed::Rewritten);
         }
-        let locked = self.lock_row_of(only_if_same.then_some(snapshot), tree, key, mode, wait);
+        let locked =
+            self.lock_to_read(only_if_same.then_some(snapshot), (tree, key), columns, mode, wait);
         Ok(locked.await?.map_or(Followed::Gone, Followed::Locked))
     }
 

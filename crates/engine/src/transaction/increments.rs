@@ -13,12 +13,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
-use crate::commit::{Handle, RowKey};
+use crate::commit::{CommitNumber, Handle, RowKey};
 use crate::escrow::{self, Committed, Reservation, Reservations};
 use crate::lock::HeldRow;
 use crate::tree::Hint;
 use crate::{
-    Blob, Error, Increment, Incremented, Key, Result, RowFormat, RowLock, Snapshot, TreeId, Wait,
+    Blob, Columns, Error, Increment, Incremented, Key, Result, RowFormat, RowLock, Snapshot,
+    TreeId, Wait,
 };
 
 /// Bounds the memory of one transaction's increments. Beyond it, they lock their rows.
@@ -33,7 +34,7 @@ pub struct Increments<'a> {
     pub tree: TreeId,
     pub key: &'a [u8],
     pub format: &'a Arc<dyn RowFormat>,
-    /// At most one for each column.
+    /// The increments, at most one for each column.
     pub columns: &'a [Increment],
     /// What [`Transaction::read_to_increment`] gave, if the caller's decision or amounts rest on the
     /// row's other columns.
@@ -43,15 +44,17 @@ pub struct Increments<'a> {
 /// The increments that a transaction has made and not undone.
 #[derive(Default)]
 pub(super) struct Pending {
-    /// In the order of their first steps. The transaction is a member of each one's account.
+    /// The rows, in the order of their first steps. The transaction is a member of each one's
+    /// account.
     rows: Vec<Row>,
-    /// Positions in `rows`.
+    /// Each row's position in `rows`, by its hash.
     by_hash: FxHashMap<u64, usize>,
-    /// At least the trees of `rows`.
+    /// A set that includes the tree of every one of `rows`.
     trees: FxHashSet<TreeId>,
-    /// In the order of their stamps.
+    /// The increments so far, in the order of their stamps.
     steps: Vec<Step>,
-    /// Their memory. A rollback to a savepoint lowers it only if it undoes them all.
+    /// The memory that the increments take. A rollback to a savepoint lowers it only if it undoes
+    /// them all.
     pub bytes: usize,
 }
 
@@ -60,7 +63,7 @@ struct Row {
     key: Key,
     hash: u64,
     format: Arc<dyn RowFormat>,
-    /// A position in [`Pending::steps`].
+    /// The position of the row's newest step in [`Pending::steps`].
     last_step: usize,
     /// The value that the commit writes, once it has been settled.
     settled: Option<Blob>,
@@ -68,12 +71,12 @@ struct Row {
 
 /// One statement's increments of one row.
 struct Step {
-    /// From the same series as the stamps of buffered writes.
+    /// The step's stamp, which is from the same series as the stamps of buffered writes.
     stamp: u32,
     row: usize,
     /// The row's step before this one.
     previous: Option<usize>,
-    /// With those of the earlier steps.
+    /// What this step and the row's earlier steps have reserved together.
     reservations: Reservations,
 }
 
@@ -121,6 +124,13 @@ impl Pending {
         !self.is_empty() && self.find(row).is_some_and(|it| self.steps[it.last_step].stamp >= stamp)
     }
 
+    /// Returns what the row's increments may have changed.
+    #[inline]
+    pub fn changed_in(&self, row: RowKey<'_>) -> Columns {
+        let found = if self.is_empty() { None } else { self.find(row) };
+        found.map_or(Columns::NONE, |it| it.format.changeable_columns())
+    }
+
     fn find(&self, row: RowKey<'_>) -> Option<&Row> {
         let found = &self.rows[*self.by_hash.get(&row.hash)?];
         (found.tree == row.tree && found.key[..] == *row.key).then_some(found)
@@ -136,7 +146,9 @@ impl Pending {
         let previous =
             self.rows.get_mut(row).map(|it| std::mem::replace(&mut it.last_step, last_step));
         if previous.is_none() {
-            let (tree, key, format) = (request.tree, request.key.into(), request.format.clone());
+            let tree = request.tree;
+            let key = request.key.into();
+            let format = request.format.clone();
             self.trees.insert(tree);
             self.rows.push(Row { tree, key, hash, format, last_step, settled: None });
         }
@@ -156,7 +168,7 @@ impl Transaction {
         key: &[u8],
     ) -> Result<Option<Blob>> {
         let row = RowKey::new(tree, key);
-        if self.owns(tree) || self.writes.find(row, u32::MAX).is_some() {
+        if self.owns(tree) || self.writes.has(row, u32::MAX)? {
             return Ok(None);
         }
         if snapshot.fixed {
@@ -172,8 +184,11 @@ impl Transaction {
         snapshot: &Snapshot,
         mut request: Increments<'_>,
     ) -> Result<Incremented> {
+        // Leave to an ordinary lock the rows that cannot take another increment.
         let row = RowKey::new(request.tree, request.key);
-        if !self.may_increment(snapshot, row, &**request.format) {
+        if !self.may_increment(snapshot, row, &**request.format)
+            || self.writes.has(row, u32::MAX)?
+        {
             return Ok(Incremented::NeedsLock);
         }
         let known = self.increments.find(row).map(|row| row.last_step);
@@ -200,6 +215,7 @@ impl Transaction {
             }
         }
 
+        // Lock the row against all but other increments, and reserve the amounts in its account.
         self.charge_for_rows(ROW_OVERHEAD)?;
         let held = self.row_locks.len();
         if !self.take_lock(row, RowLock::Increment, Wait::Block, Some(snapshot)).await? {
@@ -222,10 +238,10 @@ impl Transaction {
             && self.increments.bytes < MAX_BYTES
             && !self.increments.has_since(row, snapshot.stamp)
             && !self.owns(row.tree)
-            && self.writes.find(row, u32::MAX).is_none()
     }
 
-    /// With the row locked for increments. `known` is the transaction's last step on the row.
+    /// Reserves the request's amounts in the row's account. The row must be locked for increments,
+    /// and `known` is the transaction's last step on it.
     async fn reserve(
         &mut self,
         snapshot: &Snapshot,
@@ -233,6 +249,7 @@ impl Transaction {
         request: &Increments<'_>,
         (known, wanted): (Option<usize>, Reservations),
     ) -> Result<Incremented> {
+        // Join the account, and give it the row's committed value if it has none yet.
         let (writer, format) = (self.writer()?.clone(), &**request.format);
         if known.is_none() && !writer.escrow.join(row) {
             return Ok(Incremented::NeedsLock);
@@ -249,6 +266,7 @@ impl Transaction {
         };
         // Another member may have read the row in a view that is newer than this transaction's.
         self.refresh()?;
+        // The row must still be the one on which the caller based its request.
         let (value_bytes, is_as_expected) = (
             value.len(),
             request.basis.is_none_or(|basis| format.differ_only_in_numbers(basis, &value)),
@@ -258,6 +276,7 @@ impl Transaction {
             return Ok(Incremented::NeedsLock);
         }
 
+        // Try to reserve the amounts.
         let attempt = |own: &Pending| {
             escrow.reserve(row.hash, format, request.columns, (own.reservations(known), &wanted))
         };
@@ -270,7 +289,8 @@ impl Transaction {
             (outcome, source) = attempt(&self.increments);
             self.unlock_rows(held);
         }
-        self.depend_on(row, source);
+        // Note what the outcome depends on, and record the step if it succeeded.
+        self.depend_on(row, Columns::ALL, source);
         if outcome == Incremented::Reserved {
             if !self.has_writes() {
                 self.turnover = self.view.base.cache.turnover();
@@ -289,6 +309,7 @@ impl Transaction {
     pub(super) fn with_own_increments(
         &mut self,
         row: RowKey<'_>,
+        columns: Columns,
         value: Option<Blob>,
         before: u32,
     ) -> Result<Option<Blob>> {
@@ -296,7 +317,7 @@ impl Transaction {
             return Ok(value);
         }
         let Some(own) = self.increments.find(row) else { return Ok(value) };
-        if self.writes.find(row, before).is_some() {
+        if self.writes.has(row, before)? {
             return Ok(value);
         }
         let steps = &self.increments.steps;
@@ -305,7 +326,9 @@ impl Transaction {
             self.increments.reservations(newest_first.find(|&at| steps[at].stamp < before));
         let sum = value.map(|value| own.add(value, visible)).transpose();
         // An amount may have been computed from any earlier read (R2).
-        self.recall_deferred_reads();
+        if columns.are_altered_by(own.format.changeable_columns()) {
+            self.recall_deferred_reads();
+        }
         sum
     }
 
@@ -322,7 +345,7 @@ impl Transaction {
             let Row { tree, ref key, hash, last_step, .. } = self.increments.rows[at];
             let key = key.clone();
             let row = RowKey { tree, key: &key, hash };
-            if self.writes.find(row, u32::MAX).is_some() {
+            if self.writes.has(row, u32::MAX)? {
                 continue;
             }
             self.lock_to_settle(hash).await?;
@@ -330,6 +353,7 @@ impl Transaction {
             let reservations = self.increments.reservations(Some(last_step));
             let sum = self.increments.rows[at].add(newest.value, reservations)?;
             self.buffer(row, Some(&sum), newest.hint)?;
+            self.writes.narrow_newest(self.increments.rows[at].format.changeable_columns());
             self.increments.rows[at].settled = Some(sum);
         }
         Ok(())
@@ -342,7 +366,8 @@ impl Transaction {
         if self.has_run_long(1) {
             self.pause().await?;
         }
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
         let is_new = match locks.try_lock_row(owner, lock, Wait::Block) {
             Some(is_new) => is_new,
             None => Box::pin(locks.wait_for_row(owner, lock, Wait::Block)).await?,
@@ -354,7 +379,7 @@ impl Transaction {
     }
 
     /// Leaves every account, before the locks go. `commit` is the transaction's number, if it has one.
-    pub(super) fn end_increments(&mut self, commit: Option<u64>) {
+    pub(super) fn end_increments(&mut self, commit: Option<CommitNumber>) {
         let Some(writer) = self.writer.as_ref().filter(|_| !self.increments.is_empty()) else {
             return;
         };
@@ -381,7 +406,9 @@ impl Transaction {
         while let Some(step) = self.increments.steps.pop_if(|step| step.stamp >= stamp) {
             let escrow = &self.writer.as_ref().expect("it has made an increment").escrow;
             let row = &self.increments.rows[step.row];
-            let (tree, key, hash) = (row.tree, row.key.clone(), row.hash);
+            let tree = row.tree;
+            let key = row.key.clone();
+            let hash = row.hash;
             if let Some(previous) = step.previous {
                 let kept = self.increments.reservations(step.previous);
                 escrow.release(hash, &step.reservations, kept);
@@ -400,7 +427,8 @@ impl Transaction {
     }
 }
 
-/// What the request would come to if its basis were the newest version, and nobody else incremented it.
+/// Works out what the request would come to if its basis were the newest version, and nobody else
+/// incremented it.
 fn try_on_basis(request: &Increments<'_>, wanted: &[Reservation]) -> Incremented {
     for Increment { amount, bounds } in request.columns {
         let number = |basis| escrow::number_in(&**request.format, basis, amount.column);

@@ -1,23 +1,28 @@
 //! Reading and writing single rows.
 
+use std::borrow::Cow;
+
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Lsn, PageId};
 
 use super::{Isolation, Transaction};
 use crate::cache::Base;
-use crate::commit::{Departure, RowKey};
+use crate::commit::{CommitNumber, Departure, RowKey, Writes};
 use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
-use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked, lookup_near};
+use crate::tree::{External, Gap, HEADROOM, Hint, Need, lookup_locked, lookup_near};
 use crate::{
-    Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
+    Blob, Columns, Error, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Result, RowLock,
+    Snapshot, TreeId, Wait,
 };
 
-/// Bounds the memory of one transaction's buffered writes.
+/// Bounds the writes that cannot spill, which are those to the catalog and of increments.
 const MAX_WRITE_BYTES: usize = 1 << 30;
 /// The cache keeps the leaves of so many writes for the applier. A longer transaction would push other
 /// clients' pages out, and lose its own before it commits all the same.
 const MAX_HELD_LEAVES: usize = 1024;
+/// The leaves of so many writes are also retained, which keeps them even beyond the cache's bound.
+const MAX_RETAINED_LEAVES: usize = 32;
 
 /// The last key that was looked up for writing, and where it was.
 #[derive(Default)]
@@ -30,6 +35,8 @@ pub(super) struct LastRead {
     same_leaf_as_of: Option<Lsn>,
     /// The leaf of the last blind write, and what the writes to it in a row have asked of it.
     blind_run: (Option<PageId>, Demand),
+    /// Where a load last inserted.
+    pub gap: Option<Box<Gap>>,
 }
 
 /// What some writes ask of a leaf's summary.
@@ -81,7 +88,7 @@ impl LastRead {
         self.same_leaf_as_of.is_some() && self.tree == Some(tree)
     }
 
-    /// What to give [`lookup_near`], if that is worth trying.
+    /// Returns the hint to give [`lookup_near`], if that shortcut is worth trying.
     #[inline]
     pub fn near(&self, tree: TreeId, base: &Base) -> Option<Hint> {
         (self.same_leaf_as_of == Some(base.lsn()) && self.tree == Some(tree)).then_some(self.hint)
@@ -96,7 +103,9 @@ impl LastRead {
 
     #[inline]
     fn set(&mut self, row: RowKey<'_>, hint: Hint) {
-        (self.tree, self.hint, self.same_leaf_as_of) = (Some(row.tree), hint, None);
+        self.tree = Some(row.tree);
+        self.hint = hint;
+        self.same_leaf_as_of = None;
         self.key.clear();
         self.key.extend_from_slice(row.key);
     }
@@ -108,44 +117,74 @@ pub(super) struct Newest {
     pub source: Source,
 }
 
+/// Where a row's value was found: in the transaction's own writes, in a commit of the overlay, or
+/// in pages as of some batch.
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
     Own,
-    Commit(u64),
+    Commit(CommitNumber),
     Pages(ledgerline_log::Lsn),
+}
+
+#[inline]
+pub(super) fn to_blob(value: Cow<'_, [u8]>) -> Blob {
+    Blob::from_slice(&value)
+}
+
+/// Lists the leaves that a transaction retains for these writes, once the cache has begun to evict.
+#[inline]
+pub(super) fn retained_leaves(writes: &Writes) -> impl Iterator<Item = PageId> {
+    writes.all().iter().take(MAX_RETAINED_LEAVES).filter_map(|write| write.hint.searched_leaf())
 }
 
 impl Transaction {
     /// Starts on keys that will probably be wanted soon, all at once. It waits for nothing, and
     /// changes no answer.
-    pub fn expect(&mut self, mut foresight: Box<Foresight>) {
+    pub fn prefetch_keys(&mut self, mut key_prefetch: Box<KeyPrefetch>) {
         if self.refresh().is_err() {
             return;
         }
-        foresight.descend(&self.view.base);
+        self.send_for(&mut key_prefetch, false);
         let Some(writer) = &self.writer else { return };
-        for (tree, key) in foresight.keys() {
+        for (tree, key) in key_prefetch.keys() {
             let hash = RowKey::new(tree, key).hash;
-            self.client.engine().locks.expect_row(hash ^ writer.term);
-            self.view.chunks.iter().for_each(|chunk| chunk.expect(hash));
+            self.client.engine().locks.prefetch_row(hash ^ writer.term);
+            self.view.chunks.iter().for_each(|chunk| chunk.prefetch(hash));
         }
-        self.foresight = Some(foresight);
+        self.key_prefetch = Some(key_prefetch);
     }
 
-    pub async fn get(
+    /// Reads a row as `snapshot` sees it, with the transaction's own earlier writes. It takes no
+    /// lock.
+    pub fn get(
         &mut self,
         snapshot: &Snapshot,
         tree: TreeId,
         key: &[u8],
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.get_columns(snapshot, tree, key, Columns::ALL)
+    }
+
+    /// Does what [`Transaction::get`] does, for a caller that will use only `columns` of the value.
+    /// No reply then waits for a commit that changed only others (R2).
+    pub async fn get_columns(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+        columns: Columns,
     ) -> Result<Option<Blob>> {
         if self.has_run_long(1) {
             self.pause().await?;
         }
         let row = RowKey::new(tree, key);
         self.check_not_newer(snapshot, tree)?;
-        if let Some(write) = self.writes.find(row, snapshot.stamp) {
-            let value = self.writes.row(write).value.map(Blob::from_slice);
-            self.depend_on_own_write();
+        if let Some(write) = self.writes.find(row, snapshot.stamp)? {
+            if snapshot.fixed {
+                self.check_not_reused(tree, key)?;
+            }
+            let value = write.value.map(to_blob);
+            self.depend_on_own_write(row, columns);
             return Ok(value);
         }
         if self.owns(tree) {
@@ -156,13 +195,13 @@ impl Transaction {
             Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
             self.note_read(row);
         }
-        let committed = self.read_committed(snapshot, row).await?;
-        self.with_own_increments(row, committed, snapshot.stamp)
+        let committed = self.read_committed_columns(snapshot, row, columns).await?;
+        self.with_own_increments(row, columns, committed, snapshot.stamp)
     }
 
-    /// Locks a row and returns its newest value, own writes included; `None`, and no lock, if there
-    /// is no such row. Above READ COMMITTED, fails if it was written since the snapshot, even if
-    /// that created it. An UPDATE by primary key needs no `get` first.
+    /// Locks a row and returns its newest value, own writes included. If there is no such row, it
+    /// returns `None` and keeps no lock. Above READ COMMITTED, it fails if the row was written
+    /// since the snapshot, even if that created it. An UPDATE by primary key needs no `get` first.
     pub fn lock_row(
         &mut self,
         tree: TreeId,
@@ -173,25 +212,46 @@ impl Transaction {
         self.lock_row_of(None, tree, key, mode, wait)
     }
 
-    /// The same, but a row that left its key after `snapshot` is gone, even if another has that key;
-    /// and one that `snapshot` lacks is not waited for.
-    pub async fn lock_row_of(
+    /// Locks the row that `snapshot` has at `key`, and returns its newest value as
+    /// [`Transaction::lock_row`] does. A row that left its key after `snapshot` counts as gone,
+    /// even if another has that key now, and a row that `snapshot` lacks is not waited for.
+    pub fn lock_row_of(
         &mut self,
         snapshot: Option<&Snapshot>,
         tree: TreeId,
         key: &[u8],
         mode: RowLock,
         wait: Wait,
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.lock_to_read(snapshot, (tree, key), Columns::ALL, mode, wait)
+    }
+
+    /// Does what [`Transaction::lock_row_of`] does, for a caller that will use only `columns` of the
+    /// value, as in [`Transaction::get_columns`].
+    pub async fn lock_to_read(
+        &mut self,
+        snapshot: Option<&Snapshot>,
+        (tree, key): (TreeId, &[u8]),
+        columns: Columns,
+        mode: RowLock,
+        wait: Wait,
     ) -> Result<Option<Blob>> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        // Above READ COMMITTED, fix the transaction's snapshot and check that it can show this row.
         if self.isolation != Isolation::ReadCommitted && self.fixed.is_none() {
             self.statement()?;
         }
         if let Some(fixed) = &self.fixed {
             self.check_not_newer(snapshot.unwrap_or(&fixed.snapshot), tree)?;
+            self.check_not_reused(tree, key)?;
         }
-        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        let row = RowKey::new(tree, key);
+        let held = self.row_locks.len();
         let stamp = self.writes.stamp();
-        // Without a snapshot the caller may be following a row, and may want to free this lock alone.
+        // Take the lock, as part of a run if possible. Without a snapshot the caller may be
+        // following a row, and may want to free this lock alone.
         let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
         if in_run {
             self.hold_in_run(row);
@@ -199,65 +259,76 @@ impl Transaction {
         } else if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
         }
+        // Read the newest version under the lock, and note what the reply now depends on (R2).
         let newest = self.read_newest(row, Need::Value).await?;
         match newest.source {
             // This lock lets others write, so a page that is ahead of the view may have their value.
             Source::Pages(lsn) if mode == RowLock::KeyShare && lsn > self.view.base.lsn() => {
                 self.seen.add_lsn(lsn);
             }
-            source => self.depend_on(row, source),
+            // Above READ COMMITTED a change to any column shows, since it fails the lock.
+            source if self.fixed.is_some() => self.depend_on(row, Columns::ALL, source),
+            source => self.depend_on(row, columns, source),
         }
+        // Check that version against the snapshot, as the row may have been changed or replaced.
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest, snapshot)).await?,
             false if self.was_replaced(snapshot, row, &newest)? => None,
             false => newest.value,
         };
+        // A row that is not there keeps no lock.
         if value.is_none() {
             self.unlock_rows(held);
             if in_run {
                 self.truncate_runs(stamp);
             }
         }
-        self.with_own_increments(row, value, u32::MAX)
+        self.with_own_increments(row, columns, value, u32::MAX)
     }
 
-    /// The newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that lock gives
-    /// the snapshot's value, and only the caller can tell whether the two have the same unique keys.
+    /// Returns the newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that
+    /// lock gives the snapshot's value, and only the caller can tell whether the two have the same
+    /// unique keys.
     pub async fn newest_of_locked(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
         Ok(self.read_newest(RowKey::new(tree, key), Need::Value).await?.value)
     }
 
     /// Whether this transaction wrote the key after `snapshot` was taken.
     #[inline]
-    pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> bool {
-        self.writes.stamp() > snapshot.stamp && {
-            let row = RowKey::new(tree, key);
-            self.writes.find(row, u32::MAX).is_some_and(|write| write.stamp >= snapshot.stamp)
-                || self.increments.has_since(row, snapshot.stamp)
+    pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if self.writes.stamp() <= snapshot.stamp {
+            return Ok(false);
         }
+        let row = RowKey::new(tree, key);
+        Ok(self.writes.stamp_of(row, u32::MAX)?.is_some_and(|stamp| stamp >= snapshot.stamp)
+            || self.increments.has_since(row, snapshot.stamp))
     }
 
-    /// Inserts and returns `None`, or returns the value that is already there, unlocked. Waits for
-    /// other writers of the key. Above READ COMMITTED, fails if the snapshot has a row there that
-    /// was deleted since.
+    /// Inserts a row and returns `None`. If the key is taken, it returns the value that is there,
+    /// and keeps no new lock on it. It waits for other writers of the key. Above READ COMMITTED,
+    /// the snapshot may have a row there that was deleted since: see `reused_keys.rs`.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
-        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        let row = RowKey::new(tree, key);
+        let held = self.row_locks.len();
         let in_run = self.lock_in_run(row).await?;
         if !in_run {
             self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         }
-        let newest = self.read_newest(row, Need::Value).await?;
-        self.depend_on(row, newest.source);
+        let newest = self.read_newest_for(row, Need::Value, Some(value)).await?;
+        self.depend_on(row, Columns::ALL, newest.source);
         if newest.value.is_some() {
             self.unlock_rows(held);
             if in_run {
                 self.truncate_runs(self.writes.stamp());
             }
             self.note_duplicate(row, newest.source)?;
-            return self.with_own_increments(row, newest.value, u32::MAX);
+            return self.with_own_increments(row, Columns::ALL, newest.value, u32::MAX);
         }
         if self.fixed.is_some() {
-            Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
+            Box::pin(self.note_if_reused(row, newest.source)).await?;
         }
         if self.last_read.lacks_room(key, Some(value)) {
             Box::pin(self.read_newest(row, Need::Leaf)).await?;
@@ -266,14 +337,40 @@ impl Transaction {
         Ok(None)
     }
 
-    /// Takes `NoKeyUpdate`, which is free just after `lock_row`.
-    pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
-        let row = RowKey::new(tree, key);
-        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
-        self.write(row, Some(value)).await
+    /// Writes a row, whether or not its key has one already. It first locks the row in
+    /// `NoKeyUpdate` mode, which costs nothing just after `lock_row` has taken that lock.
+    pub fn put(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+    ) -> impl Future<Output = Result<()>> {
+        self.update(tree, key, value, Columns::ALL)
     }
 
-    /// Takes `Update`.
+    /// Does what [`Transaction::put`] does, for a row that the caller has locked and read whole.
+    /// Outside `assigned`, the value must be a copy of what was read, and not merely turn out equal.
+    pub async fn update(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+        assigned: Columns,
+    ) -> Result<()> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        let row = RowKey::new(tree, key);
+        self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
+        // The value that was read had the transaction's own increments in it.
+        let changed = assigned.union(self.increments.changed_in(row));
+        let changed = changed.union(self.writes.changed_in(row));
+        self.write(row, Some(value)).await?;
+        self.writes.narrow_newest(changed);
+        Ok(())
+    }
+
+    /// Deletes a row, after locking it in `Update` mode.
     pub fn delete(&mut self, tree: TreeId, key: &[u8]) -> impl Future<Output = Result<()>> {
         self.vacate(tree, key, None)
     }
@@ -291,13 +388,19 @@ impl Transaction {
         self.insert(tree, to, value).await
     }
 
+    /// Deletes the row at `key`, and records for other transactions that it is gone or has moved
+    /// `to` another key.
     async fn vacate(&mut self, tree: TreeId, key: &[u8], to: Option<&[u8]>) -> Result<()> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::Update, Wait::Block, None).await?;
         let stamp = self.writes.stamp();
         self.write(row, None).await?;
-        if !self.owns(tree) {
-            self.departed.push((stamp, Departure::new(row, to)));
+        let departure = Departure::new(row, to);
+        if !self.owns(tree) && departure.adds_to(&self.departed) {
+            self.departed.push((stamp, departure));
         }
         Ok(())
     }
@@ -310,6 +413,9 @@ impl Transaction {
         value: Option<&[u8]>,
     ) -> Result<()> {
         self.writer()?;
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
         if self.has_run_long(1) {
             self.pause().await?;
         }
@@ -318,32 +424,43 @@ impl Transaction {
         self.buffer(row, value, hint.unchecked())
     }
 
-    /// The committed value in a snapshot.
+    /// Reads a row's committed value in `snapshot`, from the overlay or else from the pages.
     #[inline]
-    pub(super) async fn read_committed(
+    pub(super) fn read_committed(
         &mut self,
         snapshot: &Snapshot,
         row: RowKey<'_>,
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.read_committed_columns(snapshot, row, Columns::ALL)
+    }
+
+    #[inline]
+    async fn read_committed_columns(
+        &mut self,
+        snapshot: &Snapshot,
+        row: RowKey<'_>,
+        columns: Columns,
     ) -> Result<Option<Blob>> {
-        if let Some(written) = snapshot.overlay().find(row) {
-            self.depend_on_commit(row, written.commit);
-            return Ok(written.value.map(Blob::from_slice));
+        if let Some(written) = snapshot.overlay().find(row)? {
+            self.depend_on_commit(row, columns, written.commit);
+            return Ok(written.value.map(to_blob));
         }
-        let found = lookup(&snapshot.view.base, row.tree, row.key, true).await?;
-        self.depend_on_row(row, found.lsn);
+        let found = self.cold_keys.look_up(&snapshot.view, row).await?;
+        self.depend_on_row(row, columns, found.lsn);
         Ok(found.value)
     }
 
     #[inline]
-    pub(super) fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
+    pub(super) fn depend_on(&mut self, row: RowKey<'_>, columns: Columns, source: Source) {
         match source {
-            Source::Own => self.depend_on_own_write(),
-            Source::Commit(commit) => self.depend_on_commit(row, commit),
-            Source::Pages(lsn) => self.depend_on_row(row, lsn),
+            Source::Own => self.depend_on_own_write(row, columns),
+            Source::Commit(commit) => self.depend_on_commit(row, columns, commit),
+            Source::Pages(lsn) => self.depend_on_row(row, columns, lsn),
         }
     }
 
-    /// False, with no lock, if it would have to wait for a row that is not in `snapshot`.
+    /// Locks a row. It returns false, and takes no lock, if it would have to wait for a row that is
+    /// not in `snapshot`.
     #[inline]
     pub(super) async fn take_lock(
         &mut self,
@@ -368,10 +485,10 @@ impl Transaction {
             self.pause().await?;
         }
         self.charge_for_rows(0)?;
-        self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
+        self.view.chunks.iter().for_each(|chunk| chunk.prefetch(row.hash));
         if !self.owns(row.tree) {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
-                Some(true) if self.keep_granted(row, wanted) => {}
+                Some(true) if self.keep_granted(row, wanted)? => {}
                 Some(false) => {}
                 Some(true) | None => {
                     return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await;
@@ -381,6 +498,7 @@ impl Transaction {
         Ok(true)
     }
 
+    /// Does the slow part of `take_lock`, for a lock that could not be had at once.
     async fn wait_for_lock(
         &mut self,
         row: RowKey<'_>,
@@ -393,64 +511,101 @@ impl Transaction {
         if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
             return Ok(true);
         }
+        if let Some(spilling) = &self.spilling
+            && spilling.locks.covers(row.tree, row.key, wanted)?
+        {
+            return Ok(true);
+        }
         // A row that many wait for is in the overlay, so this seldom reads a page.
         if let Some(snapshot) = snapshot
-            && self.writes.find(row, u32::MAX).is_none()
-            && self.view.newest_write(row).is_none_or(|newest| newest.value.is_none())
+            && !self.writes.has(row, u32::MAX)?
+            && self.view.newest_write(row)?.is_none_or(|newest| newest.value.is_none())
             && self.read_committed(snapshot, row).await?.is_none()
         {
             self.note_read(row);
             return Ok(false);
         }
         loop {
-            let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted) {
+            let locks = &self.client.engine().locks;
+            let owner = self.client.owner();
+            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted)? {
                 return Ok(true);
             }
         }
     }
 
-    /// Takes note of a lock that the table has just granted. False if it was taken back, because
-    /// the key is in another transaction's run.
+    /// Takes note of a lock that the table has just granted. Returns false if it was taken back,
+    /// because another transaction holds the key in a run or on disk.
     #[inline]
-    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> bool {
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted);
+    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> Result<bool> {
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
+        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted)?;
         if is_kept {
             self.row_locks.push(granted);
+            self.locked_trees.add(row.tree);
         }
-        is_kept
+        Ok(is_kept)
     }
 
-    /// Also leaves the key's place in `last_read`. The value means nothing unless that is the need.
+    /// Finds a key's newest version, whatever the snapshot, and leaves the key's place in
+    /// `last_read`. The value that it returns means nothing unless `need` is `Need::Value`.
     #[inline]
-    async fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> Result<Newest> {
+    fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> impl Future<Output = Result<Newest>> {
+        self.read_newest_for(row, need, None)
+    }
+
+    /// Does the work of `read_newest`. An insert passes the value that the key will get as
+    /// `inserted`, so that storage can be probed for the key in place of reading its leaf (R14).
+    #[inline]
+    async fn read_newest_for(
+        &mut self,
+        row: RowKey<'_>,
+        need: Need,
+        inserted: Option<&[u8]>,
+    ) -> Result<Newest> {
         let whole = need == Need::Value;
-        if let Some(write) = self.writes.find(row, u32::MAX) {
+        // The transaction's own write is newer than any commit.
+        if let Some(write) = self.writes.find(row, u32::MAX)? {
             self.last_read.set(row, write.hint);
-            let value = self.writes.row(write).value.filter(|_| whole).map(Blob::from_slice);
+            let value = write.value.filter(|_| whole).map(to_blob);
             return Ok(Newest { value, source: Source::Own });
         }
+        // Next come the commits in the overlay of the newest view.
         self.refresh()?;
-        if let Some(written) = self.view.newest_write(row) {
+        if let Some(written) = self.view.newest_write(row)? {
             self.last_read.set(row, Hint::default());
-            let value = written.value.filter(|_| whole).map(Blob::from_slice);
+            let value = written.value.filter(|_| whole).map(to_blob);
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
-        let base = &self.view.base;
+        // Otherwise the pages have the answer. Try the shortcuts that never wait, and then a full
+        // descent, which may read from storage.
+        let (base, relinked) = (&self.view.base, self.relinked(row.tree));
         let at_hand = (self.last_read.near(row.tree, base))
             .and_then(|earlier| lookup_near(earlier, base, row.key))
-            .or_else(|| self.foresight.as_ref()?.resume(need, base, row.tree, row.key))
+            .or_else(|| {
+                self.key_prefetch.as_ref()?.resume(need, (base, relinked), row.tree, row.key)
+            })
             .or_else(|| lookup_locked(need, base, row.tree, row.key));
         let found = match at_hand {
             Some(found) => found,
-            None => Box::pin(lookup_for(need, base, row.tree, row.key, whole)).await?,
+            None => {
+                if self.may_read_ahead() {
+                    Box::pin(self.read_ahead_of(row)).await?;
+                }
+                let (view, cold_keys) = (&self.view, &mut self.cold_keys);
+                match whole {
+                    true => Box::pin(cold_keys.probe_or_read(view, row, inserted)).await?,
+                    false => Box::pin(cold_keys.read(&view.base, row, Purpose::Read, need)).await?,
+                }
+            }
         };
-        self.last_read.set_from_pages(row, found.hint, base);
-        Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
+        self.last_read.set_from_pages(row, found.hint, &self.view.base);
+        Ok(Newest { value: found.value, source: Source::Pages(found.lsn.max(relinked)) })
     }
 
-    /// The newest version of a row that is locked for increments, and that has no buffered write.
+    /// Reads the newest version of a row that is locked for increments, and that has no buffered
+    /// write.
     pub(super) async fn read_to_settle(&mut self, row: RowKey<'_>) -> Result<Option<Committed>> {
         let Newest { value, source } = self.read_newest(row, Need::Value).await?;
         Ok(value.map(|value| Committed { value, source, hint: self.last_read.hint }))
@@ -462,9 +617,14 @@ impl Transaction {
         self.buffer(row, value, hint)
     }
 
-    /// What is read here goes no further, so no reply need wait for it.
+    /// Finds the hint that tells the applier where a write goes. What is read here goes no further,
+    /// so no reply need wait for it.
     #[inline]
     async fn hint_for(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<Hint> {
+        // The applier will never see this row.
+        if self.writes.spilled().is_some() && !row.tree.is_built_in() {
+            return Ok(Hint::default());
+        }
         if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {
             self.read_newest(row, Need::Hint).await?;
         }
@@ -474,6 +634,8 @@ impl Transaction {
         Ok(self.last_read.hint)
     }
 
+    /// Adds a write, or a delete if `value` is `None`, to the transaction's buffer. No page changes
+    /// until the commit is applied. The caller must hold whatever lock guards the key.
     #[inline]
     pub(super) fn buffer(
         &mut self,
@@ -481,6 +643,7 @@ impl Transaction {
         value: Option<&[u8]>,
         hint: Hint,
     ) -> Result<()> {
+        // Check the limits on size, and charge the client for the memory.
         let value_bytes = value.map_or(0, <[u8]>::len);
         let limits = [
             ("the size of a key", row.key.len(), MAX_KEY_BYTES),
@@ -492,15 +655,26 @@ impl Transaction {
             return Err(Error::TooLarge { what, limit });
         }
         self.charge_for_rows(row.key.len() + value_bytes)?;
+        // If the cache has begun to evict, ask it to keep the leaf, which the applier will need.
         if !self.has_writes() {
             self.turnover = self.view.base.cache.turnover();
         }
         let holds = self.turnover > 0 && self.writes.all().len() < MAX_HELD_LEAVES;
         if let Some(leaf) = hint.searched_leaf().filter(|_| holds) {
             self.view.base.cache.hold(leaf);
+            if self.writes.all().len() < MAX_RETAINED_LEAVES {
+                self.view.base.cache.retain(leaf);
+            }
         }
         if let Some(trees) = &mut self.trees {
             trees.count_write(row.tree, row.key.len() + value_bytes);
+        }
+        // Reuse the buffers of an earlier commit, if there are any to spare.
+        if !self.writes.has_buffers()
+            && let Some(spare) = self.writer.as_ref().and_then(|writer| writer.spares.take())
+        {
+            self.writes.use_buffers(spare.buffers);
+            self.spare_commit = Some(spare.commit);
         }
         self.writes.push(row, value, hint);
         Ok(())

@@ -10,7 +10,8 @@ use crate::{Key, Result, TreeId};
 
 /// A transaction with fewer row locks than this is not watched at all.
 const MIN_ROW_LOCKS: usize = 128;
-/// Rising keys in a row that start a tree's first run. Keys in random order never come to so many.
+/// A tree's first run starts after this many rising keys in a row. Keys in random order never come
+/// to so many.
 const FIRST_STREAK: usize = 32;
 /// Bounds the search for a tree's state, which every insert makes.
 const MAX_WATCHED_TREES: usize = 16;
@@ -18,7 +19,7 @@ const MAX_WATCHED_TREES: usize = 16;
 /// A large transaction's inserts and updates in one tree.
 pub(super) struct Inserts {
     tree: TreeId,
-    /// Oldest first. Only the last one grows.
+    /// The tree's runs, oldest first. Only the last one grows.
     runs: Vec<Arc<Run>>,
     /// The last key that no run took, and how many such keys have risen in a row.
     last_key: Key,
@@ -29,7 +30,9 @@ pub(super) struct Inserts {
 }
 
 impl Transaction {
-    /// Takes the lock of an insert or an update as part of a run. False if it must be taken in the usual way.
+    /// Tries to take the lock of an insert or an update as part of a run: a list of rising keys
+    /// that are locked without entries in the lock table. Returns false if the lock must be taken
+    /// in the usual way.
     #[inline]
     pub(super) async fn lock_in_run(&mut self, row: RowKey<'_>) -> Result<bool> {
         if self.row_locks.len() < MIN_ROW_LOCKS && self.inserts.is_empty() || self.owns(row.tree) {
@@ -44,13 +47,19 @@ impl Transaction {
     /// Locks the row if it comes next in its tree's run, and nobody else holds or wants it.
     #[inline]
     pub(super) fn extend_run(&self, row: RowKey<'_>) -> bool {
-        let (locks, stamp) = (&self.client.engine().locks, self.writes.stamp());
+        let locks = &self.client.engine().locks;
+        let stamp = self.writes.stamp();
         let run = self.inserts.iter().find(|it| it.tree == row.tree).and_then(|it| it.runs.last());
         run.is_some_and(|run| locks.extend_run(run, row.key, row.hash ^ self.term(), stamp))
     }
 
-    /// Call when a run has taken a row that may not be written. The lock gets a stamp of its own, for
-    /// savepoints to go by.
+    #[inline]
+    pub(super) fn has_run_in(&self, tree: TreeId) -> bool {
+        self.inserts.iter().any(|it| it.tree == tree && !it.runs.is_empty())
+    }
+
+    /// Notes that a run has taken a row that may never be written. The lock gets a stamp of its
+    /// own, for savepoints to go by.
     #[inline]
     pub(super) fn hold_in_run(&mut self, row: RowKey<'_>) {
         self.writes.take_stamp();
@@ -59,7 +68,8 @@ impl Transaction {
 
     fn extend_or_start_run(&mut self, term: u64, row: RowKey<'_>) -> bool {
         let Some(inserts) = watch(&mut self.inserts, row.tree) else { return false };
-        let (locks, stamp) = (&self.client.engine().locks, self.writes.stamp());
+        let locks = &self.client.engine().locks;
+        let stamp = self.writes.stamp();
         let extend = |run: &Run| locks.extend_run(run, row.key, row.hash ^ term, stamp);
         if inserts.runs.last().is_some_and(|run| extend(run)) {
             inserts.streak = 0;
@@ -71,7 +81,8 @@ impl Transaction {
         if inserts.streak < inserts.needed_streak {
             return false;
         }
-        (inserts.streak, inserts.needed_streak) = (0, 2 * inserts.needed_streak);
+        inserts.streak = 0;
+        inserts.needed_streak *= 2;
         let Some(run) = locks.start_run(self.client.owner(), (term, row.tree), row.key) else {
             return false;
         };
@@ -80,13 +91,23 @@ impl Transaction {
         is_locked
     }
 
-    /// Roughly what its runs take. They have at most one key for each stamp, and one key's length
-    /// stands for all.
+    /// Estimates the memory of the transaction's runs. They have at most one key for each stamp,
+    /// and one key's length stands for all.
     #[inline]
     pub(super) fn run_memory(&self) -> usize {
         let with_runs = self.inserts.iter().filter(|inserts| !inserts.runs.is_empty());
         let key_bytes = with_runs.map(|inserts| inserts.last_key.len()).max();
-        key_bytes.map_or(0, |bytes| self.writes.stamp() as usize * (bytes + RUN_ENTRY_BYTES))
+        key_bytes.map_or(0, |bytes| {
+            let stamps = self.writes.stamp() - self.spilling.as_ref().map_or(0, |it| it.runs_since);
+            stamps as usize * (bytes + RUN_ENTRY_BYTES)
+        })
+    }
+
+    /// The transaction's runs, in order of tree and key.
+    pub(super) fn runs_in_order(&self) -> Vec<Arc<Run>> {
+        let mut runs: Vec<_> = self.inserts.iter().flat_map(|it| &it.runs).cloned().collect();
+        runs.sort_by(|left, right| (left.tree(), left.start()).cmp(&(right.tree(), right.start())));
+        runs
     }
 
     /// Releases the keys that runs took for the writes from `stamp` on.

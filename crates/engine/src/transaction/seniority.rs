@@ -28,7 +28,7 @@ const LEASES: [Duration; 3] =
 /// How often reserving starts afresh after it has been a deadlock's victim.
 const MAX_RESTARTS: usize = 4;
 
-/// Something to reserve.
+/// A row or a range of keys that a retry should reserve.
 #[derive(Clone)]
 pub(super) struct Claim {
     /// A row's hash or a range's, without the term.
@@ -39,18 +39,18 @@ pub(super) struct Claim {
 
 /// What a client's failed attempts have earned it.
 pub(crate) struct Seniority {
-    /// In the order in which to reserve them. That is the order in which the transaction locked its
-    /// rows, which its rivals presumably follow too.
+    /// The claims, in the order in which to reserve them. That is the order in which the
+    /// transaction locked its rows, which its rivals presumably follow too.
     claims: Vec<Claim>,
-    /// In a row. At least one.
+    /// How many attempts have failed in a row. It is at least one.
     failures: usize,
     failed_at: Instant,
 }
 
-/// A transaction's part in all this. Most have none.
+/// The seniority that one transaction uses and earns. Most transactions have none.
 #[derive(Default)]
 pub(super) struct Standing {
-    /// What it began with.
+    /// The seniority that the transaction began with.
     inherited: Option<Seniority>,
     /// What it leaves to the client's next transaction, unless it commits after all.
     earned: Option<Seniority>,
@@ -59,7 +59,8 @@ pub(super) struct Standing {
 }
 
 impl Claim {
-    /// A row that was only read is reserved in `Share` mode, so that other readers go on.
+    /// Makes a claim on one row. A row that was only read is reserved in `Share` mode, so that
+    /// other readers go on.
     pub fn row(hash: u64, lock: RowLock) -> Self {
         let lock = if lock >= RowLock::NoKeyUpdate { RowLock::NoKeyUpdate } else { RowLock::Share };
         Self { hash, lock, range: None }
@@ -87,8 +88,9 @@ impl Claim {
 }
 
 impl Transaction {
-    /// Call before the first snapshot of a transaction that may write. If the client's last one failed
-    /// over a conflict, this waits to reserve what that lost on. It fails only if it is cancelled.
+    /// If the client's last transaction failed over a conflict, this waits to reserve what that
+    /// lost on. Call it before the first snapshot of a transaction that may write. It fails only if
+    /// it is cancelled.
     #[inline]
     pub async fn use_seniority(&mut self) -> Result<()> {
         if self.isolation == Isolation::ReadCommitted || self.fixed.is_some() {
@@ -101,12 +103,15 @@ impl Transaction {
     }
 
     async fn reserve_for_retry(&mut self, seniority: Seniority) -> Result<()> {
-        let (engine, owner, term) = (self.client.engine(), self.client.owner(), self.term());
+        let engine = self.client.engine();
+        let owner = self.client.owner();
+        let term = self.term();
         if self.writer().is_err() || engine.host.now().since(seniority.failed_at) > MAX_RETRY_DELAY
         {
             return Ok(());
         }
-        let (locks, standing) = (&engine.locks, self.standing.get_or_insert_default());
+        let locks = &engine.locks;
+        let standing = self.standing.get_or_insert_default();
         let mut wanted = Vec::new();
         for Claim { hash, lock, range } in &seniority.claims {
             let key = hash ^ term;
@@ -132,11 +137,13 @@ impl Transaction {
         self.client.check_cancelled()
     }
 
-    /// Stops at the first that cannot be had. A deadlock's victim is left with none.
+    /// Reserves each of `wanted` in turn, and stops at the first that cannot be had. A deadlock's
+    /// victim is left with none.
     async fn reserve_all(&self, wanted: &[HeldRow]) -> Result<()> {
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
         for &row in wanted {
-            let outcome = locks.reserve(owner, row).await;
+            let outcome = locks.reserve(owner, self.term(), row).await;
             if outcome == Err(Error::Deadlock) {
                 locks.drop_reservations(owner);
                 // The others on the cycle have been woken, and must get in first.
@@ -149,10 +156,12 @@ impl Transaction {
 
     /// Before a commit, waits for the retries that have reserved ranges in which it writes.
     pub(super) async fn yield_to_seniors(&mut self) -> Result<()> {
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
         let writes = &self.writes;
         let keys = locks.reserved_ranges.locks_of(|tree, range| {
             writes.all().iter().any(|it| it.tree == tree && range.contains(writes.key(it)))
+                || writes.spilled().is_some_and(|spill| spill.may_have_any_in(tree, range))
                 || self.increments.keys_in(tree).any(|key| range.contains(key))
         });
         if keys.is_empty() {
@@ -175,7 +184,8 @@ impl Transaction {
         if lost.is_empty() {
             return;
         }
-        let (term, mut claims) = (self.term(), Vec::new());
+        let term = self.term();
+        let mut claims = Vec::new();
         let written =
             self.row_locks[..row_locks].iter().filter(|it| it.lock >= RowLock::NoKeyUpdate);
         for row in written.take(MAX_CLAIMS / 2) {
@@ -204,7 +214,8 @@ impl Transaction {
     #[inline]
     pub(super) fn end_standing(&mut self, has_committed: bool) {
         let Some(standing) = self.standing.take() else { return };
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
         locks.drop_reservations(owner);
         for key in standing.announced {
             locks.reserved_ranges.withdraw(key);

@@ -7,65 +7,115 @@
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Page, PageId};
 
-use super::merge::{Merger, read_pinned};
-use super::parents::{Edge, Fences, is_between};
+use super::hint::ParentHint;
+use super::look_ahead::{LookAhead, Target};
+use super::merge::{Merger, TreePage, read_pinned};
+use super::parents::Edge;
+use super::path::{Fences, Path, is_between};
+use super::presplit::least_room;
 use super::staging::gallop;
 use super::summary::{FirstColumn, Summary};
-use super::{AsRow, ChildValue, External, Row, child, child_value, route};
+use super::{AsRow, ChildValue, External, Row, TreeId, child, child_value, route};
 use crate::Result;
+use crate::cache::{Cache, Frame};
 
 /// A transaction reads a leaf that would have less room than this after its write, and the applier then
 /// splits that leaf. The bytes in between are for the blind writes that other transactions have under
-/// way, so the applier seldom has to wait for a leaf itself.
+/// way, so the applier seldom has to wait for a leaf itself. Most leaves are split sooner (`presplit.rs`).
 pub(crate) const HEADROOM: usize = 128;
+/// A key that comes too late widens its leaf's window only if so many keys in a row came in time for
+/// theirs just before it. Random keys hardly ever do, and no window would help them.
+const TIMELY_KEYS_TO_WIDEN: usize = 3;
 
 /// The rows for one leaf that is not known to be cached.
 struct Run {
     leaf: PageId,
     slot: u16,
-    /// The position after its last row.
+    /// The number of rows in the run, which is also the position after its last one.
     end: usize,
-    /// The leaf's cell after the rows, if they can be logged blind.
+    /// The value of the leaf's cell in its parent after the rows, if they can be logged blind.
     new_value: Option<ChildValue>,
+    /// The room that the leaf should have, if the rows leave it with less.
+    lacks_room: Option<usize>,
+}
+
+/// How the last keys of a worker's round fared with their leaves' windows.
+struct Streak {
+    tree: Option<TreeId>,
+    /// How many of the tree's keys in a row have come in time.
+    timely_keys: usize,
+    /// How many it takes to widen a window.
+    enough: usize,
+}
+
+impl Streak {
+    fn new(cache: &Cache) -> Self {
+        let enough = match cache.always_widens {
+            true => 0,
+            // Windows are in the parents, which must not outgrow the cache for their sake.
+            false if cache.is_crowded() => usize::MAX,
+            false => TIMELY_KEYS_TO_WIDEN,
+        };
+        Self { tree: None, timely_keys: 0, enough }
+    }
+
+    /// Counts a key, and says whether its leaf's window should be widened for it.
+    #[inline]
+    fn count(&mut self, tree: TreeId, is_timely: bool) -> bool {
+        let before = if self.tree == Some(tree) { self.timely_keys } else { 0 };
+        self.tree = Some(tree);
+        self.timely_keys = if is_timely { before + 1 } else { 0 };
+        !is_timely && before >= self.enough
+    }
 }
 
 impl<'a> Merger<'a> {
     /// Logs the rows of those uncached leaves whose summaries allow it, and takes them out of `rows`.
     /// The other uncached leaves are sent for, side by side.
     pub(super) async fn log_blind(&mut self, rows: &mut Vec<impl AsRow>) -> Result<()> {
-        let (mut kept, mut next) = (0, 0);
+        // The rows before `kept` are left for the usual merge, and those from `next` on are
+        // unexamined.
+        let mut kept = 0;
+        let mut next = 0;
+        let mut look_ahead = LookAhead::new(Target::Parents);
+        let blind_hints = rows.iter().filter(|row| row.as_row().hint.is_blind()).count();
+        self.plan.unheld.reserve(blind_hints);
+        self.lifts.reserve(blind_hints);
+        let mut streak = Streak::new(self.cache);
         while next < rows.len() {
-            self.prefetch_buckets(rows, next);
-            let (first, Row { tree, key, hint, .. }) = (rows[next], rows[next].as_row());
+            look_ahead.reach(self.cache, rows, next);
+            // Keep the row if its leaf is known to be cached, or has no parent to hold a summary.
+            // Otherwise find all the rows that go to its leaf, and ask the summary whether they fit.
+            let first = rows[next];
+            // A leaf that has been split since may have passed the key on to one that is not cached.
+            let hint = first.as_row().hint;
             let is_cached =
-                hint.searched_leaf().is_some_and(|leaf| self.cache.glance(leaf, |_| ()));
-            let parent = if is_cached { None } else { self.parent_for(tree, key).await? };
-            let Some(parent) = parent else {
+                hint.searched_leaf().is_some_and(|leaf| self.cache.pin_if_whole(leaf, hint.lsn()));
+            let last_kept = rows[..kept].last().map(AsRow::as_row);
+            let run = match is_cached {
+                true => None,
+                false => self.run_at(last_kept, &rows[next..], &mut streak).await?,
+            };
+            let Some((parent, Run { leaf, slot, end, new_value, lacks_room })) = run else {
                 rows[kept] = first;
-                (kept, next) = (kept + 1, next + 1);
+                kept += 1;
+                next += 1;
                 continue;
             };
-
-            let (fences, columns) =
-                (&self.last_parent.as_ref().expect("just found").1, self.columns);
-            let last_kept = rows[..kept].last().map(AsRow::as_row);
-            let run = |page: &Page| {
-                parent.check(page, 1)?;
-                find_run((page, fences), last_kept, &rows[next..], columns)
-            };
-            let Run { leaf, slot, end, new_value } =
-                read_pinned(self.cache, parent.id, run).await??;
             let run = next..next + end;
             next = run.end;
-            // A leaf that takes a graft is pinned by now, so it goes the usual way too.
-            let new_value =
-                new_value.filter(|_| self.has_room_in_batch() && !self.cache.glance(leaf, |_| ()));
+            // Keep those rows too if the summary will not do, the batch is full, or the leaf is
+            // cached after all. A leaf that takes a prebuilt run is pinned by now, so it goes the
+            // usual way too.
+            let new_value = new_value
+                .filter(|_| self.has_room_in_batch() && !self.cache.peek_if_ready(leaf, |_| ()));
             let Some(new_value) = new_value else {
                 self.cache.prefetch_for_applier(leaf);
                 rows.copy_within(run.clone(), kept);
                 kept += run.len();
                 continue;
             };
+            // Log the rows by key, and put the leaf's new summary in its parent in the same batch.
             self.plan.unheld.change(leaf, |mut change| {
                 for Row { key, value, .. } in rows[run.clone()].iter().map(AsRow::as_row) {
                     match value {
@@ -74,36 +124,86 @@ impl<'a> Merger<'a> {
                     }
                 }
             });
+            if let Some(least_room) = lacks_room {
+                self.send_for_full_leaf(leaf, rows[run.end - 1].as_row(), least_room);
+            }
             self.blind_rows += run.len() as u64;
+            self.notes.note_leaf(leaf);
             self.set_edge(first.as_row().key, Edge { parent, slot, value: new_value });
         }
         rows.truncate(kept);
         Ok(())
     }
 
+    /// Finds the parent of the first row's leaf, and the run of rows for that leaf. Returns `None` if
+    /// the tree has only its root, or has been freed.
     #[inline]
-    fn prefetch_buckets(&self, rows: &[impl AsRow], next: usize) {
-        const LOOK_AHEAD: usize = 8;
-        if let Some(row) = rows.get(next + 2 * LOOK_AHEAD) {
-            row.expect();
+    async fn run_at(
+        &mut self,
+        last_kept: Option<Row<'_>>,
+        rows: &[impl AsRow],
+        streak: &mut Streak,
+    ) -> Result<Option<(TreePage, Run)>> {
+        let (Row { tree, key, hint, .. }, columns) = (rows[0].as_row(), self.columns);
+        if let Some(ParentHint { id, slot, .. }) = hint.parent()
+            && !self.notes.relinks.may_have_strays(tree)
+            && self.is_live(tree).await?
+        {
+            let run = |Frame { page, .. }: &Frame| {
+                let slot = inner_slot(page, tree, key, slot)?;
+                Some(find_run((page, &Fences::default(), slot), last_kept, rows, streak, columns))
+            };
+            if let Some(run) = self.cache.peek_and_pin(id, run).flatten() {
+                return Ok(Some((TreePage { tree, id }, run?)));
+            }
         }
-        if let Some(leaf) = rows.get(next + LOOK_AHEAD).and_then(|row| row.as_row().hint.leaf()) {
-            self.cache.expect(leaf);
+        let cache = self.cache;
+        let Some(&Path { place: parent, ref fences, .. }) = self.parent_for(tree, key).await?
+        else {
+            return Ok(None);
+        };
+        let run = |page: &Page| {
+            parent.check(page, 1)?;
+            find_run((page, fences, route(page, key)), last_kept, rows, streak, columns)
+        };
+        Ok(Some((parent, read_pinned(cache, parent.id, run).await??)))
+    }
+
+    /// Works like `has_tree`, and remembers the answer for the tree's other rows.
+    #[inline]
+    async fn is_live(&mut self, tree: TreeId) -> Result<bool> {
+        if self.live_tree != Some(tree) && self.has_tree(tree).await? {
+            self.live_tree = Some(tree);
         }
+        Ok(self.live_tree == Some(tree))
     }
 }
 
-/// Finds the rows at the start of `rows` that go to one child of `parent`, and what they do to its
-/// summary. `last_kept` is the last row before them that is to be merged into a cached leaf.
+/// Returns the slot that leads to `key`, if the page is a parent of the tree's leaves and itself
+/// shows that it is the right one. It does so unless the slot is its first or last, whose bounds are
+/// in the pages above. A page that leaves a tree is disowned, so no other can pass for it.
+#[inline]
+fn inner_slot(page: &Page, tree: TreeId, key: &[u8], guess: usize) -> Option<usize> {
+    tree.check(page, Some(2)).ok()?;
+    let is_inner = |slot: &usize| *slot > 0 && slot + 1 < page.len();
+    let bound = |slot| Some(page.cell(slot).key);
+    match is_inner(&guess) && is_between(bound(guess), key, bound(guess + 1)) {
+        true => Some(guess),
+        false => Some(route(page, key)).filter(is_inner),
+    }
+}
+
+/// Finds the rows at the start of `rows` that go to the child in `slot` of `parent`, and what they
+/// do to its summary. `last_kept` is the last row before them that is to be merged into a cached leaf.
 #[inline]
 fn find_run(
-    (parent, fences): (&Page, &Fences),
+    (parent, fences, slot): (&Page, &Fences, usize),
     last_kept: Option<Row<'_>>,
     rows: &[impl AsRow],
+    streak: &mut Streak,
     columns: FirstColumn,
 ) -> Result<Run> {
     let first = rows[0].as_row();
-    let slot = route(parent, first.key);
     let (leaf, [low, high]) = (child(parent, slot)?, fences.of_child(parent, slot));
     let belongs = |row: Row<'_>| row.tree == first.tree && is_between(low, row.key, high);
     let end = gallop(0..rows.len(), |at| belongs(rows[at].as_row()));
@@ -111,20 +211,26 @@ fn find_run(
     // A page has one record in a batch, so either all of its rows go blind or none does.
     let summary =
         Summary::decode(parent.cell(slot).value)?.filter(|_| !last_kept.is_some_and(belongs));
-    let summary = summary.and_then(|summary| after_blind(summary, &rows[..end], columns));
+    let old_room = summary.as_ref().map_or(0, |summary| usize::from(summary.room));
+    let summary = summary.and_then(|summary| after_blind(summary, &rows[..end], streak, columns));
+    let lacks_room = summary.as_ref().and_then(|summary| {
+        let room = usize::from(summary.room);
+        Some(least_room(old_room - room)).filter(|&least_room| room < least_room)
+    });
     let new_value = summary.map(|summary| child_value(leaf, &summary.encode()));
-    Ok(Run { leaf, slot: slot as u16, end, new_value })
+    Ok(Run { leaf, slot: slot as u16, end, new_value, lacks_room })
 }
 
-/// The summary after the rows, whichever of their keys the leaf has. `None` if they might not fit it,
-/// or might leave it empty.
+/// Returns a summary that is true after the rows, whichever of their keys the leaf has, or `None`
+/// if they might not fit the leaf or might leave it empty.
 #[inline]
 fn after_blind<'s>(
     mut summary: Summary<'s>,
     rows: &'s [impl AsRow],
+    streak: &mut Streak,
     columns: FirstColumn,
 ) -> Option<Summary<'s>> {
-    for Row { key, value, hint, .. } in rows.iter().map(AsRow::as_row) {
+    for Row { tree, key, value, hint } in rows.iter().map(AsRow::as_row) {
         let Some(value) = value else {
             summary.cells = summary.cells.checked_sub(1).filter(|&cells| cells > 0)?;
             continue;
@@ -133,9 +239,10 @@ fn after_blind<'s>(
             return None;
         }
         summary.room = summary.room.checked_sub(Cell::new(key, value).size() as u16)?;
-        match hint.is_checked() {
-            true => summary.add_key(key, columns),
-            false => summary.forget_keys(),
+        if !hint.is_checked() {
+            summary.forget_keys();
+        } else if streak.count(tree, summary.add_key(key, columns)) {
+            summary.widen_window();
         }
     }
     Some(summary)

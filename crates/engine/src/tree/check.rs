@@ -16,7 +16,8 @@ const READ_AHEAD_LEAVES: usize = 16;
 /// The keys from where a check began up to `end`. Its pages are all sound, or it is one bad page.
 #[derive(Debug)]
 pub struct Stretch {
-    /// The first key beyond it, which is above the key that it began at. `None` at the tree's end.
+    /// The first key beyond the stretch, which is above the key that it began at, or `None` at the
+    /// tree's end.
     pub end: Option<Vec<u8>>,
     pub bad_page: Option<BadPage>,
 }
@@ -31,10 +32,10 @@ pub struct BadPage {
 struct Expected {
     id: PageId,
     parent_level: Option<u8>,
-    /// Its keys are at least `low`, and below `high`.
+    /// The page's keys must be at least `low`, and below `high`.
     low: Key,
     high: Option<Key>,
-    /// Its cell in the parent, which may have a summary of it.
+    /// The value of the page's cell in the parent, which may have a summary of it.
     value: ChildValue,
     ahead: Option<Option<Ahead>>,
 }
@@ -62,8 +63,10 @@ pub(crate) async fn check_stretch(
         ahead: None,
     };
     let columns = base.cache.first_column;
-    let (mut unread, mut seen) = (VecDeque::from([root]), 0);
+    let mut unread = VecDeque::from([root]);
+    let mut seen = 0;
     while let Some(mut expected) = unread.pop_front() {
+        // Ask for the next leaves ahead of time, and judge this page.
         let leaves = unread.iter_mut().take_while(|next| next.parent_level == Some(1));
         for leaf in leaves.take(READ_AHEAD_LEAVES.min(seen)) {
             leaf.ahead.get_or_insert_with(|| base.read_ahead(leaf.id));
@@ -79,6 +82,7 @@ pub(crate) async fn check_stretch(
             verdict => verdict?,
         };
         let end = expected.high.map(|key| key.to_vec());
+        // Go on to the page's children, or end the stretch if it is long enough or the page is bad.
         match verdict {
             Verdict::Inner { children } => {
                 for child in children.into_iter().rev() {
@@ -103,7 +107,8 @@ pub(crate) async fn check_stretch(
 }
 
 impl Expected {
-    /// An inner page's children are given from the one for `from` on.
+    /// Checks a page against what its parent says of it. An inner page's children are given from
+    /// the one for `from` on.
     fn judge(
         &self,
         tree: TreeId,
@@ -135,6 +140,7 @@ impl Expected {
             return Ok(Verdict::Bad("it is an inner page with no children"));
         }
 
+        // The inner page is sound, so list its children with the range that each must keep to.
         let key_at = |slot| Key::from_slice(page.cell(slot).key);
         let mut children = Vec::new();
         for slot in route(page, from)..page.len() {

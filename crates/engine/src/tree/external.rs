@@ -10,7 +10,7 @@ use super::{Extent, MAX_CELL_BYTES, MAX_VALUE_BYTES, NO_TREE, Records};
 use crate::cache::Base;
 use crate::{Blob, Result};
 
-/// What is left of a page after one cell's slot and lengths.
+/// Each page holds this much of a value: what is left after one cell's slot and lengths.
 const PIECE_BYTES: usize = CAPACITY - 5;
 const READ_AHEAD_PAGES: usize = 32;
 const BAD_EXTERNAL: Malformed = Malformed("external value");
@@ -31,12 +31,21 @@ impl External {
         bytes.div_ceil(PIECE_BYTES) as u32
     }
 
-    /// Plans the pages from `first` on.
+    /// Cuts a value into the pieces that its pages hold.
+    pub(super) fn pieces(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+        value.chunks(PIECE_BYTES)
+    }
+
+    pub(super) fn at(first: PageId, bytes: usize) -> Self {
+        Self { first: first.0 as u32, bytes: bytes as u32 }
+    }
+
+    /// Plans the records that put `value` in the pages from `first` on.
     pub(super) fn write(first: PageId, value: &[u8], records: &mut Records) -> Self {
-        for (page, piece) in (first.0..).zip(value.chunks(PIECE_BYTES)) {
+        for (page, piece) in (first.0..).zip(Self::pieces(value)) {
             records.format(PageId(page), NO_TREE, 0, &[Cell::new(&[], piece)]);
         }
-        Self { first: first.0 as u32, bytes: value.len() as u32 }
+        Self::at(first, value.len())
     }
 
     pub(super) fn encode(self) -> [u8; 8] {

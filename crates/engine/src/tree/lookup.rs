@@ -16,7 +16,7 @@ pub(crate) struct Found {
 }
 
 /// What a look-up must find out. Unless that is `Leaf`, it spares a leaf that is not cached if the
-/// leaf's summary will do (R14).
+/// leaf's summary and filter will do (R14).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Need {
     /// The key's place in its leaf.
@@ -27,22 +27,35 @@ pub(crate) enum Need {
     Hint,
 }
 
+/// What a leaf's summary does for a look-up. Each hint is for a blind write to the leaf.
+pub(super) enum BySummary {
+    /// The leaf must be read.
+    Nothing,
+    /// The summary shows how much room there is, but only the leaf's filter could show that the key
+    /// is absent.
+    Room(Hint),
+    /// The summary meets the need.
+    All(Hint),
+}
+
 impl Need {
-    /// A hint for the child in `slot` of a leaves' parent, if its summary meets the need.
+    /// Consults the summary of the child in `slot` of a leaves' parent.
     #[inline]
-    pub(super) fn met_by_summary(
+    pub(super) fn consult_summary(
         self,
-        (parent, slot): (&Page, usize),
+        place @ (_, parent, slot): (PageId, &Page, usize),
         key: &[u8],
         columns: FirstColumn,
-    ) -> Result<Option<Hint>> {
-        let Some(summary) = Summary::decode(parent.cell(slot).value)? else { return Ok(None) };
-        let is_met = match self {
-            Self::Leaf => false,
-            Self::Value => summary.proves_absent(key, columns),
-            Self::Hint => true,
+    ) -> Result<BySummary> {
+        let Some(summary) = Summary::decode(parent.cell(slot).value)? else {
+            return Ok(BySummary::Nothing);
         };
-        Ok(if is_met { Some(Hint::blind(child(parent, slot)?, &summary)) } else { None })
+        let hint = Hint::blind(child(parent, slot)?, &summary, place);
+        Ok(match self {
+            Self::Leaf => BySummary::Nothing,
+            Self::Value if !summary.proves_absent(key, columns) => BySummary::Room(hint),
+            Self::Value | Self::Hint => BySummary::All(hint),
+        })
     }
 }
 
@@ -56,36 +69,58 @@ struct Descent<'a> {
     above: Option<u8>,
     /// Whether `found.value` is only a reference.
     external: bool,
+    /// What `found.hint` becomes if the filter of the leaf `next` shows that the key is absent.
+    hint_if_absent: Option<Hint>,
     found: Found,
 }
 
 impl<'a> Descent<'a> {
     #[inline]
     fn new(base: &Base, tree: TreeId, key: &'a [u8], need: Need) -> Self {
-        let (columns, found) = (base.cache.first_column, Found::default());
-        Self { tree, key, need, columns, next: tree.root(), above: None, external: false, found }
+        let columns = base.cache.first_column;
+        let found = Found::default();
+        Self {
+            tree,
+            key,
+            need,
+            columns,
+            next: tree.root(),
+            above: None,
+            external: false,
+            hint_if_absent: None,
+            found,
+        }
     }
 
-    /// Whether the parent has answered for a leaf that is not at hand.
+    /// Whether a summary or a filter has answered for a leaf that is not at hand.
     #[inline]
-    fn can_spare_leaf(&self, base: &Base) -> bool {
-        self.found.hint.is_blind() && !base.cache.glance(self.next, |_| ())
+    fn spare_leaf(&mut self, base: &Base) -> bool {
+        if let Some(hint) = self.hint_if_absent
+            && let Some(lsn) = base.cache.filter_proves_absent(self.next, self.key, base.lsn())
+        {
+            self.found.hint = hint;
+            self.found.lsn = self.found.lsn.max(lsn);
+            return true;
+        }
+        self.found.hint.is_blind() && !base.cache.peek_if_ready(self.next, |_| ())
     }
 
-    /// Takes in the page `next`. Says whether that was the leaf.
+    /// Searches `page`, which is the page `next`, and moves down a level. Returns true if it was
+    /// the leaf.
     #[inline]
     fn step(&mut self, page: &Page) -> Result<bool> {
-        page.expect_search();
+        page.prefetch_search();
         self.tree.check(page, self.above)?;
         self.found.lsn = self.found.lsn.max(page.lsn());
         if page.level() > 0 {
             let slot = route(page, self.key);
-            self.next = child(page, slot)?;
-            if page.level() == 1
-                && let Some(hint) =
-                    self.need.met_by_summary((page, slot), self.key, self.columns)?
-            {
-                self.found.hint = hint;
+            let id = std::mem::replace(&mut self.next, child(page, slot)?);
+            if page.level() == 1 {
+                match self.need.consult_summary((id, page, slot), self.key, self.columns)? {
+                    BySummary::Nothing => {}
+                    BySummary::Room(hint) => self.hint_if_absent = Some(hint),
+                    BySummary::All(hint) => self.found.hint = hint,
+                }
             }
             self.above = Some(page.level());
             return Ok(false);
@@ -102,7 +137,9 @@ impl<'a> Descent<'a> {
     }
 }
 
-/// The key as of `base`. Unless `whole`, an external value is not read, and its bytes mean nothing.
+/// Finds a key's value as of `base`. A value that is too large for its leaf is read from its own
+/// pages only if `whole` is set. Without that, the result shows only whether the key is there, and
+/// the bytes of such a value mean nothing.
 pub(crate) fn lookup(
     base: &Base,
     tree: TreeId,
@@ -112,7 +149,7 @@ pub(crate) fn lookup(
     lookup_for(Need::Value, base, tree, key, whole)
 }
 
-/// The same, for any need.
+/// Descends to a key as [`lookup`] does, but finds out only what `need` asks for.
 pub(crate) async fn lookup_for(
     need: Need,
     base: &Base,
@@ -121,16 +158,32 @@ pub(crate) async fn lookup_for(
     whole: bool,
 ) -> Result<Found> {
     let mut descent = Descent::new(base, tree, key, need);
-    while !descent.can_spare_leaf(base)
-        && !base.read(descent.next, |page| descent.step(page)).await??
-    {}
+    while !descent.spare_leaf(base) && !base.read(descent.next, |page| descent.step(page)).await?? {
+    }
     if let Some(value) = descent.found.value.as_mut().filter(|_| descent.external && whole) {
         *value = Box::pin(External::decode(value)?.read(base)).await?;
     }
     Ok(descent.found)
 }
 
-/// A shortcut for a key that nobody has written since `base`, or whose newest value is wanted. It
+/// Descends to the parent of a key's leaf. If the leaf has a summary that cannot tell whether the key is
+/// there, this gives what a proof of the key's absence would have found.
+pub(crate) async fn find_leaf_to_probe(
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+) -> Result<Option<Found>> {
+    let mut descent = Descent::new(base, tree, key, Need::Value);
+    while descent.above != Some(1) {
+        if base.read(descent.next, |page| descent.step(page)).await?? {
+            return Ok(None);
+        }
+    }
+    Ok(descent.hint_if_absent.map(|hint| Found { hint, ..descent.found }))
+}
+
+/// Looks a key up in cached pages alone, and returns `None` if a full look-up is needed. It is a
+/// shortcut for a key that nobody has written since `base`, or whose newest value is wanted. It
 /// reads pages that are newer than `base` as they are, which spares undoing a busy page's changes.
 ///
 /// That is safe while a batch is half applied, because it gives up at any page that has lost cells
@@ -139,7 +192,7 @@ pub(crate) async fn lookup_for(
 pub(crate) fn lookup_locked(need: Need, base: &Base, tree: TreeId, key: &[u8]) -> Option<Found> {
     let mut descent = Descent::new(base, tree, key, need);
     loop {
-        if descent.can_spare_leaf(base) {
+        if descent.spare_leaf(base) {
             return Some(descent.found);
         }
         let id = descent.next;
@@ -168,13 +221,14 @@ pub(crate) fn lookup_near(earlier: Hint, base: &Base, key: &[u8]) -> Option<Foun
     let (leaf, slot) = (earlier.searched_leaf()?, earlier.place().ok()?);
     base.cache.peek(leaf, |frame| {
         let page = &frame.page;
-        if page.lsn() != earlier.lsn {
+        if page.lsn() != earlier.lsn() {
             return None;
         }
         let is_next = slot + 1 < page.len() && page.cell(slot + 1).key == key;
         let slot = if is_next { slot + 1 } else { page.search(0, key).ok()? };
         let cell = Some(page.cell(slot)).filter(|cell| !cell.external)?;
-        let (value, hint) = (Some(Blob::from_slice(cell.value)), Hint::new(leaf, page, Ok(slot)));
+        let value = Some(Blob::from_slice(cell.value));
+        let hint = Hint::new(leaf, page, Ok(slot));
         Some(Found { value, hint, lsn: page.lsn() })
     })?
 }

@@ -9,23 +9,21 @@ use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
-use super::parents::{Fate, Fences, Lift, Lifts, replace_with};
+use super::look_ahead::{LookAhead, Target};
+use super::parents::{Fate, Lift, Lifts, replace_with};
+use super::path::Path;
 use super::plan::{Edit, Spot, changes_keys, push_edits, used_after, write_in_place};
+use super::presplit::FullLeaf;
 use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
-use super::{
-    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId, child,
-    route,
-};
+use super::{Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId};
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
 
-/// Past this many bytes of changes in place in one lane, pages are moved instead. New pages can go in earlier
+/// Past this many bytes of changes in place in one worker, pages are moved instead. New pages can go in earlier
 /// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
 const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 10;
-/// How many rows early a leaf's memory is asked for.
-const LOOK_AHEAD: usize = 6;
 
 /// The final value of one key in a batch.
 #[derive(Clone, Copy)]
@@ -38,17 +36,17 @@ pub(crate) struct Row<'a> {
 
 pub(crate) trait AsRow: Copy {
     fn as_row(&self) -> Row<'_>;
-    /// Asks for the memory that `as_row` needs.
-    fn expect(&self);
+    /// Prefetches the memory that `as_row` needs.
+    fn prefetch(&self);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Place {
+pub(super) struct TreePage {
     pub tree: TreeId,
     pub id: PageId,
 }
 
-impl Place {
+impl TreePage {
     /// Checks the page that a descent to `level` ended at.
     #[inline]
     pub fn check(self, page: &Page, level: u8) -> Result<()> {
@@ -59,33 +57,36 @@ impl Place {
 /// The page whose edits are being collected.
 #[derive(Clone, Copy)]
 pub(super) struct Open<'k> {
-    pub place: Place,
-    /// Leads to the page.
+    pub place: TreePage,
+    /// A key that leads to the page.
     pub key: &'k [u8],
     /// Whether some row's writer asked if its key was there.
     pub is_checked: bool,
 }
 
-/// What one lane merges in one round.
+/// What one worker merges in one round.
 pub(crate) struct Work<'a, R> {
-    /// In order of tree and key. No key comes twice.
+    /// The rows, in order of tree and key. No key comes twice.
     pub rows: Vec<R>,
-    /// In the same order.
-    pub grafts: Vec<Anchored<'a>>,
+    /// The prebuilt runs to link, in order of tree and key like the rows.
+    pub prebuilt_runs: Vec<Anchored<'a>>,
     /// Staged leaves that are unchanged, and to which none of `rows` goes.
     pub staged: Vec<Candidate<'a>>,
     /// The other staged leaves, whose rows are among `rows`.
     pub discarded: Vec<Candidate<'a>>,
-    /// False if no value needs to be external.
+    /// Leaves that earlier rounds found nearly full, in trees that `rows` go to.
+    pub full_leaves: Vec<FullLeaf>,
+    /// Whether any value may need to be external.
     pub large_values: bool,
-    /// False if every row's transaction read its leaf.
+    /// Whether any row's transaction may have left its leaf unread.
     pub has_blind_hints: bool,
 }
 
 impl<R> Default for Work<'_, R> {
     fn default() -> Self {
-        let (rows, grafts, staged, discarded) = Default::default();
-        Self { rows, grafts, staged, discarded, large_values: false, has_blind_hints: false }
+        let (rows, prebuilt_runs, staged, discarded, full_leaves) = Default::default();
+        let (large_values, has_blind_hints) = (false, false);
+        Self { rows, prebuilt_runs, staged, discarded, full_leaves, large_values, has_blind_hints }
     }
 }
 
@@ -98,24 +99,16 @@ pub(crate) struct Merger<'a> {
     pub(super) last_batch: Lsn,
     pub(super) plan: Plan,
     pub(super) blind_rows: u64,
-    /// Those that go into the leaf being planned.
-    pub(super) grafts: VecDeque<Anchored<'a>>,
+    /// The prebuilt runs that go into the leaf being planned.
+    pub(super) prebuilt_runs: VecDeque<Anchored<'a>>,
     pub(super) freed: Vec<Extent>,
     pub(super) lifts: Vec<Lift>,
-    /// The leaf that the last descent found, and the lowest key beyond it.
-    last_leaf: Option<(Place, Option<Key>)>,
+    /// The leaf that the last descent found.
+    last_leaf: Option<Path>,
     /// The last parent of leaves that was looked for.
-    pub(super) last_parent: Option<(Place, Fences)>,
-}
-
-/// Whether `key` belongs to a page that an earlier descent for a lower key found.
-#[inline]
-pub(super) fn still_leads_to(
-    (place, end): &(Place, Option<Key>),
-    tree: TreeId,
-    key: &[u8],
-) -> bool {
-    place.tree == tree && end.as_ref().is_none_or(|end| compare_keys(key, end).is_lt())
+    pub(super) last_parent: Option<Path>,
+    /// The last tree that was found not to have been freed.
+    pub(super) live_tree: Option<TreeId>,
 }
 
 /// Reads a page for the applier, which cannot go on without it.
@@ -157,33 +150,38 @@ impl<'a> Merger<'a> {
             last_batch,
             plan: Plan::default(),
             blind_rows: 0,
-            grafts: VecDeque::new(),
+            prebuilt_runs: VecDeque::new(),
             freed: Vec::new(),
             lifts: Vec::new(),
             last_leaf: None,
             last_parent: None,
+            live_tree: None,
         }
     }
 
-    /// Whether the tree has no key from one end of the graft's run to the other, and one leaf is
+    /// Whether the tree has no key from one end of the prebuilt run to the other, and one leaf is
     /// responsible for all of that.
     pub async fn is_gap(&self, Anchored { tree, ends, .. }: Anchored<'_>) -> Result<bool> {
-        let (place, beyond) = match self.descend(tree, ends[0], 0).await {
+        let Path { place, fences, .. } = match self.descend(tree, ends[0], 0).await {
             Err(Error::ConcurrentUpdate) => return Ok(false),
             leaf => leaf?,
         };
         let spots =
             read_pinned(self.cache, place.id, |page| ends.map(|end| page.search(0, end))).await?;
-        Ok(spots[0].is_err() && spots[0] == spots[1] && beyond.is_none_or(|key| ends[1] < &key[..]))
+        Ok(spots[0].is_err()
+            && spots[0] == spots[1]
+            && fences.high.is_none_or(|key| ends[1] < &key[..]))
     }
 
-    /// The leaves that `rows` go to, which are not read. `rows` are in order of tree and key.
+    /// Lists the leaves that `rows` go to, without reading them. `rows` are in order of tree and
+    /// key.
     pub async fn leaves_of(&self, rows: impl Iterator<Item = Row<'_>>) -> Result<Vec<PageId>> {
-        let (mut leaves, mut last) = (Vec::new(), None);
+        let mut leaves = Vec::new();
+        let mut last: Option<Path> = None;
         for Row { tree, key, .. } in rows {
-            if !last.as_ref().is_some_and(|last| still_leads_to(last, tree, key)) {
+            if !last.as_ref().is_some_and(|last| last.leads_to(tree, key)) {
                 match self.descend(tree, key, 0).await {
-                    Ok(leaf) => leaves.push(last.insert(leaf).0.id),
+                    Ok(leaf) => leaves.push(last.insert(leaf).place.id),
                     Err(Error::ConcurrentUpdate) => {}
                     Err(error) => return Err(error),
                 }
@@ -198,11 +196,22 @@ impl<'a> Merger<'a> {
 
     /// Plans the leaves and their parents. Returns what those parents ask of the pages above them too.
     pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<(Plan, Lifts)> {
-        let Work { mut rows, grafts, staged, discarded, large_values, has_blind_hints } = work;
-        if has_blind_hints || !self.cache.has_room() {
+        let Work {
+            mut rows,
+            prebuilt_runs,
+            staged,
+            discarded,
+            full_leaves,
+            large_values,
+            has_blind_hints,
+        } = work;
+        // Log first the rows that need no leaf (R14).
+        self.plan.changes.reserve(rows.len());
+        if has_blind_hints || !self.cache.has_room() || self.cache.turnover() > 0 {
             self.log_blind(&mut rows).await?;
             self.cache.counters.blind_writes.inc_by(self.blind_rows);
         }
+        // Give each large value pages of its own.
         let mut references = Vec::new();
         for row in if large_values { &rows[..] } else { &[] } {
             let row = row.as_row();
@@ -211,8 +220,14 @@ impl<'a> Merger<'a> {
                 references.push(External::write(first, value, &mut self.plan.fresh).encode());
             }
         }
-        self.merge_leaves(&rows, &grafts, &references).await?;
-        staged.into_iter().for_each(|candidate| self.link_staged(candidate));
+        // Plan the leaves, and then their parents.
+        self.merge_leaves(&rows, &prebuilt_runs, &references).await?;
+        for candidate in staged {
+            self.link_staged(candidate);
+        }
+        if !full_leaves.is_empty() {
+            Box::pin(self.split_ahead(full_leaves)).await?;
+        }
         // Blind, merged and staged leaves are each in order already, which the sort makes use of.
         self.lifts.sort_by(|a, b| a.tree.cmp(&b.tree).then_with(|| compare_keys(&a.key, &b.key)));
         for Candidate { staged, leaf, .. } in discarded {
@@ -220,9 +235,16 @@ impl<'a> Merger<'a> {
         }
         self.merge_parents(1).await?;
         self.give_back_freed().await;
-        for anchored in grafts {
-            self.space.lock().await.claim(&anchored.graft.pages).await?;
-            anchored.graft.pages.0.lock().iter().for_each(|&page| self.plan.unheld.stamp(page));
+        // The pages of prebuilt runs now count as used in the log, and get this batch's LSN.
+        for anchored in prebuilt_runs {
+            self.space.lock().await.claim(&anchored.prebuilt_run.pages).await?;
+            anchored
+                .prebuilt_run
+                .pages
+                .0
+                .lock()
+                .iter()
+                .for_each(|&page| self.plan.unheld.stamp(page));
         }
         Ok((self.plan, Lifts(self.lifts)))
     }
@@ -243,7 +265,9 @@ impl<'a> Merger<'a> {
                 (Fate::Becomes(value), Vec::new())
             }
             Prepared::Replacement(pages) => {
-                staged.new_pages(leaf).into_iter().for_each(|page| self.plan.unheld.stamp(page));
+                for page in staged.new_pages(leaf) {
+                    self.plan.unheld.stamp(page);
+                }
                 self.plan.unheld.disown(leaf.id);
                 self.freed.push(Extent::single(leaf.id));
                 replace_with(pages)
@@ -253,7 +277,7 @@ impl<'a> Merger<'a> {
         self.lifts.push(Lift { tree: leaf.tree, key, found: None, fate, new_siblings });
     }
 
-    /// Whether the lane may log more changes to existing pages.
+    /// Whether the worker may log more changes to existing pages.
     #[inline]
     pub(super) fn has_room_in_batch(&self) -> bool {
         self.plan.changes.bytes() + self.plan.unheld.bytes() < MAX_CHANGE_BYTES
@@ -263,21 +287,28 @@ impl<'a> Merger<'a> {
         self.space.lock().await.allocate(pages).await
     }
 
+    /// Turns the sorted rows into edits, and plans each leaf once all of its edits are known.
+    /// `references` has one entry for each large value, in order.
     async fn merge_leaves(
         &mut self,
         rows: &[impl AsRow],
-        mut grafts: &[Anchored<'a>],
+        mut prebuilt_runs: &[Anchored<'a>],
         references: &[[u8; 8]],
     ) -> Result<()> {
         let mut references = references.iter();
-        let (mut edits, mut open) = (Vec::new(), None);
+        let mut edits = Vec::new();
+        let mut open = None;
         let mut prefetched = false;
+        let mut look_ahead = LookAhead::new(Target::Leaves);
         for (index, row) in rows.iter().enumerate() {
-            if !self.look_ahead(rows, index) && !std::mem::replace(&mut prefetched, true) {
+            if !look_ahead.reach(self.cache, rows, index)
+                && !std::mem::replace(&mut prefetched, true)
+            {
                 // Leaves that were evicted since the write come back side by side.
                 let leaves = rows[index..].iter().filter_map(|row| row.as_row().hint.leaf());
                 leaves.for_each(|leaf| self.cache.prefetch_for_applier(leaf));
             }
+            // Make the row's cell, and find its place.
             let row = row.as_row();
             let cell = row.value.map(|value| match External::is_needed(row.key, value) {
                 false => Cell::new(row.key, value),
@@ -287,14 +318,19 @@ impl<'a> Merger<'a> {
                 }
             });
             let Some((place, spot)) = self.locate(row).await? else { continue };
+            // A row in another leaf means that the previous leaf's edits are complete.
             if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
                 self.plan_page(previous, &edits).await?;
                 edits.clear();
             }
             open.get_or_insert(Open { place, key: row.key, is_checked: false }).is_checked |=
                 row.hint.is_checked();
-            if grafts.first().is_some_and(|next| next.tree == row.tree && next.ends[0] == row.key) {
-                self.grafts.extend(grafts.split_off_first());
+            // A prebuilt run is linked along with the leaf that gets its first end.
+            if prebuilt_runs
+                .first()
+                .is_some_and(|next| next.tree == row.tree && next.ends[0] == row.key)
+            {
+                self.prebuilt_runs.extend(prebuilt_runs.split_off_first());
             }
 
             if let Some(external) = spot.external {
@@ -305,41 +341,29 @@ impl<'a> Merger<'a> {
         if let Some(last) = open {
             self.plan_page(last, &edits).await?;
         }
-        assert!(grafts.is_empty() && self.grafts.is_empty(), "every graft is linked");
+        assert!(
+            prebuilt_runs.is_empty() && self.prebuilt_runs.is_empty(),
+            "every prebuilt run is linked"
+        );
         Ok(())
     }
 
-    /// Asks for the memory of the rows after `index`. False if a leaf is not cached.
+    /// Finds a row's leaf and its spot there, or returns `None` if the tree has been freed.
     #[inline]
-    fn look_ahead(&self, rows: &[impl AsRow], index: usize) -> bool {
-        let hint = |distance: usize| rows.get(index + distance).map(|row| row.as_row().hint);
-        if let Some(row) = rows.get(index + 3 * LOOK_AHEAD) {
-            row.expect();
-        }
-        if let Some(leaf) = hint(2 * LOOK_AHEAD).and_then(Hint::leaf) {
-            self.cache.expect(leaf);
-        }
-        let hint = hint(LOOK_AHEAD)
-            .filter(|next| next.leaf() != hint(LOOK_AHEAD - 1).and_then(Hint::leaf));
-        hint.and_then(|hint| Some(self.cache.glance(hint.leaf()?, |page| hint.expect_change(page))))
-            != Some(false)
-    }
-
-    /// `None` if the tree has been freed.
-    #[inline]
-    async fn locate(&mut self, row: Row<'_>) -> Result<Option<(Place, Spot)>> {
+    async fn locate(&mut self, row: Row<'_>) -> Result<Option<(TreePage, Spot)>> {
         let Row { tree, key, hint, .. } = row;
-        let place = match self.last_leaf.as_ref().filter(|it| still_leads_to(it, tree, key)) {
-            Some(&(place, _)) => place,
+        let place = match self.last_leaf.as_ref().filter(|it| it.leads_to(tree, key)) {
+            Some(path) => path.place,
             None => {
                 if let Some(id) = hint.searched_leaf()
+                    && hint.lsn() >= self.notes.relinks.last(tree)
                     && let Some(spot) =
                         read_frame(self.cache, id, |frame| follow_hint(frame, row)).await?
                 {
-                    return Ok(Some((Place { tree, id }, spot?)));
+                    return Ok(Some((TreePage { tree, id }, spot?)));
                 }
                 match self.descend(tree, key, 0).await {
-                    Ok(leaf) => self.last_leaf.insert(leaf).0,
+                    Ok(leaf) => self.last_leaf.insert(leaf).place,
                     Err(Error::ConcurrentUpdate) => return Ok(None),
                     Err(error) => return Err(error),
                 }
@@ -347,7 +371,7 @@ impl<'a> Merger<'a> {
         };
         let search = |page: &Page| {
             place.check(page, 0)?;
-            match hint.searched_leaf() == Some(place.id) && hint.lsn == page.lsn() {
+            match hint.searched_leaf() == Some(place.id) && hint.lsn() == page.lsn() {
                 true => Spot::at(page, hint.place()),
                 false => Spot::search(page, key),
             }
@@ -355,35 +379,8 @@ impl<'a> Merger<'a> {
         Ok(Some((place, read_pinned(self.cache, place.id, search).await??)))
     }
 
-    /// The page at `level` that leads to `key`, and the lowest key beyond it. Only the root and the
-    /// pages above that one are read.
-    pub(super) async fn descend(
-        &self,
-        tree: TreeId,
-        key: &[u8],
-        level: u8,
-    ) -> Result<(Place, Option<Key>)> {
-        let (mut id, mut above, mut end) = (tree.root(), None, None);
-        while above != Some(level + 1) {
-            let step = |page: &Page| -> Result<_> {
-                tree.check(page, above)?;
-                if page.level() <= level {
-                    return Ok(None);
-                }
-                let slot = route(page, key);
-                if slot + 1 < page.len() {
-                    end = Some(Key::from_slice(page.cell(slot + 1).key));
-                }
-                Ok(Some((child(page, slot)?, Some(page.level()))))
-            };
-            match read_pinned(self.cache, id, step).await?? {
-                Some(next) => (id, above) = next,
-                None => break,
-            }
-        }
-        Ok((Place { tree, id }, end))
-    }
-
+    /// Plans what `edits` do to one page: a record that changes it in place if possible, and
+    /// otherwise a restructuring.
     #[inline]
     pub(super) async fn plan_page(&mut self, open: Open<'_>, edits: &[Edit<'_>]) -> Result<()> {
         enum Next {
@@ -393,22 +390,27 @@ impl<'a> Merger<'a> {
         }
         let Open { place, key, is_checked } = open;
         let is_root = place.id == place.tree.root();
-        let in_place = self.grafts.is_empty() && (is_root || self.has_room_in_batch());
+        let in_place = self.prebuilt_runs.is_empty() && (is_root || self.has_room_in_batch());
         let cache = self.cache;
-        let plan = |page: &Page| {
+        let plan = |frame @ Frame { page, .. }: &Frame| {
             if edits.is_empty() {
                 return Next::Nothing;
             }
+            // Work out the edits' effect, and log them in place if the result fits and is not
+            // empty.
             let has_parent_cell = page.level() == 0 && !is_root;
-            let is_cold = has_parent_cell && self.is_cold(place.id, page);
+            let was_fetched = frame.was_fetched();
+            let is_cold = has_parent_cell && (self.is_cold(place.id, page) || was_fetched);
             let effect = Effect {
                 used_after: used_after(page, edits),
                 changes_keys: changes_keys(edits),
                 is_cold,
+                is_idle: self.is_idle(page),
+                was_fetched,
                 will_be_evicted: is_cold && self.exceeds_cache(),
                 is_checked,
             };
-            if !in_place || !(1..=effect.most_bytes()).contains(&effect.used_after) {
+            if !in_place || !(1..=effect.most_bytes(page)).contains(&effect.used_after) {
                 return Next::Restructure(page.clone(), effect);
             }
             self.plan.changes.change(place.id, |mut change| {
@@ -422,7 +424,8 @@ impl<'a> Merger<'a> {
                 false => Next::Nothing,
             }
         };
-        match read_pinned(cache, place.id, plan).await? {
+        // Do what may need other pages, now that this one's latch is released.
+        match read_frame(cache, place.id, plan).await? {
             Next::Nothing => Ok(()),
             Next::MaintainSummary(effect) => {
                 Box::pin(self.maintain_summary(place, key, edits, effect)).await
@@ -434,11 +437,12 @@ impl<'a> Merger<'a> {
     }
 }
 
-/// The row's spot, unless the leaf may have stopped being responsible for the key.
+/// Finds the row's spot in the leaf that its hint names, unless that leaf may have stopped being
+/// responsible for the key.
 #[inline]
 fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
-    match frame.page.lsn() == hint.lsn {
+    match frame.page.lsn() == hint.lsn() {
         true => Some(Spot::at(&frame.page, hint.place())),
-        false => (frame.reshaped <= hint.lsn).then(|| Spot::search(&frame.page, key)),
+        false => (frame.reshaped <= hint.lsn()).then(|| Spot::search(&frame.page, key)),
     }
 }

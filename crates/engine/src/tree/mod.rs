@@ -7,15 +7,20 @@
 mod blind;
 mod check;
 mod external;
-mod foresight;
-mod graft;
+mod gap;
 mod hint;
+mod key_prefetch;
+mod look_ahead;
 mod lookup;
 mod merge;
 mod parents;
+mod path;
 mod plan;
+mod prebuilt;
 mod prefetch;
+mod presplit;
 mod scan;
+mod shadow;
 mod space;
 mod split;
 mod staging;
@@ -27,45 +32,53 @@ pub(crate) use blind::HEADROOM;
 pub(crate) use check::check_stretch;
 pub use check::{BadPage, Stretch};
 pub(crate) use external::External;
-pub use foresight::Foresight;
-pub(crate) use graft::{Anchored, Graft, Reservation};
+pub(crate) use gap::Gap;
 pub(crate) use hint::Hint;
+pub use key_prefetch::{KeyPrefetch, Purpose};
 use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};
-pub(crate) use lookup::{Need, lookup, lookup_for, lookup_locked, lookup_near};
+pub(crate) use lookup::{
+    Found, Need, find_leaf_to_probe, lookup, lookup_for, lookup_locked, lookup_near,
+};
 pub(crate) use merge::{AsRow, Merger, Row, Work};
 pub(crate) use parents::Lifts;
 pub(crate) use plan::{Plan, Records};
+pub(crate) use prebuilt::{Anchored, PrebuiltRun, Reservation};
 pub(crate) use prefetch::prefetch_inner_pages;
 pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
+pub(crate) use shadow::{ChangedPages, Relinks, Replaced, Shadow, Shadower};
 pub(crate) use space::{Extent, Space};
-pub(crate) use staging::{Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, Stager, Watch};
+pub(crate) use staging::{
+    Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, Stager, Watch, leaves_from,
+};
 pub use summary::FirstColumn;
 pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};
 pub(crate) use upkeep::LeafNotes;
 
-/// Leaves room in a cell for the reference to an external value.
-pub const MAX_KEY_BYTES: usize = 2700;
-/// An external value is one extent, which must fit in one region of the volume.
+/// The longest key. It leaves room in a cell for the reference to an external value.
+pub const MAX_KEY_BYTES: usize = 2701;
+/// The longest value. An external value is one extent, which must fit in one region of the volume.
 pub const MAX_VALUE_BYTES: usize = 200 << 20;
 /// Three cells always fit a page, so a split always makes progress.
 const MAX_CELL_BYTES: usize = CAPACITY / 3;
 
-/// Touched by each batch that changes the catalog, so that a replica need not cache the catalog to
-/// notice.
+/// This page is touched by each batch that changes the catalog, so that a replica need not cache
+/// the catalog to notice.
 pub(crate) const CATALOG_STAMP: PageId = PageId(5);
-/// Holds what [`Space`] must remember across a failover.
+/// This page holds what [`Space`] must remember across a failover.
 const SPACE_HEADER: PageId = PageId(6);
-/// Touched by a batch that would otherwise be empty.
-pub(crate) const EMPTY_STAMP: PageId = PageId(7);
-/// The first bitmap, the roots of the built-in trees, the three pages above, and spares.
+/// The pages at the start of the volume hold the first bitmap, the roots of the built-in trees, the
+/// two pages above, the log's clock page, and spares.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 const NO_TREE: u64 = 0;
 
 const BAD_TREE: Malformed = Malformed("tree");
+
+/// The value in [`TreeId::DOOMED`] of a tree that is in use until its writer's term ends.
+pub(crate) const TEMPORARY: &[u8] = &[1];
 
 /// Names a tree: its root page, under a serial number that keeps the id from being used twice.
 /// Reading a tree that a snapshot does not have fails with `ConcurrentUpdate`.
@@ -73,9 +86,9 @@ const BAD_TREE: Malformed = Malformed("tree");
 pub struct TreeId(pub u64);
 
 impl TreeId {
-    /// Exists, empty, in a new volume, as the other built-in trees do.
+    /// The catalog's tree. It exists, empty, in a new volume, as the other built-in trees do.
     pub const CATALOG: Self = Self(1);
-    /// Trees that are dropped or not yet published. A new writer frees them all.
+    /// Trees that are dropped, not yet published, or temporary. A new writer frees them all.
     pub(crate) const DOOMED: Self = Self(2);
     pub(crate) const COUNTERS: Self = Self(3);
     /// Trees that ever had an external value. Others can be freed without reading their leaves.
@@ -86,12 +99,18 @@ impl TreeId {
         PageId(self.0 & u64::from(u32::MAX))
     }
 
+    /// Counts the trees that were created up to this one.
+    #[inline]
+    pub(crate) fn serial(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
+    }
+
     #[inline]
     pub(crate) fn is_built_in(self) -> bool {
         self.0 < RESERVED_PAGES as u64
     }
 
-    /// This tree as a key of a built-in one.
+    /// Encodes this tree as a key of a built-in one.
     pub(crate) fn key(self) -> [u8; 8] {
         self.0.to_be_bytes()
     }
@@ -136,7 +155,13 @@ fn child_value(id: PageId, summary: &[u8]) -> ChildValue {
     value
 }
 
-/// Leaves the summary out if the key is too long for both.
+/// Reads the id in a value that [`child_value`] made.
+#[inline]
+fn child_id(value: &[u8]) -> PageId {
+    PageId(u32::from_le_bytes(*value.first_chunk().expect("a child's value has its id")).into())
+}
+
+/// Makes the cell of an inner page. It leaves the summary out if the key is too long for both.
 #[inline]
 fn inner_cell<'a>(key: &'a [u8], value: &'a [u8]) -> Cell<'a> {
     let cell = Cell::new(key, value);

@@ -1,16 +1,17 @@
 //! The pages above those that a batch changes: finding a leaf's cell in its parent, and carrying splits,
 //! moves and new summaries up the tree, a level at a time.
 
-use ledgerline_log::page::{Cell, compare_keys};
+use ledgerline_log::page::Cell;
 use ledgerline_log::{Page, PageId};
 
-use super::merge::{Merger, Open, Place, read_pinned, still_leads_to};
+use super::merge::{Merger, Open, TreePage, read_pinned};
+use super::path::Path;
 use super::plan::{Action, Edit};
 use super::split::Child;
-use super::{ChildValue, Plan, TreeId, child, inner_cell, route};
+use super::{CHILD_ID_BYTES, ChildValue, Plan, TreeId, child, inner_cell, route};
 use crate::{Error, Key, Result};
 
-/// In order of tree and key.
+/// The changes that one worker asks of the level above, in order of tree and key.
 #[derive(Default)]
 pub(crate) struct Lifts(pub(super) Vec<Lift>);
 
@@ -18,7 +19,7 @@ pub(crate) struct Lifts(pub(super) Vec<Lift>);
 #[derive(Clone)]
 pub(super) struct Lift {
     pub tree: TreeId,
-    /// Leads to the page.
+    /// A key that leads to the page.
     pub key: Key,
     /// The parent and the page's slot in it, if they are known already.
     pub found: Option<(PageId, u16)>,
@@ -39,58 +40,31 @@ pub(super) fn replace_with(mut pages: Vec<Child>) -> (Fate, Vec<Child>) {
     (fate, pages)
 }
 
-/// The keys that a page is responsible for. `None` is the end of the tree.
-#[derive(Clone, Default)]
-pub(super) struct Fences {
-    low: Option<Key>,
-    high: Option<Key>,
-}
-
-impl Fences {
-    #[inline]
-    fn contain(&self, key: &[u8]) -> bool {
-        is_between(self.low.as_deref(), key, self.high.as_deref())
-    }
-
-    /// Those of the child in `slot` of `page`, whose own these are.
-    #[inline]
-    pub(super) fn of_child<'p>(&'p self, page: &'p Page, slot: usize) -> [Option<&'p [u8]>; 2] {
-        [
-            if slot > 0 { Some(page.cell(slot).key) } else { self.low.as_deref() },
-            if slot + 1 < page.len() {
-                Some(page.cell(slot + 1).key)
-            } else {
-                self.high.as_deref()
-            },
-        ]
-    }
-}
-
+/// Whether two values of an inner cell lead to the same child, and both have a summary of it.
 #[inline]
-pub(super) fn is_between(low: Option<&[u8]>, key: &[u8], high: Option<&[u8]>) -> bool {
-    low.is_none_or(|low| compare_keys(low, key).is_le())
-        && high.is_none_or(|high| compare_keys(key, high).is_lt())
+fn only_revises_summary(old: &[u8], new: &[u8]) -> bool {
+    old.len().min(new.len()) > CHILD_ID_BYTES && old[..CHILD_ID_BYTES] == new[..CHILD_ID_BYTES]
 }
 
 /// A leaf's cell in its parent.
 pub(super) struct Edge {
-    pub parent: Place,
+    pub parent: TreePage,
     pub slot: u16,
     pub value: ChildValue,
 }
 
 impl Merger<'_> {
-    /// The lowest key that the parent of `key`'s leaf is responsible for. It is empty if that parent is
-    /// the tree's first, or there is none.
+    /// Returns the lowest key that the parent of `key`'s leaf is responsible for. It is empty if
+    /// that parent is the tree's first, or there is none.
     pub async fn start_of_parent(&mut self, tree: TreeId, key: &[u8]) -> Result<Key> {
-        let found = self.parent_for(tree, key).await?.and(self.last_parent.as_ref());
-        Ok(found.and_then(|(_, fences)| fences.low.clone()).unwrap_or_default())
+        let parent = self.parent_for(tree, key).await?;
+        Ok(parent.and_then(|path| path.fences.low.clone()).unwrap_or_default())
     }
 
-    /// Adds to `plan` what the lanes' lifts do to the pages above the parents of leaves.
-    pub async fn merge_upper_levels(mut self, plan: Plan, lanes: &[&Lifts]) -> Result<Plan> {
+    /// Adds to `plan` what the workers' lifts do to the pages above the parents of leaves.
+    pub async fn merge_upper_levels(mut self, plan: Plan, workers: &[&Lifts]) -> Result<Plan> {
         self.plan = plan;
-        self.lifts = lanes.iter().flat_map(|lifts| &lifts.0).cloned().collect();
+        self.lifts = workers.iter().flat_map(|lifts| &lifts.0).cloned().collect();
         let mut level = 1;
         while !self.lifts.is_empty() {
             level += 1;
@@ -103,29 +77,34 @@ impl Merger<'_> {
     /// Applies the lifts to the pages of `level`, whose own changes make the next level's lifts.
     pub(super) async fn merge_parents(&mut self, level: u8) -> Result<()> {
         let lifts = std::mem::take(&mut self.lifts);
-        let (mut edits, mut open, mut last) = (Vec::new(), None, None);
+        let mut edits = Vec::new();
+        let mut open = None;
+        let mut last: Option<Path> = None;
         for lift in &lifts {
+            // Find the lift's parent. On coming to another, plan the one before.
             let id = match (lift.found, &last) {
                 (Some((id, _)), _) => id,
-                (None, Some(known)) if still_leads_to(known, lift.tree, &lift.key) => known.0.id,
-                (None, _) => last.insert(self.descend(lift.tree, &lift.key, level).await?).0.id,
+                (None, Some(known)) if known.leads_to(lift.tree, &lift.key) => known.place.id,
+                (None, _) => last.insert(self.descend(lift.tree, &lift.key, level).await?).place.id,
             };
-            let place = Place { tree: lift.tree, id };
+            let place = TreePage { tree: lift.tree, id };
             if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
                 self.plan_page(previous, &edits).await?;
                 edits.clear();
             }
             open.get_or_insert(Open { place, key: &lift.key, is_checked: false });
 
+            // Turn the lift into edits of the child's cell, and inserts for its new siblings.
             let first = edits.len();
-            let edit_parent = |page: &Page| -> Result<()> {
+            let edit_parent = |page: &Page| -> Result<bool> {
                 place.check(page, level)?;
                 let slot =
                     lift.found.map_or_else(|| route(page, &lift.key) as u16, |(_, slot)| slot);
+                let old = page.cell(slot.into());
                 let action = match &lift.fate {
-                    Fate::Becomes(value) => Action::Update(
-                        &value[..inner_cell(page.cell(slot.into()).key, value).value.len()],
-                    ),
+                    Fate::Becomes(value) => {
+                        Action::Update(&value[..inner_cell(old.key, value).value.len()])
+                    }
                     Fate::Gone => Action::Remove,
                 };
                 edits.push(Edit { slot, action });
@@ -135,10 +114,11 @@ impl Merger<'_> {
                         action: Action::Insert(inner_cell(key, value)),
                     });
                 }
-                Ok(())
+                Ok(matches!(action, Action::Update(new) if only_revises_summary(old.value, new)))
             };
-            read_pinned(self.cache, id, edit_parent).await??;
-            for edit in edits[first..].iter().filter(|_| level == 1) {
+            let is_revision = read_pinned(self.cache, id, edit_parent).await??;
+            // Keep track of which leaves have summaries.
+            for edit in edits[first + usize::from(is_revision)..].iter().filter(|_| level == 1) {
                 if let Action::Update(value) | Action::Insert(Cell { value, .. }) = edit.action {
                     self.notes.note_child(value);
                 }
@@ -150,41 +130,22 @@ impl Merger<'_> {
         }
     }
 
-    /// The page just above the leaf for `key`, which is left in `last_parent` with its fences. `None`
-    /// if the tree has only its root, or has been freed.
+    /// Finds the page just above the leaf for `key`. Returns `None` if the tree has only its root,
+    /// or has been freed.
     #[inline]
-    pub(super) async fn parent_for(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Place>> {
-        if let Some((place, fences)) = &self.last_parent
-            && place.tree == tree
-            && fences.contain(key)
-        {
-            return Ok(Some(*place));
-        }
-        let (mut id, mut above, mut fences) = (tree.root(), None, Fences::default());
-        while above != Some(2) {
-            let step = |page: &Page| -> Result<_> {
-                tree.check(page, above)?;
-                if page.level() <= 1 {
-                    return Ok((page.level(), id));
-                }
-                let slot = route(page, key);
-                let [low, high] = fences.of_child(page, slot).map(|key| key.map(Key::from_slice));
-                fences = Fences { low, high };
-                Ok((page.level(), child(page, slot)?))
+    pub(super) async fn parent_for(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<&Path>> {
+        if !self.last_parent.as_ref().is_some_and(|last| last.leads_to(tree, key)) {
+            self.last_parent = match self.descend(tree, key, 1).await {
+                Err(Error::ConcurrentUpdate) => None,
+                path => Some(path?),
             };
-            match read_pinned(self.cache, id, step).await? {
-                Ok((0, _)) | Err(Error::ConcurrentUpdate) => return Ok(None),
-                Ok((1, _)) => break,
-                Ok((level, next)) => (id, above) = (next, Some(level)),
-                Err(error) => return Err(error),
-            }
         }
-        Ok(Some(self.last_parent.insert((Place { tree, id }, fences)).0))
+        Ok(self.last_parent.as_ref().filter(|path| path.level == Some(1)))
     }
 
-    /// The cell that leads to a leaf other than the root.
-    pub(super) async fn edge_to(&mut self, leaf: Place, key: &[u8]) -> Result<Edge> {
-        let parent = self.parent_for(leaf.tree, key).await?.ok_or(super::BAD_TREE)?;
+    /// Finds the cell that leads to a leaf other than the root.
+    pub(super) async fn edge_to(&mut self, leaf: TreePage, key: &[u8]) -> Result<Edge> {
+        let parent = self.parent_for(leaf.tree, key).await?.ok_or(super::BAD_TREE)?.place;
         let edge = |page: &Page| {
             parent.check(page, 1)?;
             let slot = route(page, key);
@@ -201,7 +162,8 @@ impl Merger<'_> {
     }
 
     pub(super) fn set_edge(&mut self, key: &[u8], Edge { parent, slot, value }: Edge) {
-        let (key, fate) = (Key::from_slice(key), Fate::Becomes(value));
+        let key = Key::from_slice(key);
+        let fate = Fate::Becomes(value);
         let found = Some((parent.id, slot));
         self.lifts.push(Lift { tree: parent.tree, key, found, fate, new_siblings: Vec::new() });
     }

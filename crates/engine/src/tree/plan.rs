@@ -13,15 +13,25 @@ use crate::cache::Cache;
 /// Some of a batch's records, by what the writer's cache does with them.
 #[derive(Default)]
 pub(crate) struct Plan {
-    /// For pages that nothing refers to until `changes` are applied.
+    /// The records for pages that nothing refers to until `changes` are applied.
     pub fresh: Records,
-    /// For leaves that need not be cached. Those that are not stay out of the cache.
+    /// The records for leaves that need not be cached. Those that are not stay out of the cache.
     pub unheld: Records,
-    /// For pages that are pinned in the cache.
+    /// The records for existing pages, each of which is pinned in the cache.
     pub changes: Records,
 }
 
 impl Plan {
+    /// Counts the records.
+    pub fn len(&self) -> usize {
+        self.fresh.len() + self.unheld.len() + self.changes.len()
+    }
+
+    /// Whether it takes so little memory that it may be kept after its round.
+    pub fn is_small(&self) -> bool {
+        self.fresh.bytes() + self.unheld.bytes() + self.changes.bytes() < 256 << 10
+    }
+
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         self.fresh.iter().chain(self.records_of_old_pages())
     }
@@ -30,7 +40,12 @@ impl Plan {
         self.unheld.iter().chain(self.changes.iter())
     }
 
-    /// New pages come first, so that a reader that is led to one finds it.
+    pub fn has_record_of_old_page(&self, page: PageId) -> bool {
+        self.unheld.records.iter().chain(&self.changes.records).any(|(id, _)| *id == page)
+    }
+
+    /// Applies the records to the cache. New pages come first, so that a reader that is led to one
+    /// finds it.
     pub fn apply(&self, cache: &Cache, lsn: Lsn) {
         cache.apply(lsn, &self.fresh.iter().collect::<Vec<_>>());
         self.apply_to_old_pages(cache, lsn);
@@ -58,6 +73,13 @@ impl Records {
         self.records.len()
     }
 
+    /// Makes room for so many short records, which spares the buffers growing step by step.
+    pub fn reserve(&mut self, records: usize) {
+        const USUAL_BYTES: usize = 32;
+        self.records.reserve(records);
+        self.bytes.reserve(records * USUAL_BYTES);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
         let records = self.records.iter();
         records.map(|(page, range)| Record { page: *page, change: &self.bytes[range.clone()] })
@@ -70,6 +92,14 @@ impl Records {
         write(Change(&mut self.bytes));
         if self.bytes.len() > start {
             self.records.push((page, start..self.bytes.len()));
+        }
+    }
+
+    pub fn append(&mut self, later: Records) {
+        if self.records.is_empty() {
+            *self = later;
+        } else {
+            later.iter().for_each(|record| self.push(record.page, record.change));
         }
     }
 
@@ -98,7 +128,8 @@ impl Records {
     }
 }
 
-/// A list of edits is in key order, and its slots are those of the page before any of them.
+/// One change to a page's cells. A list of edits is in key order, and its slots are those of the
+/// page before any of them.
 #[derive(Clone, Copy)]
 pub(super) struct Edit<'a> {
     pub slot: u16,
@@ -107,7 +138,7 @@ pub(super) struct Edit<'a> {
 
 #[derive(Clone, Copy)]
 pub(super) enum Action<'a> {
-    /// Before the slot.
+    /// Inserts a cell before the slot.
     Insert(Cell<'a>),
     /// Keeps the key, and whether the value is external.
     Update(&'a [u8]),
@@ -126,7 +157,7 @@ impl Edit<'_> {
 pub(super) struct Spot {
     slot: u16,
     present: bool,
-    /// What the cell that is there refers to.
+    /// The external value of the cell that is there, if it has one.
     pub external: Option<External>,
 }
 
@@ -145,7 +176,7 @@ impl Spot {
     }
 }
 
-/// Adds what leaves `cell` at the spot, or no cell at all.
+/// Adds the edits that leave `cell` at the spot, or that leave no cell there if it is `None`.
 #[inline]
 pub(super) fn push_edits<'a>(edits: &mut Vec<Edit<'a>>, spot: Spot, cell: Option<Cell<'a>>) {
     let mut push = |action| edits.push(Edit { slot: spot.slot, action });
@@ -202,7 +233,7 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
     };
     let grows = |edit: &Edit<'_>, value: &[u8]| value.len() > page.cell(edit.slot()).value.len();
 
-    // From the right, so that slots keep their numbers.
+    // First remove cells and shrink values, from the right, so that slots keep their numbers.
     let adjacent_removals = |left: &Edit<'_>, right: &Edit<'_>| {
         matches!((left.action, right.action), (Action::Remove, Action::Remove))
             && left.slot + 1 == right.slot
@@ -218,11 +249,13 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
         }
     }
 
+    // Then insert cells and grow values, from the left, allowing for the slots that have moved.
     let adjacent_inserts = |left: &Edit<'_>, right: &Edit<'_>| {
         matches!((left.action, right.action), (Action::Insert(_), Action::Insert(_)))
             && left.slot == right.slot
     };
-    let (mut added, mut removed) = (0, 0);
+    let mut added = 0;
+    let mut removed = 0;
     for run in edits.chunk_by(adjacent_inserts) {
         let slot = run[0].slot() + added - removed;
         match run[0].action {
@@ -243,9 +276,10 @@ pub(super) fn write_edits(page: &Page, edits: &[Edit<'_>], change: &mut Change<'
     }
 }
 
-/// All that [`Edited`] would give, at less cost for each cell.
+/// Collects the cells that the page would have after the edits.
 pub(super) fn edited_cells<'a>(page: &'a Page, edits: &[Edit<'a>]) -> Vec<Cell<'a>> {
-    let (mut cells, mut next) = (Vec::with_capacity(page.len() + edits.len()), 0);
+    let mut cells = Vec::with_capacity(page.len() + edits.len());
+    let mut next = 0;
     for edit in edits {
         cells.extend((next..edit.slot()).map(|slot| page.cell(slot)));
         next = edit.slot() + usize::from(!matches!(edit.action, Action::Insert(_)));
@@ -259,43 +293,17 @@ pub(super) fn edited_cells<'a>(page: &'a Page, edits: &[Edit<'a>]) -> Vec<Cell<'
     cells
 }
 
-/// The cells that a page would have after some edits.
-#[derive(Clone)]
-pub(super) struct Edited<'a> {
-    page: &'a Page,
-    edits: &'a [Edit<'a>],
-    /// How many of the old slots, and of the edits, lie behind the cells given so far.
-    pub slots_done: usize,
-    pub edits_done: usize,
-}
-
-impl<'a> Edited<'a> {
-    pub fn new(page: &'a Page, edits: &'a [Edit<'a>]) -> Self {
-        Self { page, edits, slots_done: 0, edits_done: 0 }
-    }
-}
-
-impl<'a> Iterator for Edited<'a> {
-    type Item = Cell<'a>;
-
-    fn next(&mut self) -> Option<Cell<'a>> {
-        loop {
-            let slot = self.slots_done;
-            let edit = self.edits.get(self.edits_done).filter(|edit| edit.slot() == slot);
-            self.edits_done += usize::from(edit.is_some());
-            let action = edit.map(|edit| edit.action);
-            if let Some(Action::Insert(cell)) = action {
-                return Some(cell);
-            }
-            if slot == self.page.len() {
-                return None;
-            }
-            self.slots_done += 1;
-            match action {
-                Some(Action::Remove) => {}
-                Some(Action::Update(value)) => return Some(Cell { value, ..self.page.cell(slot) }),
-                _ => return Some(self.page.cell(slot)),
-            }
+/// Says how many of the old slots, and how many of the edits, make the first `cells` of those that
+/// [`edited_cells`] gives.
+pub(super) fn sources_of(mut cells: usize, edits: &[Edit<'_>]) -> (usize, usize) {
+    let mut slots = 0;
+    for (done, edit) in edits.iter().enumerate() {
+        let unedited = edit.slot() - slots;
+        if cells <= unedited {
+            return (slots + cells, done);
         }
+        cells -= unedited + usize::from(!matches!(edit.action, Action::Remove));
+        slots = edit.slot() + usize::from(!matches!(edit.action, Action::Insert(_)));
     }
+    (slots + cells, edits.len())
 }

@@ -10,7 +10,8 @@ use ledgerline_log::{Page, PageId};
 use super::{TreeId, child};
 use crate::cache::Cache;
 
-/// Half of what one storage node may have outstanding, so that clients' reads do not queue behind these.
+/// This is half of what one storage node may have outstanding, so that clients' reads do not queue
+/// behind these.
 const READS_IN_FLIGHT: usize = 32;
 
 /// Goes down level by level, until the cache has no more room or a read fails.
@@ -35,7 +36,7 @@ pub(crate) async fn prefetch_inner_pages(cache: Arc<Cache>, tree: TreeId) {
     }
 }
 
-/// Each with the level of `page`.
+/// Lists those children of `page` that are inner pages themselves, each with the level of `page`.
 fn inner_children(page: &Page) -> impl Iterator<Item = (PageId, Option<u8>)> {
     let slots = if page.level() >= 2 { 0..page.len() } else { 0..0 };
     slots.filter_map(|slot| Some((child(page, slot).ok()?, Some(page.level()))))

@@ -135,7 +135,9 @@ pub(crate) struct Scan {
 
 impl Scan {
     pub fn new(tree: TreeId, direction: Direction) -> Self {
-        let (lsn, last_leaf, ahead) = (Lsn::ZERO, PageId(0), VecDeque::new());
+        let lsn = Lsn::ZERO;
+        let last_leaf = PageId(0);
+        let ahead = VecDeque::new();
         Self { tree, direction, lsn, last_leaf, leaves: 0, ahead, held: None }
     }
 
@@ -149,7 +151,8 @@ impl Scan {
         rows: &mut Rows,
     ) -> Result<()> {
         let whole = window.clone();
-        let (mut id, mut above) = (self.tree.root(), None);
+        let mut id = self.tree.root();
+        let mut above = None;
         let mut siblings = Vec::new();
         loop {
             if above == Some(1) {
@@ -213,7 +216,7 @@ impl Scan {
         slot
     }
 
-    /// Leaves after the one in `slot` that are worth asking for now.
+    /// Lists the leaves after the one in `slot` that are worth asking for now.
     fn siblings(&self, page: &Page, slot: usize, range: &KeyRange) -> Result<Vec<PageId>> {
         let mut siblings = Vec::new();
         let wanted = self.leaves.saturating_sub(1).saturating_mul(2).min(MAX_READ_AHEAD);
@@ -238,7 +241,8 @@ impl Scan {
         if id == self.last_leaf {
             return Ok(());
         }
-        (self.last_leaf, self.held) = (id, None);
+        self.last_leaf = id;
+        self.held = None;
         self.leaves += 1;
         let ahead = self.ahead.pop_front().filter(|(asked, _)| *asked == id);
         if ahead.is_none() {

@@ -31,20 +31,23 @@ impl Extent {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Header {
-    /// Earlier regions are full. Spares a new writer the reading of every bitmap.
+    /// The first region that may have a free page. It spares a new writer the reading of every
+    /// bitmap.
     first_open: u32,
     trees_created: u32,
 }
 
 pub(crate) struct Space {
     cache: Arc<Cache>,
-    /// As logged and as it is now. `None` until first needed.
+    /// The header as it is logged and as it is now, or `None` until it is first needed.
     header: Option<(Header, Header)>,
-    /// By region: no free extent is longer. Regions past the end are unexplored.
+    /// For each region, a length that no free extent of it exceeds. Regions past the end are
+    /// unexplored.
     longest: Vec<u32>,
     /// The bitmaps that this batch has looked at.
     regions: BTreeMap<usize, Region>,
-    /// Held back until the batch ends, as a batch has only one record for a page.
+    /// The extents that this batch frees. They are held back until the batch ends, as a batch has
+    /// only one record for a page.
     freed: Vec<Extent>,
     /// Pages that count as used here, and as free in the log; each list with whose it is.
     reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
@@ -54,10 +57,10 @@ pub(crate) struct Space {
 }
 
 struct Region {
-    /// `None` if the bitmap has never been written.
+    /// The bitmap as it is logged, or `None` if it has never been written.
     logged: Option<Vec<u8>>,
     bits: Vec<u8>,
-    /// Earlier bytes are full.
+    /// The first byte of `bits` that may have a free page.
     first_open: usize,
 }
 
@@ -100,25 +103,27 @@ impl Space {
         Ok(TreeId(u64::from(header.trees_created) << 32 | root.0))
     }
 
-    /// Adds a page to a reservation, which lasts until it is claimed or dropped.
-    pub async fn reserve(&mut self, reservation: &Arc<Reservation>) -> Result<PageId> {
-        let page = self.allocate(1).await?;
-        reservation.0.lock().push(page);
-        let (index, offset) = locate(page);
-        flip(&mut self.reserved.entry(index).or_insert_with(|| Box::new([0; _]))[..], offset);
+    /// Adds consecutive pages to a reservation, which lasts until it is claimed or dropped.
+    pub async fn reserve(&mut self, reservation: &Arc<Reservation>, pages: u32) -> Result<PageId> {
+        let first = self.allocate(pages).await?;
+        let pages = (first.0..first.0 + u64::from(pages)).map(PageId);
+        reservation.0.lock().extend(pages.clone());
+        for (index, offset) in pages.clone().map(locate) {
+            flip(&mut self.reserved.entry(index).or_insert_with(|| Box::new([0; _]))[..], offset);
+        }
         let owner = Arc::downgrade(reservation);
         match self.reservations.iter_mut().rev().find(|(other, _)| other.ptr_eq(&owner)) {
-            Some((_, pages)) => pages.push(page),
-            None => self.reservations.push((owner, vec![page])),
+            Some((_, listed)) => listed.extend(pages),
+            None => self.reservations.push((owner, pages.collect())),
         }
-        Ok(page)
+        Ok(first)
     }
 
     /// Makes reserved pages used in the log too.
     pub async fn claim(&mut self, reservation: &Arc<Reservation>) -> Result<()> {
         let pages = reservation.0.lock().clone();
-        for &page in &pages {
-            self.region(locate(page).0).await?;
+        for of_region in pages.chunk_by(|&left, &right| share_a_region(left, right)) {
+            self.region(locate(of_region[0]).0).await?;
         }
         self.unreserve(&pages);
         let owner = Arc::downgrade(reservation);
@@ -130,7 +135,7 @@ impl Space {
         self.freed.push(extent);
     }
 
-    /// A page that this batch frees still counts as used.
+    /// Says whether a page is free. A page that this batch frees still counts as used.
     pub async fn is_free(&mut self, page: PageId) -> Result<bool> {
         let (index, offset) = locate(page);
         Ok(!self.region(index).await?.is_used(offset))
@@ -138,10 +143,15 @@ impl Space {
 
     /// Ends the batch, with the records for what it allocated and freed.
     pub async fn finish(&mut self, records: &mut Records) -> Result<()> {
-        for Extent { first, pages } in std::mem::take(&mut self.freed) {
-            let (index, offset) = locate(first);
-            self.region(index).await?.give_back(offset, pages as usize)?;
-            self.cache.counters.pages_freed.inc_by(pages.into());
+        let freed = std::mem::take(&mut self.freed);
+        for of_region in freed.chunk_by(|left, right| share_a_region(left.first, right.first)) {
+            let index = locate(of_region[0].first).0;
+            let region = self.region(index).await?;
+            for &Extent { first, pages } in of_region {
+                region.give_back(locate(first).1, pages as usize)?;
+            }
+            let pages = of_region.iter().map(|extent| u64::from(extent.pages)).sum();
+            self.cache.counters.pages_freed.inc_by(pages);
             self.reopen(index).await?;
         }
         for (index, mut region) in std::mem::take(&mut self.regions) {
@@ -179,8 +189,10 @@ impl Space {
         if pages.is_empty() {
             return;
         }
-        for (index, offset) in pages.iter().copied().map(locate) {
-            flip(&mut self.reserved.get_mut(&index).expect("the page is reserved")[..], offset);
+        for of_region in pages.chunk_by(|&left, &right| share_a_region(left, right)) {
+            let index = locate(of_region[0]).0;
+            let reserved = self.reserved.get_mut(&index).expect("the page is reserved");
+            of_region.iter().for_each(|&page| flip(&mut reserved[..], locate(page).1));
         }
         self.reserved.retain(|_, bits| bits.iter().any(|&byte| byte != 0));
     }
@@ -231,6 +243,10 @@ impl Space {
 /// A page's region, and its place in that.
 fn locate(page: PageId) -> (usize, usize) {
     (page.0 as usize / REGION_PAGES, page.0 as usize % REGION_PAGES)
+}
+
+fn share_a_region(left: PageId, right: PageId) -> bool {
+    locate(left).0 == locate(right).0
 }
 
 fn flip(bitmap: &mut [u8], page: usize) {

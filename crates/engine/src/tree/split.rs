@@ -1,18 +1,31 @@
 //! Sharing cells out when they no longer fit one page.
 
+use std::ops::Range;
+
 use ledgerline_log::Page;
 use ledgerline_log::page::{CAPACITY, Cell};
 
-use super::merge::{Merger, Open, Place};
+use super::merge::{Merger, Open, TreePage};
 use super::parents::{Fate, Lift, replace_with};
-use super::plan::{Action, Edit, Edited, used_after, write_edits};
-use super::summary::{Detail, Encoded, Summary, summarize};
+use super::plan::{Action, Edit, edited_cells, sources_of, used_after, write_edits};
+use super::summary::{Detail, Encoded, FirstColumn, Summary, summarize};
 use super::upkeep::Effect;
-use super::{ChildValue, Extent, TreeId, child_value, inner_cell};
+use super::{ChildValue, Extent, TreeId, child_id, child_value, inner_cell};
 use crate::{Key, Result};
 
 /// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
 pub(super) const FILL_BYTES: usize = CAPACITY * 9 / 10;
+/// A bulk load fills each leaf to within this much of [`FILL_BYTES`], either way.
+const FILL_SPREAD: usize = CAPACITY * 6 / 100;
+/// More new rows than this in one place count as a bulk load. The applier merges those of a new index itself.
+const LEAST_LOAD_BYTES: usize = 2 * CAPACITY;
+/// Keys are taken for random if neighbours differ so far before the end of their first column, as UUIDs,
+/// hashes and names do, and numbers that were counted do not.
+const RANDOM_KEY_BYTES: usize = 8;
+/// By how many thousandths a loaded leaf of random keys can grow before it is full.
+const RANDOM_GROWTH: Range<usize> = 40..800;
+/// The end of a run of rising keys is looked for within so many cells after its latest key.
+const MAX_LATE_CELLS: usize = 32;
 /// Shorter separators are left whole, as whole words compare fastest.
 const SHORT_KEY_BYTES: usize = 16;
 
@@ -22,7 +35,7 @@ pub(super) type Child = (Key, ChildValue);
 /// How the pages that come out of a split are summarized.
 #[derive(Clone, Copy)]
 enum Summaries<'k> {
-    /// They are inner pages, or leaves that will stay cached.
+    /// The pages get no summaries, as they are inner pages or leaves that will stay cached.
     None,
     /// The leaf that gets the key `latest` is where the next writes are expected. It has the detail
     /// that the old leaf had, and the others have no window.
@@ -31,17 +44,23 @@ enum Summaries<'k> {
 
 impl Merger<'_> {
     /// Splits, moves or frees a page whose edits cannot simply be logged.
-    pub(super) async fn restructure(
+    pub(super) async fn restructure<'e>(
         &mut self,
-        open: Open<'_>,
+        open: Open<'e>,
         page: &Page,
-        edits: &[Edit<'_>],
+        edits: &[Edit<'e>],
         effect: Effect,
         in_place: bool,
     ) -> Result<()> {
-        let (place @ Place { tree, id }, emptied) = (open.place, effect.used_after == 0);
+        let (place @ TreePage { tree, id }, emptied) = (open.place, effect.used_after == 0);
+        let inserted = |edit: &Edit<'e>| match edit.action {
+            Action::Insert(cell) => Some(cell.key),
+            _ => None,
+        };
+        // A leaf that is split ahead has no edits, and took its latest key in an earlier batch.
+        let latest = edits.iter().rev().find_map(inserted).or(edits.is_empty().then_some(open.key));
         let summaries = match page.level() {
-            0 => self.summaries_after_split(open, edits, effect).await?,
+            0 => self.summaries_after_split(open, latest.unwrap_or_default(), effect).await?,
             _ => Summaries::None,
         };
         let (fate, new_siblings) = if id == tree.root() {
@@ -51,13 +70,16 @@ impl Merger<'_> {
             }
             return Ok(());
         } else if in_place && !emptied {
-            let (value, new_siblings) = self.split(place, page, edits, summaries).await?;
+            let (value, new_siblings) = self.split(place, page, edits, latest, summaries).await?;
+            for (_, sibling) in &new_siblings {
+                self.cache.share_want_of_filter(id, child_id(sibling));
+            }
             (Fate::Becomes(value), new_siblings)
         } else {
             self.plan.changes.disown(id);
             self.freed.push(Extent::single(id));
             replace_with(
-                self.pack(tree, page.level(), None, Edited::new(page, edits), summaries).await?,
+                self.pack(tree, page.level(), None, &edited_cells(page, edits), summaries).await?,
             )
         };
         self.lifts.push(Lift {
@@ -75,7 +97,7 @@ impl Merger<'_> {
     async fn summaries_after_split<'e>(
         &mut self,
         open: Open<'_>,
-        edits: &[Edit<'e>],
+        latest: &'e [u8],
         effect: Effect,
     ) -> Result<Summaries<'e>> {
         let mut detail = Detail::without_window(effect.is_checked);
@@ -88,20 +110,16 @@ impl Merger<'_> {
                 detail = old;
             }
         }
-        if !is_wanted {
-            return Ok(Summaries::None);
-        }
-        let inserted = |edit: &Edit<'e>| match edit.action {
-            Action::Insert(cell) => Some(cell.key),
-            _ => None,
-        };
-        Ok(Summaries::Leaves {
-            detail,
-            latest: edits.iter().rev().find_map(inserted).unwrap_or_default(),
-        })
+        Ok(if is_wanted { Summaries::Leaves { detail, latest } } else { Summaries::None })
     }
 
-    fn summary_of(&self, cells: &[Cell<'_>], summaries: Summaries<'_>) -> Encoded {
+    /// Summarizes one of the pages that come out of a split. `next` is the first key of the page after it.
+    fn summary_of(
+        &self,
+        cells: &[Cell<'_>],
+        next: Option<&[u8]>,
+        summaries: Summaries<'_>,
+    ) -> Encoded {
         let (Summaries::Leaves { detail, latest }, Some(first), Some(last)) =
             (summaries, cells.first(), cells.last())
         else {
@@ -111,42 +129,46 @@ impl Merger<'_> {
             true => detail,
             false => Detail::without_window(detail != Detail::RoomOnly),
         };
+        let detail = next.map_or(detail, |next| detail.before(next, cells, self.columns));
         summarize(cells, detail, self.columns)
     }
 
     /// Keeps the first cells in place, and moves the others to new pages. Returns the old page's new
     /// value in its parent, and the new pages.
-    async fn split(
+    async fn split<'k>(
         &mut self,
-        place: Place,
-        page: &Page,
-        edits: &[Edit<'_>],
-        summaries: Summaries<'_>,
+        place: TreePage,
+        page: &'k Page,
+        edits: &'k [Edit<'k>],
+        latest: Option<&[u8]>,
+        mut summaries: Summaries<'k>,
     ) -> Result<(ChildValue, Vec<Child>)> {
         let total = used_after(page, edits);
-        let run_end = ascending_run_end(page, edits);
-        let share = if run_end.is_none() { FILL_BYTES.min(total / 2) } else { FILL_BYTES };
-
-        let (mut kept, mut bytes) = (Edited::new(page, edits), 0);
-        let mut staying = Vec::with_capacity(page.len());
-        while run_end.is_none_or(|end| kept.edits_done < end) {
-            let mut longer = kept.clone();
-            let Some(cell) = longer.next() else { break };
-            bytes += cell.size();
-            if bytes > share && !staying.is_empty() {
-                break;
-            }
-            kept = longer;
-            staying.push(cell);
+        let cells = edited_cells(page, edits);
+        let run_end = latest.and_then(|latest| ascending_run_end(page, &cells, latest));
+        // However late the latest key came, the next ones are expected at the end of its run.
+        if let (Summaries::Leaves { latest, .. }, Some(end)) = (&mut summaries, run_end) {
+            *latest = cells[end - 1].key;
         }
+        let share = if run_end.is_none() { FILL_BYTES.min(total / 2) } else { FILL_BYTES };
+        let mut bytes = 0;
+        let fits = |cell: &&Cell<'_>| {
+            bytes += cell.size();
+            bytes <= share
+        };
+        let fitting = cells[..run_end.unwrap_or(cells.len())].iter().take_while(fits).count();
+        let (staying, moving) = cells.split_at(fitting.max(1));
+
+        let (kept_slots, kept_edits) = sources_of(staying.len(), edits);
         self.plan.changes.change(place.id, |mut change| {
             // Even if no old cell moves: hints must learn that the page's range has shrunk.
-            change.remove(kept.slots_done..page.len());
-            write_edits(page, &edits[..kept.edits_done], &mut change);
+            change.remove(kept_slots..page.len());
+            write_edits(page, &edits[..kept_edits], &mut change);
         });
-        let value = child_value(place.id, &self.summary_of(&staying, summaries));
+        let next = moving.first().map(|cell| cell.key);
+        let value = child_value(place.id, &self.summary_of(staying, next, summaries));
         let last_key = staying.last().map(|cell| cell.key);
-        Ok((value, self.pack(place.tree, page.level(), last_key, kept, summaries).await?))
+        Ok((value, self.pack(place.tree, page.level(), last_key, moving, summaries).await?))
     }
 
     /// Moves all of a root's cells down, as many levels as it takes.
@@ -157,9 +179,18 @@ impl Merger<'_> {
         edits: &[Edit<'_>],
         summaries: Summaries<'_>,
     ) -> Result<()> {
-        let mut level = page.level();
-        let mut children =
-            self.pack(tree, level, None, Edited::new(page, edits), summaries).await?;
+        let level = page.level();
+        let children = self.pack(tree, level, None, &edited_cells(page, edits), summaries).await?;
+        self.put_under_root(tree, level, children).await
+    }
+
+    /// Makes the root lead to `children`, which are of `level`, through as many levels as it takes.
+    pub(super) async fn put_under_root(
+        &mut self,
+        tree: TreeId,
+        mut level: u8,
+        mut children: Vec<Child>,
+    ) -> Result<()> {
         loop {
             level += 1;
             let cells: Vec<_> =
@@ -171,45 +202,52 @@ impl Merger<'_> {
                 self.plan.changes.format(tree.root(), tree.0, level, &cells);
                 return Ok(());
             }
-            children = self.pack(tree, level, None, cells.into_iter(), Summaries::None).await?;
+            children = self.pack(tree, level, None, &cells, Summaries::None).await?;
         }
     }
 
-    /// Fills new pages with `cells`, which follow `last_key`, and puts grafts in their places.
+    /// Fills new pages with `cells`, which follow `last_key`, and puts prebuilt runs in their places.
     async fn pack<'c>(
         &mut self,
         tree: TreeId,
         level: u8,
         mut last_key: Option<&'c [u8]>,
-        cells: impl Iterator<Item = Cell<'c>>,
+        mut cells: &[Cell<'c>],
         summaries: Summaries<'_>,
     ) -> Result<Vec<Child>> {
-        let (mut children, mut filling, mut cells) = (Vec::new(), Vec::new(), cells.peekable());
-        while let Some(first) = cells.next() {
-            let mut bytes = first.size();
-            filling.clear();
-            filling.push(first);
-            let anchor = self.grafts.front().map(|next| next.ends[0]);
-            let at_anchor = |filling: &[Cell<'_>]| filling.last().map(|cell| cell.key) == anchor;
-            while !at_anchor(&filling)
-                && let Some(cell) = cells.next_if(|cell| bytes + cell.size() <= FILL_BYTES)
+        let mut children = Vec::new();
+        let is_load = level == 0 && cells.iter().map(Cell::size).sum::<usize>() > LEAST_LOAD_BYTES;
+        while let [first, rest @ ..] = cells {
+            let fill = match rest.first().filter(|_| is_load) {
+                Some(next) => load_fill_bytes(first.key, next.key, self.columns),
+                None => FILL_BYTES,
+            };
+            // Fill a page, and end it early at the first end of a prebuilt run.
+            let (mut bytes, mut count) = (first.size(), 1);
+            let anchor = self.prebuilt_runs.front().map(|next| next.ends[0]);
+            let is_anchor = |cell: &Cell<'_>| Some(cell.key) == anchor;
+            while !is_anchor(&cells[count - 1])
+                && let Some(cell) = cells.get(count).filter(|it| bytes + it.size() <= fill)
             {
                 bytes += cell.size();
-                filling.push(cell);
+                count += 1;
             }
+            let filling = cells.split_off(..count).expect("there are so many");
+            // Plan the page, and make its cell for the parent.
             let id = self.allocate(1).await?;
-            self.plan.fresh.format(id, tree.0, level, &filling);
+            self.plan.fresh.format(id, tree.0, level, filling);
             let key = match last_key {
                 Some(last_key) if level == 0 => separator(last_key, first.key),
                 _ => first.key,
             };
-            let summary = self.summary_of(&filling, summaries);
+            let summary = self.summary_of(filling, cells.first().map(|cell| cell.key), summaries);
             children.push((Key::from_slice(key), child_value(id, &summary)));
             last_key = filling.last().map(|cell| cell.key);
-            if at_anchor(&filling)
-                && let Some(anchored) = self.grafts.pop_front()
+            // The prebuilt run's leaves come next.
+            if is_anchor(&filling[count - 1])
+                && let Some(anchored) = self.prebuilt_runs.pop_front()
             {
-                children.extend(anchored.graft.leaves());
+                children.extend(anchored.prebuilt_run.leaves());
                 last_key = None;
             }
         }
@@ -217,21 +255,42 @@ impl Merger<'_> {
     }
 }
 
-/// If keys arrive here in rising order, or nearly so, how many edits lead up to the last insert. The
-/// page is then cut there rather than in half: little moves, and what stays behind is full. The run
-/// may be in the middle of the tree, as one account's entries are.
-fn ascending_run_end(page: &Page, edits: &[Edit<'_>]) -> Option<usize> {
-    const NEIGHBOURS: usize = 4;
-    let last = edits.iter().rposition(|edit| matches!(edit.action, Action::Insert(_)))?;
-    let slot = usize::from(edits[last].slot);
-    let recent = |slot| page.age(slot) < CAPACITY / 3;
-    let ascending =
-        slot == page.len() || slot >= NEIGHBOURS && (slot - NEIGHBOURS..slot).all(recent);
-    ascending.then_some(last + 1)
+/// How full a bulk load leaves the leaf that starts with `key` and `next_key`. Leaves that were equally
+/// full would all split at about the same time, under inserts that are spread evenly over them.
+///
+/// Random keys are sure to be spread so. Their leaves are therefore filled as years of inserts would have
+/// left them, and split at an even rate from the start.
+pub(super) fn load_fill_bytes(key: &[u8], next_key: &[u8], columns: FirstColumn) -> usize {
+    let draw = xxhash_rust::xxh3::xxh3_64(key) as usize;
+    let first_column = columns(key).unwrap_or(key.len());
+    if first_column < common_bytes(key, next_key) + RANDOM_KEY_BYTES {
+        return FILL_BYTES - FILL_SPREAD + draw % (2 * FILL_SPREAD);
+    }
+    let growth = RANDOM_GROWTH.start + draw % RANDOM_GROWTH.len();
+    CAPACITY * 1000 / (1000 + growth)
 }
 
-/// A short key above `left` and not above `right`.
+/// If keys arrive here in rising order, or nearly so, how many of the edited page's `cells` lead up to
+/// the end of their run. The page is then cut there rather than in half: little moves, and what stays
+/// behind is full. The run may be in the middle of the tree, as one account's entries are.
+fn ascending_run_end(page: &Page, cells: &[Cell<'_>], latest: &[u8]) -> Option<usize> {
+    const NEIGHBOURS: usize = 4;
+    let (Ok(slot) | Err(slot)) = page.search(usize::from(page.level() > 0), latest);
+    let after = 1 + cells[1..].partition_point(|cell| cell.key <= latest);
+    let recent = |slot| page.age(slot) < CAPACITY / 3;
+    let ascending =
+        after == cells.len() || slot >= NEIGHBOURS && (slot - NEIGHBOURS..slot).all(recent);
+    // The latest key may have come late. Its run then ends at the nearby keys that have least in common.
+    let in_common =
+        |&end: &usize| cells.get(end).map_or(0, |next| common_bytes(cells[end - 1].key, next.key));
+    (after..=cells.len().min(after + MAX_LATE_CELLS)).filter(|_| ascending).min_by_key(in_common)
+}
+
+fn common_bytes(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(a, b)| a == b).count()
+}
+
+/// Returns a short key above `left` and not above `right`.
 pub(super) fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
-    let common = left.iter().zip(right).take_while(|(a, b)| a == b).count();
-    &right[..right.len().min(SHORT_KEY_BYTES.max(common + 1))]
+    &right[..right.len().min(SHORT_KEY_BYTES.max(common_bytes(left, right) + 1))]
 }

@@ -19,9 +19,8 @@ use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
 use ledgerline_log::{Lsn, Page, PageId};
 use rustc_hash::FxHashMap;
 
-use super::plan::{
-    Edit, Edited, Spot, changes_keys, edited_cells, push_edits, used_after, write_in_place,
-};
+use super::path::find_leaf;
+use super::plan::{Edit, Spot, changes_keys, edited_cells, push_edits, used_after, write_in_place};
 use super::split::{Child, FILL_BYTES, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{ChildValue, External, Records, Reservation, Row, TreeId, child, child_value, route};
@@ -36,7 +35,7 @@ const SHORT_RECORD_BYTES: usize = 8;
 pub(crate) const MAX_STAGED_LEAVES: usize = 512 << 10;
 /// New pages that are logged in one step, which costs the applier about half a millisecond.
 pub(crate) const PAGES_PER_STEP: usize = 24;
-/// Leaves that are read side by side.
+/// This many leaves are read side by side.
 const LEAVES_PER_WINDOW: usize = 32;
 
 /// For each leaf that a transaction means to stage, the last batch that changed it since the applier
@@ -59,7 +58,7 @@ impl Watch {
 
 /// All that one commit has prepared.
 pub(crate) struct Staged {
-    /// In the order of the commit's sorted rows.
+    /// The staged leaves, in the order of the commit's sorted rows.
     pub leaves: Vec<StagedLeaf>,
     watch: Arc<Watch>,
     records: Vec<u8>,
@@ -70,7 +69,7 @@ pub(crate) struct Staged {
 }
 
 pub(crate) struct StagedLeaf {
-    /// Among the commit's sorted rows.
+    /// The positions of the leaf's rows among the commit's sorted rows.
     pub rows: Range<usize>,
     pub tree: TreeId,
     pub id: PageId,
@@ -88,7 +87,7 @@ enum Outcome {
 
 /// What a commit does with a staged leaf that nobody has changed.
 pub(super) enum Prepared<'a> {
-    /// With the leaf's new value in its parent, if that changes.
+    /// A record for the leaf, with the leaf's new value in its parent if that changes.
     Record(&'a [u8], Option<ChildValue>),
     Replacement(Vec<Child>),
 }
@@ -98,7 +97,7 @@ impl Staged {
         self.watch.0[&leaf.id].load(Relaxed) <= leaf.as_of.0
     }
 
-    /// About what it adds to the batch that publishes it.
+    /// Estimates the bytes that the staged leaves add to the batch that publishes them.
     pub fn batch_bytes(&self) -> usize {
         self.records.len() + (self.leaves.len() + self.separators.len()) * SHORT_RECORD_BYTES
     }
@@ -131,7 +130,7 @@ impl Staged {
 pub(crate) struct Candidate<'a> {
     pub staged: &'a Staged,
     pub leaf: &'a StagedLeaf,
-    /// Leads to the leaf.
+    /// A key that leads to the leaf.
     pub key: &'a [u8],
 }
 
@@ -141,18 +140,18 @@ pub(crate) struct Stager<F> {
     row: F,
     /// The rows that are still to be looked at.
     rest: Range<usize>,
-    /// Rows that are in grafts, in order. A leaf that any of them goes to is left to the applier.
-    grafted: VecDeque<Range<usize>>,
+    /// Rows that are in prebuilt runs, in order. A leaf that any of them goes to is left to the applier.
+    prebuilt: VecDeque<Range<usize>>,
     /// New pages that are still to be logged, in steps. Their records name no page yet.
     unlogged: VecDeque<Records>,
 }
 
 impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
-    /// The applier must already have `watch`.
-    pub fn new(watch: Arc<Watch>, rows: usize, row: F, grafted: VecDeque<Range<usize>>) -> Self {
+    /// Begins to stage a commit's rows. The applier must already have `watch`.
+    pub fn new(watch: Arc<Watch>, rows: usize, row: F, prebuilt: VecDeque<Range<usize>>) -> Self {
         let (leaves, records, separators, pages) = Default::default();
         let staged = Staged { leaves, watch, records, separators, pages };
-        Self { staged, row, rest: 0..rows, grafted, unlogged: VecDeque::new() }
+        Self { staged, row, rest: 0..rows, prebuilt, unlogged: VecDeque::new() }
     }
 
     pub fn is_done(&self) -> bool {
@@ -182,8 +181,8 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
                 break;
             }
             let (leaf, rows) = self.next_leaf(base).await?;
-            let is_grafted = self.meets_graft(&rows);
-            if let Some(id) = leaf.filter(|id| !is_grafted && self.staged.watch.0.contains_key(id))
+            let is_prebuilt = self.meets_prebuilt_run(&rows);
+            if let Some(id) = leaf.filter(|id| !is_prebuilt && self.staged.watch.0.contains_key(id))
             {
                 window.push((id, rows, base.read_ahead(id)));
             }
@@ -208,7 +207,7 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
         let Row { tree, key, .. } = (self.row)(self.rest.start);
         let (leaf, end) = match find_leaf(base, tree, key).await {
             Err(Error::ConcurrentUpdate) => (None, None),
-            found => found?,
+            found => found.map(|path| (path.parent.and(Some(path.place.id)), path.fences.high))?,
         };
         let belongs = |at: usize| {
             let row = (self.row)(at);
@@ -219,12 +218,13 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
         Ok((leaf, rows))
     }
 
-    fn meets_graft(&mut self, rows: &Range<usize>) -> bool {
-        while self.grafted.pop_front_if(|graft| graft.end <= rows.start).is_some() {}
-        self.grafted.front().is_some_and(|graft| graft.start < rows.end)
+    fn meets_prebuilt_run(&mut self, rows: &Range<usize>) -> bool {
+        while self.prebuilt.pop_front_if(|prebuilt_run| prebuilt_run.end <= rows.start).is_some() {}
+        self.prebuilt.front().is_some_and(|prebuilt_run| prebuilt_run.start < rows.end)
     }
 
-    /// `None` if a value that comes or goes is external, since the applier manages those pages.
+    /// Prepares a record or new pages for one leaf's rows. Returns `None` if a value that comes or
+    /// goes is external, since the applier manages those pages.
     fn prepare(
         &mut self,
         page: &Page,
@@ -272,8 +272,9 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
     ) -> Range<usize> {
         let first = self.staged.separators.len();
         let pages = if used <= CAPACITY { 1 } else { used.div_ceil(FILL_BYTES) };
-        let mut cells = Edited::new(page, edits).peekable();
-        let (mut filling, mut last_key) = (Vec::new(), None);
+        let mut cells = edited_cells(page, edits).into_iter().peekable();
+        let mut filling = Vec::new();
+        let mut last_key = None;
         while let Some(first_key) = cells.peek().map(|cell| cell.key) {
             let mut bytes = 0;
             filling.clear();
@@ -297,33 +298,29 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
     }
 }
 
-/// The leaf for `key`, unless that is the root, and the lowest key beyond it. The leaf is not read.
-async fn find_leaf(base: &Base, tree: TreeId, key: &[u8]) -> Result<(Option<PageId>, Option<Key>)> {
-    let (mut id, mut above, mut end) = (tree.root(), None, None);
-    while above != Some(1) {
-        let step = |page: &Page| -> Result<_> {
-            tree.check(page, above)?;
-            if page.level() == 0 {
-                return Ok(None);
-            }
-            let slot = route(page, key);
-            if slot + 1 < page.len() {
-                end = Some(Key::from_slice(page.cell(slot + 1).key));
-            }
-            Ok(Some((child(page, slot)?, Some(page.level()))))
-        };
-        match base.read(id, step).await?? {
-            Some(next) => (id, above) = next,
-            None => return Ok((None, None)),
-        }
-    }
-    Ok((Some(id), end))
+/// Lists the leaf for `key` and those after it in its parent, up to `count` in all. The list is
+/// empty if that leaf is the root.
+pub(crate) async fn leaves_from(
+    base: &Base,
+    tree: TreeId,
+    key: &[u8],
+    count: usize,
+) -> Result<Vec<PageId>> {
+    let Some(parent) = find_leaf(base, tree, key).await?.parent else { return Ok(Vec::new()) };
+    let list = |page: &Page| {
+        (route(page, key)..page.len())
+            .take(count)
+            .map(|slot| child(page, slot))
+            .collect::<Result<_, _>>()
+    };
+    Ok(base.read(parent, list).await??)
 }
 
-/// The end of the run at the start of `range` for which `holds`, which is true of the first. It takes
-/// time in the logarithm of the run's length.
+/// Finds where `holds` stops being true in `range`, given that it is true of the first position. It
+/// takes time in the logarithm of the distance.
 pub(super) fn gallop(range: Range<usize>, holds: impl Fn(usize) -> bool) -> usize {
-    let (mut low, mut step) = (range.start + 1, 1);
+    let mut low = range.start + 1;
+    let mut step = 1;
     while low + step <= range.end && holds(low + step - 1) {
         low += step;
         step *= 2;

@@ -38,9 +38,12 @@ const MAX_SUFFIX_BYTES: usize = 24;
 const MAX_SKIPPED_COLUMNS: u8 = 4;
 /// A leading column is skipped while each of its values has at least this many keys, on average.
 const LEAST_KEYS_PER_PREFIX: usize = 4;
-/// Bounds on the keys in each of a window's two generations.
+/// Bounds on the keys in each of a window's two generations. Windows stay in the parents, which must
+/// fit the cache. So keys that come later still are left to filters and probes, which can be evicted.
 const MIN_GENERATION: usize = 4;
-const MAX_GENERATION: usize = 128;
+const MAX_GENERATION: usize = 16;
+/// The format allows this many, as the place in the ring is one byte.
+const MAX_STORED_GENERATION: usize = 128;
 /// A key that comes more than this many generations late is taken for a random one, which no window
 /// of a useful size would cover.
 const MAX_LATE_GENERATIONS: usize = 4;
@@ -53,7 +56,7 @@ const BAD_SUMMARY: Malformed = Malformed("summary of a leaf");
 pub(super) struct Summary<'a> {
     /// The leaf has at least this many free bytes.
     pub room: u16,
-    /// It has at least this many cells.
+    /// The leaf has at least this many cells.
     pub cells: u8,
     ceiling: Option<Ceiling<'a>>,
 }
@@ -79,10 +82,11 @@ struct Window<'a> {
     fingerprints: Cow<'a, [u8]>,
 }
 
-/// How much a new summary should say about the keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How much a new summary should say about the keys, in order from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Detail {
-    /// Nothing, since the tree's writers do not ask whether a key is new.
+    /// The summary says nothing of the keys, since the tree's writers do not ask whether one is
+    /// new.
     RoomOnly,
     /// The highest suffix, and a window with so many keys in a generation, if that is not zero.
     Ceiling { generation: usize },
@@ -91,6 +95,19 @@ pub(super) enum Detail {
 impl Detail {
     pub fn without_window(is_checked: bool) -> Self {
         if is_checked { Self::Ceiling { generation: 0 } } else { Self::RoomOnly }
+    }
+
+    /// The detail for a leaf of `cells` whose successor starts at `next`. If one prefix spans both, as in
+    /// the middle of an account's history, then no new key of the leaf will be above its ceiling.
+    pub fn before(self, next: &[u8], cells: &[Cell<'_>], columns: FirstColumn) -> Self {
+        let is_spanned = |skipped| {
+            let first = cells.first()?.key;
+            Some(next.starts_with(&first[..prefix_bytes(first, skipped, columns)?]))
+        };
+        // The first test spares most leaves the pass that the second takes.
+        let is_left_behind = is_spanned(1) == Some(true)
+            && columns_to_skip(cells, columns).and_then(is_spanned) == Some(true);
+        if is_left_behind { Self::RoomOnly } else { self }
     }
 }
 
@@ -119,7 +136,7 @@ impl<'a> Summary<'a> {
             let places = input.len() / FINGERPRINT_BYTES;
             let is_ring = input.len().is_multiple_of(2 * FINGERPRINT_BYTES)
                 && usize::from(next) < places
-                && places <= 2 * MAX_GENERATION;
+                && places <= 2 * MAX_STORED_GENERATION;
             window = Some(is_ring.then_some(Window {
                 floor,
                 middle,
@@ -171,7 +188,7 @@ impl<'a> Summary<'a> {
         self.cells = cells.try_into().unwrap_or(u8::MAX);
     }
 
-    /// True only if the leaf does not have the key.
+    /// Returns true only if the leaf does not have the key. False proves nothing.
     #[inline]
     pub fn proves_absent(&self, key: &[u8], columns: FirstColumn) -> bool {
         let Some(ceiling) = &self.ceiling else { return false };
@@ -189,15 +206,32 @@ impl<'a> Summary<'a> {
     }
 
     /// Keeps the summary true of a leaf that gains this key. The caller accounts for its size.
+    /// Says whether the key came in time for the window.
     #[inline]
-    pub fn add_key(&mut self, key: &'a [u8], columns: FirstColumn) {
-        let Some(ceiling) = &mut self.ceiling else { return };
+    pub fn add_key(&mut self, key: &'a [u8], columns: FirstColumn) -> bool {
+        let Some(ceiling) = &mut self.ceiling else { return false };
         let Some(suffix) = suffix_of(key, ceiling.skipped, columns) else {
-            return self.forget_keys();
+            self.forget_keys();
+            return false;
         };
         let top = ceiling.top;
-        ceiling.window.get_or_insert_with(|| Window::above(top)).add(key, suffix, top);
         ceiling.top = higher(top, suffix);
+        ceiling.window.get_or_insert_with(|| Window::above(top)).add(key, suffix, top)
+    }
+
+    /// Doubles the window, within its bound. That needs no leaf, as the window covers no more than
+    /// before until further keys have filled it.
+    pub fn widen_window(&mut self) {
+        let window = self.ceiling.as_mut().and_then(|ceiling| ceiling.window.as_mut());
+        let Some(window) = window.filter(|it| 2 * it.generation() <= MAX_GENERATION) else {
+            return;
+        };
+        tracing::debug!("widening a window without its leaf");
+        // The whole of the old ring becomes the generation that was written to last.
+        let bytes = window.fingerprints.len();
+        window.fingerprints.to_mut().resize(2 * bytes, 0);
+        window.next = window.generation() as u8;
+        window.middle = window.floor;
     }
 
     pub fn forget_keys(&mut self) {
@@ -215,7 +249,7 @@ impl<'a> Summary<'a> {
     }
 
     /// If `key` is new to `leaf` and came too late for the window, the detail that would suit the leaf
-    /// better: a window that covers such keys twice over, or a smaller one if none could.
+    /// better: a larger window that covers such keys, or a smaller one if none could.
     pub fn detail_for_late(&self, key: &[u8], leaf: &Page, columns: FirstColumn) -> Option<Detail> {
         let Ceiling { skipped, top, window } = self.ceiling.as_ref()?;
         let suffix = suffix_of(key, *skipped, columns)?;
@@ -230,7 +264,7 @@ impl<'a> Summary<'a> {
             MIN_GENERATION * (1 + (0..leaf.len()).step_by(MIN_GENERATION).filter(is_later).count());
         let present = window.as_ref().map_or(0, Window::generation).max(MIN_GENERATION);
         let generation = match lateness <= MAX_LATE_GENERATIONS * present {
-            true => (2 * lateness).next_power_of_two().clamp(present, MAX_GENERATION),
+            true => lateness.next_power_of_two().max(2 * present).min(MAX_GENERATION),
             false if present > MIN_GENERATION => present / 2,
             false => return None,
         };
@@ -252,8 +286,9 @@ pub(super) fn summarize(cells: &[Cell<'_>], detail: Detail, columns: FirstColumn
 }
 
 impl<'a> Ceiling<'a> {
-    /// `None` unless every key has a suffix. Keys of one column are left out, since new ones either
-    /// go to the end of the tree, which is cached, or follow no order at all.
+    /// Makes the ceiling of a leaf with these cells, or returns `None` if some key has no suffix.
+    /// Keys of one column are left out, since new ones either go to the end of the tree, which is
+    /// cached, or follow no order at all.
     fn of(cells: &[Cell<'a>], generation: usize, columns: FirstColumn) -> Option<Self> {
         let skipped = columns_to_skip(cells, columns)?;
         let mut suffixes = cells.iter().map(|cell| suffix_of(cell.key, skipped, columns));
@@ -277,7 +312,8 @@ impl<'a> Ceiling<'a> {
         let mut fingerprints: Vec<u8> = keys.iter().flat_map(|(_, key)| fingerprint(key)).collect();
         fingerprints.resize(2 * generation * FINGERPRINT_BYTES, 0);
         let top = keys.iter().map(|&(suffix, _)| suffix).reduce(higher)?;
-        let (next, fingerprints) = (generation as u8, fingerprints.into());
+        let next = generation as u8;
+        let fingerprints = fingerprints.into();
         Some(Self {
             skipped,
             top,
@@ -302,19 +338,22 @@ impl<'a> Window<'a> {
         self.fingerprints.as_chunks().0.contains(&fingerprint)
     }
 
-    /// `top` is the highest suffix before this one.
+    /// Adds a key to the window, unless it comes too late. `top` is the leaf's highest suffix before
+    /// this key came.
     #[inline]
-    fn add(&mut self, key: &[u8], suffix: &[u8], top: &'a [u8]) {
+    fn add(&mut self, key: &[u8], suffix: &[u8], top: &'a [u8]) -> bool {
         if !is_above(suffix, self.floor) {
-            return;
+            return false;
         }
-        let (place, generation) = (usize::from(self.next), self.generation());
+        let place = usize::from(self.next);
+        let generation = self.generation();
         // The older generation is about to be overwritten, so the floor must cover its keys.
         if place.is_multiple_of(generation) {
             self.floor = std::mem::replace(&mut self.middle, top);
         }
         self.fingerprints.to_mut().as_chunks_mut().0[place] = fingerprint(key);
         self.next = ((place + 1) % (2 * generation)) as u8;
+        true
     }
 }
 
@@ -391,10 +430,11 @@ mod tests {
     fn no_key_that_was_added_is_ever_proved_absent_and_most_late_ones_are_until_then() {
         for seed in 0..200 {
             let mut rng = StdRng::seed_from_u64(seed);
-            let (generation, lateness) =
-                (*[0, 4, 32, 128].choose(&mut rng).unwrap(), 1 << (seed % 10));
+            let generation = *[0, 4, 32, 128].choose(&mut rng).unwrap();
+            let lateness = 1 << (seed % 10);
             let mut keys = BTreeSet::from([key(&[0, 0])]);
-            let (mut child, mut unproved) = (summarize(&keys, generation), 0);
+            let mut child = summarize(&keys, generation);
+            let mut unproved = 0;
             for time in 1000..1400 {
                 let new =
                     key(&[rng.random_range(0..3), 4 * (time - rng.random_range(0..lateness))]);
@@ -402,6 +442,9 @@ mod tests {
                 unproved +=
                     usize::from(!keys.contains(&new) && !summary.proves_absent(&new, two_bytes));
                 summary.add_key(&new, two_bytes);
+                if rng.random_ratio(1, 30) {
+                    summary.widen_window();
+                }
                 child = stored(&summary);
                 keys.insert(new);
                 if rng.random_ratio(1, 50) {
@@ -426,6 +469,20 @@ mod tests {
         assert_eq!(skipped(|row| key(&[row / 60, row])), Some(1));
         assert_eq!(skipped(|row| key(&[1, row / 60, row])), Some(2));
         assert_eq!(skipped(|row| key(&[row / 60, row, 1])), Some(1));
+    }
+
+    #[test]
+    fn only_a_leaf_in_the_middle_of_one_history_goes_without_a_ceiling() {
+        let has_ceiling = |key_of: fn(u16) -> Vec<u8>| {
+            let keys: Vec<_> = (0..100).map(key_of).collect();
+            let cells: Vec<_> = keys.iter().map(|key| Cell::new(key, &[])).collect();
+            Detail::without_window(true).before(&key_of(100), &cells, two_bytes) != Detail::RoomOnly
+        };
+        assert!(!has_ceiling(|row| key(&[7, row])));
+        assert!(!has_ceiling(|row| key(&[1, 7, row])));
+        assert!(has_ceiling(|row| key(&[row / 100, row])));
+        assert!(has_ceiling(|row| key(&[row / 60, row])));
+        assert!(has_ceiling(|row| key(&[1, row / 60, row])));
     }
 
     #[test]

@@ -17,7 +17,7 @@ pub struct TreeSize {
     pub pages: u64,
 }
 
-/// Takes the middle page of each level as typical.
+/// Estimates a tree's size, by taking the middle page of each level as typical.
 pub(crate) async fn estimate_size(base: &Base, tree: TreeId) -> Result<TreeSize> {
     let mut size = TreeSize { rows: 1, pages: 0 };
     let mut next = Some((tree.root(), None));
@@ -36,7 +36,7 @@ pub(crate) async fn estimate_size(base: &Base, tree: TreeId) -> Result<TreeSize>
     Ok(size)
 }
 
-/// Every page of the tree and of its external values, in no order.
+/// Lists every page of the tree and of its external values, in no order.
 pub(crate) async fn list_pages(base: &Base, tree: TreeId) -> Result<Vec<Extent>> {
     let externals = lookup(base, TreeId::WITH_EXTERNALS, &tree.key(), false).await?.value.is_some();
     let mut extents = vec![Extent::single(tree.root())];

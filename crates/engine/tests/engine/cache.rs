@@ -1,9 +1,11 @@
 //! More data than the cache has room for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_engine::testing::MemoryVolume;
 use ledgerline_engine::{Config, Engine, Isolation, Transaction, TreeId};
+use ledgerline_simhost::Sim;
 use rand::prelude::*;
 
 use crate::{all_rows, begin, commit, tree_with};
@@ -12,6 +14,7 @@ const CACHE: Config = Config::with_cache(2 << 20);
 /// Of 30 bytes each in a page.
 const ROWS: u64 = 120_000;
 const ROWS_PER_WIDE_LEAF: u64 = 5;
+const WRITTEN_LEAVES: u64 = 100;
 
 fn value(version: u8) -> [u8; 18] {
     let mut value = *b"like all the rest ";
@@ -163,6 +166,63 @@ async fn a_leaf_that_was_written_is_not_read_again_however_many_others_are_meanw
         commit(transaction).await;
     }
     assert_eq!(engine.stats().cache_misses, before);
+}
+
+/// What becomes of the transactions in [`rereads_of_written_leaves`] before the clock turns.
+#[derive(Clone, Copy, PartialEq)]
+enum Writers {
+    AreBusy,
+    GoIdle,
+    RollBack,
+}
+
+/// Has transactions write to half as many leaves as the cache has room for, and then turns the clock
+/// so often that no hold would last. Says how many of those leaves have to be read again.
+fn rereads_of_written_leaves(writers: Writers) -> u64 {
+    let sim = Sim::new(1);
+    let volume = MemoryVolume::on(sim.machine("writer").start().host());
+    let rereads = sim.run(async {
+        let (engine, tree) = loaded_writer(&volume, &wide_rows(8000)).await;
+        let mut rng = StdRng::seed_from_u64(6);
+        let mut read_elsewhere = async |count: usize| {
+            for _ in 0..count {
+                let key = rng.random_range(1000..8000) * ROWS_PER_WIDE_LEAF;
+                read(&mut begin(&engine), tree, key).await;
+            }
+        };
+        read_elsewhere(5000).await;
+        let keys = || (0..WRITTEN_LEAVES).map(|leaf| leaf * 2 * ROWS_PER_WIDE_LEAF);
+        let mut open = Vec::new();
+        for key in keys() {
+            let mut transaction = begin(&engine);
+            read(&mut transaction, tree, key).await;
+            transaction.put(tree, &key.to_be_bytes(), &[b'y'; 1500]).await.unwrap();
+            open.push(transaction);
+        }
+        match writers {
+            Writers::AreBusy => {}
+            Writers::GoIdle => sim.sleep(Duration::from_secs(2)).await,
+            Writers::RollBack => open.clear(),
+        }
+        read_elsewhere(100_000).await;
+        // Only leaves are to be counted, so their parent is brought back by way of one between them.
+        read(&mut begin(&engine), tree, ROWS_PER_WIDE_LEAF).await;
+        let before = engine.stats().cache_misses;
+        for key in keys() {
+            read(&mut begin(&engine), tree, key).await;
+        }
+        engine.stats().cache_misses - before
+    });
+    sim.shut_down();
+    rereads
+}
+
+#[test]
+fn written_leaves_outlast_any_number_of_passes_unless_their_writers_go_idle_or_roll_back() {
+    assert_eq!(rereads_of_written_leaves(Writers::AreBusy), 0);
+    for writers in [Writers::GoIdle, Writers::RollBack] {
+        assert!(rereads_of_written_leaves(writers) >= WRITTEN_LEAVES);
+    }
 }
 
 #[tokio::test]

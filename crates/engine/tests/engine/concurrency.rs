@@ -109,3 +109,11 @@ async fn that_holds_when_the_writers_cache_is_tiny() {
     let volume = MemoryVolume::new();
     run(volume.clone(), tiny_writer(&volume)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+async fn that_holds_when_every_round_is_shared_among_the_workers() {
+    let volume = MemoryVolume::new();
+    let writer = volume.replica_with(Config { always_shares: true, ..TINY_CACHE });
+    volume.promote(&writer);
+    run(volume, writer).await;
+}

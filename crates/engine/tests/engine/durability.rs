@@ -1,6 +1,7 @@
 //! When replies may go out, and what a change of writer does.
 
 use std::ops::Bound::Included;
+use std::time::Duration;
 
 use ledgerline_engine::{Error, RowLock, Ticket, Wait};
 use ledgerline_host::Instant;
@@ -38,6 +39,77 @@ async fn locks_go_at_once_but_replies_wait_for_what_they_saw() {
     assert!(held.iter().all(|ticket| ticket.check().is_none()));
     volume.set_stalled(false);
     for ticket in held {
+        ticket.wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_adopted_snapshot_waits_for_what_it_shows_and_ends_with_its_term() {
+    let volume = MemoryVolume::new();
+    let (writer, replica) = (volume.writer(), volume.replica());
+    let tree = tree_with(&writer, &["a", "b"]).await;
+    volume.set_stalled(true);
+    let batches = writer.stats().batches;
+    order_put(&writer, tree, "a").await.unwrap();
+    // The first may have the commit in its overlay, and the second has it in its pages.
+    let early = begin(&writer).statement().unwrap();
+    eventually(|| writer.stats().batches > batches).await;
+    let late = begin(&writer).statement().unwrap();
+
+    let begin_repeatable =
+        |engine: &Arc<Engine>| engine.connect(0).begin(Isolation::RepeatableRead);
+    let mut importers = Vec::new();
+    for snapshot in [&early, &late] {
+        let mut importer = begin_repeatable(&writer);
+        assert_eq!(importer.adopt_snapshot(snapshot.clone()), Ok(true));
+        assert_eq!(get(&mut importer, tree, "a").await.unwrap().as_deref(), Some("1"));
+        let ticket = importer.ticket_for_rows();
+        assert_eq!(ticket.check(), None);
+        importers.push((importer, ticket));
+    }
+
+    // The commit is lost with the term, which the same node then follows with another.
+    let of_replica = begin(&replica).statement().unwrap();
+    volume.promote(&replica);
+    assert_eq!(begin_repeatable(&replica).adopt_snapshot(of_replica), Ok(false));
+    assert_eq!(begin_repeatable(&writer).adopt_snapshot(early), Ok(false));
+    volume.promote(&writer);
+    assert_eq!(begin_repeatable(&writer).adopt_snapshot(late), Ok(false));
+    for (mut importer, ticket) in importers {
+        assert_eq!(ticket.wait().await, Err(Error::Deposed));
+        assert_eq!(get(&mut importer, tree, "b").await, Err(Error::Deposed));
+    }
+}
+
+#[tokio::test]
+async fn a_hurried_commit_is_shipped_behind_one_batch_but_not_two_and_still_waits_for_storage() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &["a"]).await;
+    volume.set_pace(Duration::from_secs(3600));
+    volume.set_stalled(true);
+    // No condition shows that a batch stays open, so the applier is given time to close it wrongly.
+    let settles_at = async |batches| {
+        eventually(|| volume.batches_in_flight() >= batches).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        assert_eq!(volume.batches_in_flight(), batches);
+    };
+
+    let first = order_put(&writer, tree, "a").await.unwrap();
+    settles_at(1).await;
+    let second = order_put(&writer, tree, "b").await.unwrap();
+    first.hurry();
+    settles_at(1).await;
+    second.hurry();
+    settles_at(2).await;
+    let third = order_put(&writer, tree, "c").await.unwrap();
+    third.hurry();
+    settles_at(2).await;
+
+    let tickets = [first, second, third];
+    assert!(tickets.iter().all(|ticket| ticket.check().is_none()));
+    volume.set_stalled(false);
+    for ticket in tickets {
         ticket.wait().await.unwrap();
     }
 }

@@ -176,3 +176,36 @@ async fn a_snapshot_taken_after_a_leaf_was_built_ahead_conflicts_with_its_commit
         assert_eq!(locked.err(), Some(Error::ConcurrentUpdate), "key {key:?}");
     }
 }
+
+#[tokio::test]
+async fn a_long_walk_leaves_other_clients_pages_in_the_cache() {
+    const ROWS: u32 = 40_000;
+    const WORKING_ROWS: u32 = 10_000;
+    let volume = MemoryVolume::new();
+    let loader = volume.writer();
+    let (walked, _) = even_keys(&loader, ROWS, 1500).await;
+    let (used, _) = even_keys(&loader, WORKING_ROWS, 1500).await;
+    let writer = volume.replica_with(with_cache(32 << 20));
+    volume.promote(&writer);
+    let reads_of_working_set = async || {
+        let (before, mut reader) = (writer.stats().cache_misses, begin(&writer));
+        let snapshot = reader.statement().unwrap();
+        for row in 0..WORKING_ROWS {
+            assert!(reader.get(&snapshot, used, &key(2 * row)).await.unwrap().is_some());
+        }
+        writer.stats().cache_misses - before
+    };
+    let cold_reads = reads_of_working_set().await;
+
+    let mut large = begin(&writer);
+    for row in 0..ROWS {
+        large.lock_row(walked, &key(2 * row), RowLock::Update, Wait::No).await.unwrap().unwrap();
+        large.put(walked, &key(2 * row), b"").await.unwrap();
+        if row % 500 == 0 {
+            put(&writer, used, "small", "").await;
+        }
+    }
+    commit(large).await;
+    let reads = reads_of_working_set().await;
+    assert!(reads < cold_reads / 2, "{reads} of {cold_reads} leaves had to be read again");
+}

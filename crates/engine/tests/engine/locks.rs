@@ -65,6 +65,28 @@ async fn a_deadlock_spares_the_holder_of_the_busier_row() {
 }
 
 #[tokio::test]
+async fn a_transaction_blocks_others_from_a_contended_grant_until_it_ends() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let mut first = begin(&engine);
+    first.put(tree, b"busy", b"").await.unwrap();
+    assert!(!first.client().blocks_others());
+    let mut queue = tokio::task::JoinSet::new();
+    for mut waiter in [begin(&engine), begin(&engine)] {
+        queue.spawn(async move { waiter.put(tree, b"busy", b"").await.map(|()| waiter) });
+    }
+    waiters(&engine, 2).await;
+
+    drop(first);
+    let mut second = queue.join_next().await.unwrap().unwrap().unwrap();
+    assert!(second.client().blocks_others());
+    second.rollback_in_place();
+    assert!(!second.client().blocks_others());
+    let last = queue.join_next().await.unwrap().unwrap().unwrap();
+    assert!(!last.client().blocks_others());
+}
+
+#[tokio::test]
 async fn a_strong_table_lock_waits_for_weak_ones_and_is_not_overtaken() {
     let engine = testing::writer();
     let mut early = begin(&engine);

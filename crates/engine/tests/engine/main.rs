@@ -9,8 +9,11 @@ mod isolation;
 mod large;
 mod locks;
 mod model;
+mod pacing;
+mod probes;
 mod runs;
 mod seniority;
+mod spilled;
 mod trees;
 
 use std::ops::Bound::Unbounded;
@@ -27,7 +30,10 @@ const TINY_CACHE: Config = with_cache(256 << 10);
 /// Takes every key for two columns, the second of which is its last three bytes, so that leaves of any
 /// tree have summaries that speak of keys.
 const fn with_cache(cache_bytes: usize) -> Config {
-    Config { cache_bytes, first_column: |key| Some(key.len().saturating_sub(3).max(1)) }
+    Config {
+        first_column: |key| Some(key.len().saturating_sub(3).max(1)),
+        ..Config::with_cache(cache_bytes)
+    }
 }
 
 fn begin(engine: &Arc<Engine>) -> Transaction {
@@ -36,6 +42,12 @@ fn begin(engine: &Arc<Engine>) -> Transaction {
 
 async fn commit(transaction: Transaction) {
     transaction.commit().await.unwrap().wait().await.unwrap();
+}
+
+/// How many pages the writer has read, other than to split them ahead.
+fn awaited_reads(engine: &Engine) -> u64 {
+    let stats = engine.stats();
+    stats.cache_misses.saturating_sub(stats.splits_ahead)
 }
 
 fn tiny_writer(volume: &Arc<MemoryVolume>) -> Arc<Engine> {

@@ -194,11 +194,11 @@ async fn a_key_that_was_expected_is_found_whatever_has_become_of_its_leaf() {
         let writer = if seed < 4 { volume.writer() } else { tiny_writer(&volume) };
         let (tree, mut model) = (tree_with(&writer, &[]).await, Model::new());
         for _ in 0..100 {
-            let (mut early, mut foresight) =
-                (begin(&writer), Box::<ledgerline_engine::Foresight>::default());
+            let (mut early, mut key_prefetch) =
+                (begin(&writer), Box::<ledgerline_engine::KeyPrefetch>::default());
             let expected: Vec<_> = (0..10).map(|_| dice.key()).collect();
-            expected.iter().for_each(|key| foresight.add(tree, key));
-            early.expect(foresight);
+            expected.iter().for_each(|key| key_prefetch.add(tree, key));
+            early.prefetch_keys(key_prefetch);
 
             for _ in 0..dice.rng.random_range(0..3) {
                 let mut other = begin(&writer);

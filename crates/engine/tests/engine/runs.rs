@@ -242,3 +242,45 @@ async fn large_and_small_updates_of_the_same_rows_lose_none_of_each_other() {
     let rows = all_rows(&mut begin(&engine), tree).await.unwrap();
     assert!(rows.len() == ROWS as usize && rows.iter().all(|(_, value)| value.len() == 12));
 }
+
+/// Inserts as a statement that loads does. Says whether the key was free, and whether the shortcut took it.
+async fn insert_in_load(transaction: &mut Transaction, tree: TreeId, number: u32) -> (bool, bool) {
+    match transaction.insert_next_row(tree, &key(number), b"load").unwrap() {
+        true => (true, true),
+        false => (transaction.insert(tree, &key(number), b"load").await.unwrap().is_none(), false),
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_fills_gaps_meets_each_old_key_and_each_that_others_commit_meanwhile() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &[]).await;
+    let mut taken = std::collections::BTreeSet::from_iter((0..60_000).step_by(37));
+    let mut first = begin(&engine);
+    for &number in &taken {
+        first.insert(tree, &key(number), &[0; 200]).await.unwrap();
+    }
+    commit(first).await;
+
+    let (mut loader, mut shortcuts) = (begin(&engine), 0);
+    for number in 0..60_000 {
+        // The gap is known by now. Some rivals' keys are still in the overlay when the load meets them.
+        if number % 500 == 250 && taken.insert(number + 1) {
+            let mut rival = begin(&engine);
+            rival.insert(tree, &key(number + 1), &[0; 200]).await.unwrap();
+            let ticket = rival.commit().await.unwrap();
+            if number % 1000 == 250 {
+                ticket.wait().await.unwrap();
+            }
+        }
+        let (was_free, is_shortcut) = insert_in_load(&mut loader, tree, number).await;
+        assert_eq!(was_free, taken.insert(number), "{number}");
+        shortcuts += usize::from(is_shortcut);
+    }
+    assert!(shortcuts > 50_000, "{shortcuts}");
+    assert_eq!(insert_in_load(&mut loader, tree, 59_990).await, (false, false));
+    assert!(is_locked(&engine, tree, 59_990, RowLock::Share).await);
+    assert!(!is_locked(&engine, tree, 37 * 1000, RowLock::Update).await);
+    commit(loader).await;
+    assert_eq!(all_rows(&mut begin(&engine), tree).await.unwrap().len(), 60_000);
+}

@@ -260,9 +260,9 @@ async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_fo
     assert!((LEAVES / 2..LEAVES * 5 / 4).contains(&reads), "{reads} reads for {LEAVES} leaves");
 }
 
-/// Long keys make a tree of four levels, whose pages split and empty at the edges of the lanes' ranges.
+/// Long keys make a tree of four levels, whose pages split and empty at the edges of the workers' ranges.
 #[tokio::test(flavor = "multi_thread")]
-async fn large_batches_that_divide_one_deep_tree_among_the_lanes_lose_nothing() {
+async fn large_batches_that_divide_one_deep_tree_among_the_workers_lose_nothing() {
     for cache in [TINY_CACHE, with_cache(256 << 20)] {
         let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(3));
         let writer = volume.replica_with(cache);
@@ -293,4 +293,24 @@ async fn large_batches_that_divide_one_deep_tree_among_the_lanes_lose_nothing() 
             assert!(all_rows(&mut reader, tree).await.unwrap().into_iter().eq(model.clone()));
         }
     }
+}
+
+#[tokio::test]
+async fn a_temporary_tree_lasts_until_the_next_writer() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let mut loader = begin(&writer);
+    let tree = fill(&mut loader).await;
+    loader.make_temporary(tree).await.unwrap();
+    commit(loader).await;
+
+    // Trees are freed in order, so this shows that the first has been passed over.
+    let mut dropper = begin(&writer);
+    dropper.drop_tree(tree).await.unwrap();
+    let undone = fill(&mut dropper).await;
+    drop(dropper);
+    freed(&writer, undone).await;
+    assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len(), 10_000);
+
+    freed(&volume.writer(), tree).await;
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use rustix::fs::Advice;
 
-use super::random_reads;
 use super::uncached::{self, Uncached};
+use super::{random_reads, reclaim};
 use crate::{Disk, File, KernelCache, RandomReader};
 
 pub struct Folder {
@@ -40,7 +40,8 @@ impl Folder {
         }
     }
 
-    /// For looking at a node's files: takes no lock, and refuses every change.
+    /// Opens a node's folder in order to look at its files. The disk takes no lock, and refuses
+    /// every change.
     pub fn read_only(path: &Path) -> io::Result<Self> {
         Ok(Self { path: path.to_owned(), handle: fs::File::open(path)?, writable: false })
     }
@@ -53,7 +54,8 @@ impl Folder {
     }
 }
 
-/// A folder whose own name is not durable would take all its synced files with it.
+/// Creates a folder, and makes its name durable. A folder whose own name is not durable would take
+/// all its synced files with it.
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
@@ -72,6 +74,7 @@ impl Disk for Folder {
             }
             let mut options = OpenOptions::new();
             let file = options.read(true).write(true).create_new(true).mode(0o600).open(path)?;
+            reclaim::mark_in_use(&file);
             Ok(Arc::new(file) as Arc<dyn File>)
         })
     }
@@ -80,6 +83,7 @@ impl Disk for Folder {
         Box::pin(async move {
             let path = self.path.join(name);
             let file = OpenOptions::new().read(true).write(self.writable).open(path)?;
+            reclaim::mark_in_use(&file);
             Ok(Arc::new(file) as Arc<dyn File>)
         })
     }
@@ -96,7 +100,18 @@ impl Disk for Folder {
     }
 
     fn remove<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<()>> {
-        Box::pin(async move { fs::remove_file(self.for_change(name)?) })
+        Box::pin(async move {
+            let path = self.for_change(name)?;
+            let large = OpenOptions::new().write(true).open(&path).ok().filter(reclaim::is_large);
+            fs::remove_file(path)?;
+            // A crash must not bring the name back with part of the contents. The kernel reports a
+            // failed write once to each handle, and `sync_names` must not miss it (R1), so this has its own.
+            let sync_names = || fs::File::open(&self.path)?.sync_all();
+            if let Some(file) = large.filter(|_| sync_names().is_ok()) {
+                reclaim::free_gradually(file);
+            }
+            Ok(())
+        })
     }
 
     fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {

@@ -73,7 +73,8 @@ mod tests {
     fn messages_survive_any_split_of_the_stream() {
         let sent: [&[u8]; 3] = [b"first", b"", b"the third message"];
         for step in 1..50 {
-            let (mut splitter, mut received) = (Splitter::default(), Vec::new());
+            let mut splitter = Splitter::default();
+            let mut received = Vec::new();
             for part in stream(&sent).chunks(step) {
                 splitter.feed(part, &mut received).unwrap();
             }
@@ -85,7 +86,8 @@ mod tests {
     fn a_flipped_bit_never_yields_a_message() {
         let good = stream(&[b"a payment"]);
         for bit in 0..good.len() * 8 {
-            let (mut bad, mut received) = (good.clone(), Vec::new());
+            let mut bad = good.clone();
+            let mut received = Vec::new();
             bad[bit / 8] ^= 1 << (bit % 8);
             Splitter::default().feed(&bad, &mut received).ok();
             assert!(received.is_empty());

@@ -71,7 +71,7 @@ impl Connection {
     }
 }
 
-/// What a link's users hold. Dropping the last one tells the link's task to end.
+/// A link's users each hold a handle. Dropping the last one tells the link's task to end.
 pub(super) struct Handle(pub(super) Arc<Channel>);
 
 pub(super) struct Channel {
@@ -116,7 +116,8 @@ impl Intake {
         }
     }
 
-    /// The link's task then finds the connection closed, and deals with that as usual.
+    /// Shuts the socket down. The link's task then finds the connection closed, and deals with that
+    /// as usual.
     fn abort(&self) {
         SockRef::from(&*self.socket).shutdown(Shutdown::Both).ok();
     }
@@ -130,14 +131,16 @@ impl Handle {
         if self.is_broken() {
             return false;
         }
-        let (mut outbox, mut all_taken) = (None, true);
+        let mut outbox = None;
+        let mut all_taken = true;
         for message in messages {
             if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes() >= MAX_QUEUED_BYTES {
                 channel.traffic.dropped.inc();
                 all_taken = false;
                 continue;
             }
-            let (header, size) = (frame::header(&message), HEADER_BYTES + message.len());
+            let header = frame::header(&message);
+            let size = HEADER_BYTES + message.len();
             channel.traffic.messages_sent.inc();
             channel.traffic.bytes_sent.inc_by(size as u64);
             let outbox = outbox.get_or_insert_with(|| channel.outbox.lock());
@@ -338,7 +341,7 @@ impl Channel {
     }
 }
 
-/// What the socket holds now, which may be nothing.
+/// Returns what the socket holds now, which may be nothing.
 fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
     let mut filled = 0;
     let result = socket.try_io(Interest::READABLE, || {
@@ -359,7 +362,8 @@ fn read_ready<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u
 /// The socket counts as readable only once it holds this much. A read still takes whatever is there.
 #[expect(unsafe_code, reason = "neither socket2 nor rustix has SO_RCVLOWAT")]
 fn set_low_water_mark(socket: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
-    let (value, size) = (std::ptr::from_ref(&bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    let value = std::ptr::from_ref(&bytes).cast();
+    let size = size_of_val(&bytes) as libc::socklen_t;
     // SAFETY: the descriptor is open while `socket` is borrowed, and `value` points to `size` bytes.
     let result = unsafe {
         libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size)

@@ -4,9 +4,11 @@ mod disk;
 mod frame;
 mod greeting;
 mod link;
-mod lobby;
 mod network;
+mod objects;
+mod pending;
 mod random_reads;
+mod reclaim;
 mod ring;
 mod runtime;
 mod timer;
@@ -17,15 +19,16 @@ use std::sync::Arc;
 
 pub use disk::Folder;
 pub use greeting::WIRE_VERSION;
-pub use lobby::{Lobby, Place};
 pub use network::{TcpNetwork, bind};
+pub use objects::{check_object_store_url, object_store};
+pub use pending::{PendingConnections, PendingSlot};
 pub use runtime::TokioRuntime;
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics};
 
-/// A host on the current tokio runtime. With `tls`, it talks only to holders of a certificate from
-/// the same authority.
+/// Returns a host on the current tokio runtime. With `tls`, it talks only to holders of a
+/// certificate from the same authority.
 pub fn host(tls: Option<Tls>) -> Host {
     let metrics = Metrics::default();
     Host {

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{Lobby, Tls, greeting};
+use super::{PendingConnections, Tls, greeting, runtime};
 use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -45,7 +45,7 @@ struct Endpoint {
 }
 
 impl TcpNetwork {
-    /// Must be called inside a tokio runtime.
+    /// Makes the network. It must be called inside a tokio runtime.
     pub fn new(tls: Option<Tls>, metrics: &Metrics) -> Self {
         Self(Arc::new(Endpoint {
             runtime: tokio::runtime::Handle::current(),
@@ -71,8 +71,9 @@ impl Network for TcpNetwork {
     fn dial(&self, address: &str, inbox: Inbox) -> Link {
         let channel = Channel::new(self.0.traffic.clone());
         let link = Arc::new(Handle(channel.clone()));
-        let (endpoint, address, handle) =
-            (self.0.clone(), address.to_owned(), Arc::downgrade(&link));
+        let endpoint = self.0.clone();
+        let address = address.to_owned();
+        let handle = Arc::downgrade(&link);
         self.0.runtime.spawn(async move {
             tokio::select! {
                 biased;
@@ -84,7 +85,8 @@ impl Network for TcpNetwork {
     }
 }
 
-/// A listener that can take a whole fleet's connections at once, or an error that names the address.
+/// Returns a listener that can take a whole fleet's connections at once, or an error that names the
+/// address.
 pub fn bind(address: &str) -> io::Result<TcpListener> {
     let listen = || {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -100,7 +102,7 @@ pub fn bind(address: &str) -> io::Result<TcpListener> {
 
 impl Endpoint {
     async fn accept_all(self: Arc<Self>, listener: TcpListener, inbox: Inbox) {
-        let lobby = Lobby::new(MAX_HANDSHAKES);
+        let pending = PendingConnections::new(MAX_HANDSHAKES);
         let links = Arc::new(Semaphore::new(MAX_ACCEPTED_LINKS));
         loop {
             let (socket, peer) = match listener.accept().await {
@@ -116,9 +118,11 @@ impl Endpoint {
                 self.complain(&peer.to_string(), &io::Error::other("too many connections"));
                 continue;
             };
-            let (endpoint, inbox, place) = (self.clone(), inbox.clone(), lobby.enter(peer.ip()));
+            let endpoint = self.clone();
+            let inbox = inbox.clone();
+            let slot = pending.enter(peer.ip());
             tokio::spawn(async move {
-                match place.during(endpoint.handshake(socket, Side::Listener)).await {
+                match slot.during(endpoint.handshake(socket, Side::Listener)).await {
                     Some(greeted) => endpoint.serve_accepted(greeted, peer, &inbox).await,
                     None => endpoint
                         .complain(&peer.to_string(), &io::Error::other("too many handshakes")),
@@ -153,8 +157,10 @@ impl Endpoint {
         handle: &Weak<Handle>,
         inbox: &Inbox,
     ) {
-        let (mut down_since, mut outage) = (Instant::now(), None);
+        let mut down_since = Instant::now();
+        let mut outage = None;
         loop {
+            // Connect, and serve the connection until it fails.
             let mut reached = false;
             let connected = async {
                 let socket = connect(address).await?;
@@ -176,6 +182,7 @@ impl Endpoint {
             if error.kind() == io::ErrorKind::InvalidData {
                 self.complain(address, &error);
             }
+            // Classify the failure, and pause for as long as that kind calls for before redialling.
             let failure = match error.kind() {
                 io::ErrorKind::TimedOut if in_handshake => DialFailure::HandshakeTimedOut,
                 io::ErrorKind::TimedOut => DialFailure::Silent,
@@ -184,6 +191,7 @@ impl Endpoint {
             channel.reset(failure == DialFailure::Refused);
             let outage = outage.get_or_insert_with(|| self.redials.begin_outage());
             sleep(outage.pause(failure, down_since.elapsed(), rand::random())).await;
+            sleep(self.redials.take_turn(runtime::now())).await;
         }
     }
 
@@ -205,7 +213,7 @@ impl Endpoint {
         timeout(HANDSHAKE_LIMIT, Box::pin(handshake)).await?
     }
 
-    /// Counted always but logged rarely, so that a stranger cannot fill the log.
+    /// Counted always but logged rarely, so that an outsider cannot fill the log.
     fn complain(&self, peer: &str, error: &io::Error) {
         self.refused.inc();
         let mut last = self.last_complaint.lock();

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags};
 
-use super::ring;
+use super::{reclaim, ring};
 use crate::{KernelCache, RandomReader};
 
 /// Suits nearly every device, for kernels that do not say what direct reads need.
@@ -40,6 +40,7 @@ impl Reader {
             return Some(direct);
         }
         let file = fs::File::open(&path).or_else(|_| file.try_clone()).ok()?;
+        reclaim::mark_in_use(&file);
         rustix::fs::fadvise(&file, 0, None, Advice::Random).ok();
         Some(Self { file: Arc::new(file), alignment: 1 })
     }
@@ -47,6 +48,7 @@ impl Reader {
     fn direct(path: &str) -> Option<Self> {
         let flags = OFlags::DIRECT.bits() as i32;
         let file = OpenOptions::new().read(true).custom_flags(flags).open(path).ok()?;
+        reclaim::mark_in_use(&file);
         let status = rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
         let stated = status.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
         let alignment = if stated == 0 { USUAL_ALIGNMENT } else { stated as usize };
@@ -60,7 +62,8 @@ impl RandomReader for Reader {
     fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, io::Result<Vec<u8>>> {
         Box::pin(async move {
             let skipped = (offset % self.alignment as u64) as usize;
-            let (offset, needed) = (offset - skipped as u64, skipped + length);
+            let offset = offset - skipped as u64;
+            let needed = skipped + length;
             let buffer = Buffer::new(needed.next_multiple_of(self.alignment), self.alignment);
             let (done, outcome) = oneshot::channel();
             if let Err(read) = ring::start(Read { file: self.file.clone(), offset, buffer, done }) {

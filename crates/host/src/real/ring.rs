@@ -43,7 +43,7 @@ pub(super) struct Ring {
     wake_up_is_polled: bool,
 }
 
-/// To be called by a thread that calls [`with_busy`] whenever its task is pending.
+/// Lets this thread use a ring. The thread must call [`with_busy`] whenever its task is pending.
 pub(super) fn allow() {
     RING.set(State::Allowed);
 }
@@ -123,7 +123,8 @@ impl Ring {
         {
             self.free.pop();
             let read = self.slots[slot].insert(read);
-            let (file, offset) = (Fd(read.file.as_raw_fd()), read.offset);
+            let file = Fd(read.file.as_raw_fd());
+            let offset = read.offset;
             let target = read.buffer.aligned();
             let entry = opcode::Read::new(file, target.as_mut_ptr(), target.len() as u32);
             self.push(&entry.offset(offset).build().user_data(slot as u64));

@@ -19,7 +19,7 @@ pub struct TokioRuntime {
 }
 
 impl TokioRuntime {
-    /// Must be called inside a tokio runtime.
+    /// Wraps the current tokio runtime, and so must be called inside one.
     pub fn current() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self { handle: Handle::current(), cores }

@@ -73,7 +73,8 @@ impl Wake for Parker {
 pub(super) fn block_on(mut task: BoxFuture<'static, ()>) {
     TIMERS.set(Some(BTreeMap::new()));
     ring::allow();
-    let (state, ring) = (AtomicU8::new(RUNNING), OnceLock::new());
+    let state = AtomicU8::new(RUNNING);
+    let ring = OnceLock::new();
     let parker = Arc::new(Parker { thread: thread::current(), state, ring });
     let waker = Waker::from(parker.clone());
     while task.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {

@@ -21,6 +21,8 @@ use crate::File;
 const BLOCK: usize = 4096;
 /// Bounds the aligned buffer; a longer read or write is made in parts.
 const MAX_PART: usize = 1 << 20;
+/// Only one write of a file is under way at a time, so it takes larger parts to keep a device busy.
+const MAX_WRITTEN_PART: usize = 8 << 20;
 
 /// Fills `buffer` from the medium, or through the cache if the file system has no direct reads.
 pub(super) fn read(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -67,10 +69,12 @@ impl Uncached {
 
     fn write_direct(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut buffer = self.buffer.lock();
-        let needed = buffer.len().max(bytes.len().min(MAX_PART) + BLOCK);
+        let needed = buffer.len().max(bytes.len().min(MAX_WRITTEN_PART) + BLOCK);
         buffer.resize(needed, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
-        for (offset, part) in (offset..).step_by(MAX_PART).zip(bytes.chunks(MAX_PART)) {
+        for (offset, part) in
+            (offset..).step_by(MAX_WRITTEN_PART).zip(bytes.chunks(MAX_WRITTEN_PART))
+        {
             let aligned = &mut buffer[start..][..part.len()];
             aligned.copy_from_slice(part);
             self.direct.write_all_at(aligned, offset)?;
@@ -105,7 +109,7 @@ impl File for Uncached {
         self.cached.truncate(size)
     }
 
-    /// A sync is of the file, whichever handle wrote to it.
+    /// Syncs through the cached handle. A sync is of the file, whichever handle wrote to it.
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         self.cached.sync()
     }

@@ -23,6 +23,10 @@ impl Address {
         Self { host: self.host.clone(), port }
     }
 
+    pub fn http_url(&self, tls: bool) -> String {
+        format!("http{}://{self}/", if tls { "s" } else { "" })
+    }
+
     fn ip(&self) -> Option<IpAddr> {
         self.host.trim_matches(['[', ']']).parse().ok()
     }

@@ -10,7 +10,7 @@ use toml::Spanned;
 
 use super::{Address, Cluster, MAX_GROUPS, MAX_REPLICAS, MIN_CACHE_MB, Node, Role, nearest};
 
-/// Where in the text each key is.
+/// Says where in the text each key is.
 #[derive(Deserialize)]
 struct Places {
     #[serde(default)]
@@ -35,7 +35,7 @@ impl Cluster {
         })?;
         let folder = std::path::absolute(path)?.with_file_name("");
         let data = cluster.nodes.iter_mut().filter_map(|node| node.data.as_mut());
-        for path in data.chain(&mut cluster.secrets) {
+        for path in data.chain(&mut cluster.secrets).chain(&mut cluster.archive_key) {
             *path = folder.join(&*path);
         }
         Ok(cluster)
@@ -46,7 +46,7 @@ impl Cluster {
         let folder = std::path::absolute(path)?.with_file_name("");
         let mut cluster = self.clone();
         let data = cluster.nodes.iter_mut().filter_map(|node| node.data.as_mut());
-        for path in data.chain(&mut cluster.secrets) {
+        for path in data.chain(&mut cluster.secrets).chain(&mut cluster.archive_key) {
             *path = path.strip_prefix(&folder).unwrap_or(path).to_owned();
         }
         let text = toml::to_string(&cluster)?;
@@ -93,12 +93,20 @@ impl Cluster {
             }
         }
         self.check_etcd().or_else(|text| at("etcd", text))?;
+        self.check_archive().or_else(|(key, text)| at(key, text))?;
         for (index, node) in self.nodes.iter().enumerate() {
             self.check_node(node, &self.nodes[..index]).map_err(|(key, text)| Mistake {
                 node: Some(index),
                 key,
                 text,
             })?;
+        }
+        if self.read_only {
+            let only_reads = self.nodes.iter().all(|node| node.role == Role::Db);
+            if self.origin.is_none() || !only_reads {
+                return at("read_only", "only `restore --read-only` sets this; remove it".into());
+            }
+            return Ok(());
         }
         if self.etcd.is_empty() && self.meta.is_none() {
             return at(
@@ -156,7 +164,7 @@ impl Cluster {
     }
 }
 
-/// One of the node's addresses, and the earlier node on its machine that has it too.
+/// Returns one of the node's addresses, and the earlier node on its machine that has it too.
 fn taken_address<'a>(node: &Node, earlier: &'a [Node]) -> Option<(Address, &'a str)> {
     let mut neighbours = earlier.iter().filter(|it| it.advertised().host == node.advertised().host);
     neighbours.find_map(|other| {
@@ -266,6 +274,8 @@ mod tests {
             ("cache_mb = 16384", "groups = 3", "set twice"),
             ("zone = \"a\"", "zone = a", "write zone = \"a\""),
             ("zone = \"a\"", "cache_mb = 5", "move it above"),
+            ("groups = 400", "archive = \"/backups\"", "write s3://BUCKET"),
+            ("groups = 400", "archive_key = \"key\"", "set archive to a URL"),
             ("etcd = [", "etcd = \"x\"\nother = [", "write etcd = [\"x\"]"),
         ] {
             let what = complaint(good, bad);

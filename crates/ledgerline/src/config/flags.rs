@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{anyhow, bail, ensure};
 use clap::value_parser;
 
+use super::archive::ArchiveFlags;
 use super::{Address, Cluster, FanOut, LOCAL_FILE, MAX_GROUPS, MIN_CACHE_MB, Node, Role};
 
 #[derive(clap::Args)]
@@ -89,6 +90,8 @@ pub struct StorageFlags {
     #[command(flatten)]
     tuning: StorageTuning,
     #[command(flatten)]
+    archive: ArchiveFlags,
+    #[command(flatten)]
     listen: ListenFlags,
     #[command(flatten)]
     cluster: ClusterFlags,
@@ -133,6 +136,9 @@ pub struct Tuning {
     /// What a database node may hold for its clients, beside the cache [default: 4096]
     #[arg(long)]
     client_memory_mb: Option<u32>,
+    /// What one transaction may hold in memory before it uses temporary files [default: 268435456]
+    #[arg(long, env = "LEDGERLINE_SPILL_BYTES")]
+    spill_bytes: Option<usize>,
     /// A database node's threads for SQL connections [default: from the number of cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -148,6 +154,9 @@ pub struct Tuning {
     /// How the writer reaches storage nodes [default: auto]
     #[arg(long, value_enum)]
     fan_out: Option<FanOut>,
+    /// The most storage nodes that `--fan-out auto` sends to directly [default: 24]
+    #[arg(long, value_name = "NODES")]
+    relays_above_nodes: Option<usize>,
 }
 
 impl Tuning {
@@ -156,11 +165,13 @@ impl Tuning {
         cluster.group_mb = self.group_mb.or(cluster.group_mb);
         cluster.cache_mb = self.cache_mb.or(cluster.cache_mb);
         cluster.client_memory_mb = self.client_memory_mb.or(cluster.client_memory_mb);
+        cluster.spill_bytes = self.spill_bytes.or(cluster.spill_bytes);
         cluster.threads = self.threads.or(cluster.threads);
         cluster.repair_grace_s = self.repair_grace_s.or(cluster.repair_grace_s);
         cluster.slow_grace_s = self.slow_grace_s.or(cluster.slow_grace_s);
         cluster.snapshot_log_mb = self.snapshot_log_mb.or(cluster.snapshot_log_mb);
         cluster.fan_out = self.fan_out.or(cluster.fan_out);
+        cluster.relays_above_nodes = self.relays_above_nodes.or(cluster.relays_above_nodes);
     }
 }
 
@@ -256,6 +267,8 @@ impl StorageFlags {
         let node = self.listen.node(self.name, Role::Storage, Some(self.zone));
         let mut cluster = Cluster { journal_mb: self.journal_mb, ..self.cluster.cluster()? };
         self.tuning.apply(&mut cluster);
+        self.archive.apply(&mut cluster);
+        cluster.check_archive().map_err(|(_, fix)| as_flags(fix))?;
         checked(cluster, Node { data: Some(self.data), ..node })
     }
 }

@@ -2,11 +2,15 @@
 //! writes for itself, or from the flags of a role's subcommand.
 
 mod address;
+pub mod archive;
 mod file;
 mod flags;
+pub mod metadata;
+pub mod secrets;
 
 use std::path::PathBuf;
 
+use ledgerline_protocol::origin::Origin;
 use serde::{Deserialize, Serialize};
 
 pub use address::Address;
@@ -48,6 +52,8 @@ pub struct Cluster {
     pub cache_mb: Option<u32>,
     /// What each database node may hold for its clients, beside the cache.
     pub client_memory_mb: Option<u32>,
+    /// What one transaction may hold in memory before it moves its writes and row locks to disk.
+    pub spill_bytes: Option<usize>,
     /// Each database node's threads for SQL connections.
     pub threads: Option<u16>,
     /// How long a storage node may be away before its segments are rebuilt elsewhere.
@@ -57,12 +63,25 @@ pub struct Cluster {
     /// How much log an old snapshot may keep storage from folding, before it is ended.
     pub snapshot_log_mb: Option<u32>,
     pub fan_out: Option<FanOut>,
+    /// The most storage nodes that an automatic fan-out sends to directly.
+    pub relays_above_nodes: Option<usize>,
     /// Each storage node's journal, fixed when its disk is first used.
     pub journal_mb: Option<u64>,
     /// Each storage node's cache of recent records and of indexes.
     pub storage_cache_mb: Option<u32>,
     /// Storage nodes read their layers around the kernel's cache.
     pub direct_reads: Option<bool>,
+    /// The URL to which storage nodes back the volume up.
+    pub archive: Option<String>,
+    /// How far back the archive reaches, as in `7d`.
+    pub archive_retention: Option<String>,
+    /// The file with the key that encrypts the archive.
+    pub archive_key: Option<PathBuf>,
+    /// The cluster is one database node, which reads the batch of `origin` from its archive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub read_only: bool,
+    /// `restore` writes this. Unless the cluster is read-only, it removes it when it has finished.
+    pub origin: Option<Origin>,
     #[serde(default, rename = "node")]
     pub nodes: Vec<Node>,
 }
@@ -121,7 +140,7 @@ impl Cluster {
         self.secrets.is_some() && !self.no_tls
     }
 
-    /// What would let a stranger in, or keep this node's peers out.
+    /// What would let an unauthenticated client in, or keep this node's peers out.
     pub fn check_exposure(&self, node: &Node) -> Result<(), String> {
         if node.advertised().is_wildcard() {
             return Err(format!(

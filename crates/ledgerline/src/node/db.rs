@@ -11,7 +11,10 @@ use axum::routing::get;
 use ledgerline_audit::client::Target;
 use ledgerline_engine::Engine;
 use ledgerline_host::{Host, Metrics};
+use ledgerline_log::port::Pages;
+use ledgerline_meta::Store;
 use ledgerline_protocol::layout::COPIES;
+use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::retention;
 use ledgerline_server::{self as server, Server, Superuser};
 use ledgerline_volume::status::Role;
@@ -19,18 +22,21 @@ use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::console;
+use super::health::{self, CommitAges};
 use super::traffic::{self, History, Stages};
-use super::vitals::{self, CommitAges};
+use crate::config::metadata;
+use crate::config::secrets::SUPERUSER;
 use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
-use crate::secrets::SUPERUSER;
 use crate::status::{DbReport, Observer};
-use crate::{console, metadata};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
+/// With the two steps before it, this fits in the 15 s that the systemd unit allows for a stop.
+const FLUSH_LIMIT: Duration = Duration::from_secs(8);
 const RETIRE_POLL: Duration = Duration::from_millis(5);
 const WATCH_EVERY: Duration = Duration::from_millis(100);
-/// While logins are refused, so that they are let in again promptly.
+/// The watch runs this often while logins are refused, so that they are let in again promptly.
 const WATCH_CLOSELY: Duration = Duration::from_millis(10);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 
@@ -38,10 +44,12 @@ pub struct Db {
     pub volume: Volume,
     engine: Arc<Engine>,
     server: Server,
+    store: Arc<dyn Store>,
     history: Mutex<History>,
     stages: Mutex<Stages>,
     commit_ages: Mutex<CommitAges>,
-    /// Why the last login through this node's own SQL port failed, if nothing else explains it.
+    /// This says why the last login through this node's own SQL port failed, if nothing else
+    /// explains it.
     login_failure: Mutex<Option<String>>,
 }
 
@@ -52,15 +60,11 @@ impl Db {
         host: &Host,
         url: String,
     ) -> anyhow::Result<Arc<Self>> {
+        // Build the volume, the engine and the SQL server, and then start the volume.
         let server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
-        let volume = Volume::new(host.clone(), store, volume_config(cluster, node, url));
-        let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
-        let engine_config = ledgerline_server::engine_config(cache_bytes);
-        let engine = Engine::new(host.clone(), engine_config, volume.pages());
-        if let Some(megabytes) = cluster.client_memory_mb {
-            engine.memory().set_limit((megabytes as usize) << 20);
-        }
+        let volume = Volume::new(host.clone(), store.clone(), volume_config(cluster, node, url));
+        let engine = new_engine(cluster, host, volume.pages());
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
         volume.start(engine.clone())?;
@@ -71,11 +75,13 @@ impl Db {
             volume,
             engine,
             server,
+            store,
             history: Mutex::default(),
             stages: Mutex::new(Stages::new(&host.metrics)),
             commit_ages: Mutex::default(),
             login_failure: Mutex::default(),
         });
+        // Register the metrics, and start the tasks that watch, probe and sample the node.
         db.export(&host.metrics);
         tokio::spawn(db.clone().keep_watch());
         tokio::spawn(db.clone().keep_probing(own_port));
@@ -113,7 +119,7 @@ impl Db {
             || self.engine.check_readable().is_ok() && self.volume.status().serving;
         loop {
             let outcome = match claims_to_serve() {
-                true => Some(vitals::probe(&own_port).await),
+                true => Some(health::probe(&own_port).await),
                 false => None,
             };
             let passed = outcome == Some(Ok(()));
@@ -159,7 +165,13 @@ impl Db {
         }
     }
 
-    /// Hands over if this is the writer, and then lets clients go with the replies they have earned.
+    /// Gives the superuser this cluster's password. That is allowed only until a restore has finished.
+    pub async fn adopt_superuser(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.store.get(RESTORE_KEY).await?.is_some(), "no restore is under way");
+        Ok(self.server.adopt_superuser().await?)
+    }
+
+    /// Hands over if this is the writer, and then closes. Clients get the replies they have earned.
     pub async fn retire(&self) {
         let epoch = self.volume.status().epoch;
         let hand_over = async {
@@ -171,10 +183,18 @@ impl Db {
             }
         };
         timeout(RETIRE_STEP_LIMIT, hand_over).await.ok();
+        self.close().await.ok();
+    }
+
+    /// Lets clients go. A writer then waits for the archive, since no successor will see to that.
+    pub async fn close(&self) -> Result<(), String> {
         timeout(RETIRE_STEP_LIMIT, self.server.shutdown()).await.ok();
+        let flushed = self.volume.flush_archive(FLUSH_LIMIT).await;
+        flushed.inspect_err(|why| tracing::warn!("the archive may lack the last commits: {why}"))
     }
 
     fn export(self: &Arc<Self>, metrics: &Metrics) {
+        // Register the counters. Like the gauges below, each is read when metrics are sampled.
         let counter = |name, help, read: fn(&Self) -> u64| {
             let db = self.clone();
             metrics.sampled_counter(name, help, move || read(&db));
@@ -190,6 +210,7 @@ impl Db {
         });
         counter("failed_logins", "Logins refused", |db| db.server.stats().failed_logins);
 
+        // Register the gauges.
         let gauge = |name, help, read: fn(&Self) -> f64| {
             let db = self.clone();
             metrics.sampled(name, help, move || read(&db));
@@ -244,7 +265,19 @@ impl Db {
     }
 }
 
-fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Config> {
+pub fn new_engine(cluster: &Cluster, host: &Host, pages: Arc<dyn Pages>) -> Arc<Engine> {
+    let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
+    let engine = Engine::new(host.clone(), server::engine_config(cache_bytes), pages);
+    if let Some(megabytes) = cluster.client_memory_mb {
+        engine.memory().set_limit((megabytes as usize) << 20);
+    }
+    if let Some(bytes) = cluster.spill_bytes {
+        engine.set_spill_bytes(bytes);
+    }
+    engine
+}
+
+pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::Config> {
     let address = node.sql_listen();
     let resolved = address.to_string().to_socket_addrs().ok().and_then(|mut all| all.next());
     let superuser = Superuser { name: SUPERUSER.to_owned(), password: cluster.password()? };
@@ -281,7 +314,9 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
             storage_nodes: cluster.storage_nodes.unwrap_or(COPIES),
         },
         fan_out: match cluster.fan_out {
-            None | Some(FanOut::Auto) => volume::FanOut::Auto,
+            None | Some(FanOut::Auto) => {
+                cluster.relays_above_nodes.map_or(volume::FanOut::Auto, volume::FanOut::RelaysAbove)
+            }
             Some(FanOut::Direct) => volume::FanOut::Direct,
             Some(FanOut::Relays) => volume::FanOut::Relays,
         },

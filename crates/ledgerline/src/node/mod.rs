@@ -1,11 +1,16 @@
 //! Running one node: what every role shares, and the two roles that need little else.
 
+pub mod console;
 mod db;
+mod health;
+pub mod http;
+mod logging;
+mod read_only;
 mod traffic;
-mod vitals;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
@@ -16,14 +21,18 @@ use ledgerline_host::{BoxFuture, Host, Metrics};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
-use crate::config::{Cluster, Node, Role};
-use crate::control::{Answer, Call, Controlled};
-use crate::logging::{self, Recent};
+use crate::config::archive::RealOrigins;
+use crate::config::{Cluster, Node, Role, metadata};
 use crate::status::Report;
-use crate::{console, http, metadata};
+use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
 use db::Db;
+use logging::Recent;
+use read_only::ReadOnly;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A writer that has been closed stays this long, so that its answer gets out and no replica takes
+/// over while the others are being stopped. Then it goes, in case whoever asked has died.
+const LINGER: Duration = Duration::from_secs(2);
 
 pub fn block_on<T>(
     threads: usize,
@@ -49,11 +58,12 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     block_on(threads, serve(cluster, node))
 }
 
-/// What control calls can reach.
+/// Holds what control calls can reach.
 struct Controls {
     name: String,
     recent: Recent,
     db: OnceLock<Arc<Db>>,
+    read_only: OnceLock<ReadOnly>,
     stop: Notify,
 }
 
@@ -64,11 +74,12 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         name: node.name.clone(),
         recent,
         db: OnceLock::new(),
+        read_only: OnceLock::new(),
         stop: Notify::new(),
     });
     let mut host = real::host(cluster.node_tls()?);
     let handler = controls.clone();
-    host.network = Arc::new(Controlled {
+    host.network = Arc::new(ControlNetwork {
         bad_frames: Arc::new(ledgerline_host::BadFrames::new(&host)),
         inner: host.network,
         handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
@@ -107,7 +118,7 @@ async fn start(
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;
     let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback()).map(|tls| tls.server);
-    let url = console::url(&node.public(&http_address), tls.is_some());
+    let url = node.public(&http_address).http_url(tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
     let serve_http = |routes: Router| {
@@ -115,6 +126,11 @@ async fn start(
     };
 
     match node.role {
+        Role::Db if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) => {
+            serve_http(Router::new());
+            let read_only = ReadOnly::start(cluster, node, host, origin).await?;
+            controls.read_only.get_or_init(|| read_only);
+        }
         Role::Db => {
             let db = Db::start(cluster, node, host, url)?;
             serve_http(controls.db.get_or_init(|| db).routes(cluster, host)?);
@@ -127,7 +143,7 @@ async fn start(
         Role::Storage => {
             serve_http(Router::new());
             let folder = folder.context("the node has no data folder")?;
-            let config = storage_config(cluster, node, url);
+            let config = storage_config(cluster, node, url)?;
             ledgerline_storage::start(
                 host.clone(),
                 folder,
@@ -141,7 +157,11 @@ async fn start(
     Ok(())
 }
 
-fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_storage::Config {
+fn storage_config(
+    cluster: &Cluster,
+    node: &Node,
+    url: String,
+) -> anyhow::Result<ledgerline_storage::Config> {
     let mut limits = ledgerline_storage::Limits::default();
     if let Some(megabytes) = cluster.journal_mb {
         if megabytes < limits.journal_bytes >> 20 {
@@ -158,34 +178,48 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
     if cluster.direct_reads == Some(true) {
         limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
     }
-    ledgerline_storage::Config {
+    Ok(ledgerline_storage::Config {
         name: node.name.clone(),
         zone: node.zone.clone().unwrap_or_default(),
         listen: node.listen.to_string(),
         advertise: node.advertised().to_string(),
         http_address: Some(url),
         limits,
-    }
+        archive: cluster.archive_settings()?,
+        origins: Some(Arc::new(RealOrigins)),
+    })
 }
 
 impl Controls {
-    async fn answer(self: Arc<Self>, call: Call) -> Answer {
+    async fn answer(self: Arc<Self>, call: ControlRequest) -> ControlReply {
         match (call, self.db.get()) {
-            (Call::Report { history }, db) => Answer::Report(Box::new(Report {
+            (ControlRequest::Report { history }, db) => ControlReply::Report(Box::new(Report {
                 name: self.name.clone(),
                 pid: std::process::id(),
                 events: if history { self.recent.events() } else { Vec::new() },
-                db: db.map(|db| db.report(history)),
+                db: db.map(|db| db.report(history)).or(self.read_only.get().map(ReadOnly::report)),
             })),
-            (Call::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
-                Ok(successor) => Answer::HandedTo(successor),
-                Err(error) => Answer::Refused(error.to_string()),
+            (ControlRequest::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
+                Ok(successor) => ControlReply::HandedTo(successor),
+                Err(error) => ControlReply::Refused(error.to_string()),
             },
-            (Call::HandOver { .. }, None) => Answer::Refused("this is not a database node".into()),
-            (Call::Stop, _) => {
-                self.stop.notify_one();
-                Answer::Stopping
+            (ControlRequest::AdoptSuperuser, Some(db)) => match db.adopt_superuser().await {
+                Ok(()) => ControlReply::Adopted,
+                Err(error) => ControlReply::Refused(error.to_string()),
+            },
+            (ControlRequest::Close, Some(db)) => {
+                let closed = db.close().await;
+                tokio::spawn(async move {
+                    tokio::time::sleep(LINGER).await;
+                    self.stop.notify_one();
+                });
+                closed.map_or_else(ControlReply::Refused, |()| ControlReply::Stopping)
             }
+            (ControlRequest::Stop, _) => {
+                self.stop.notify_one();
+                ControlReply::Stopping
+            }
+            (_, None) => ControlReply::Refused("this is not a database node".into()),
         }
     }
 }
@@ -220,7 +254,7 @@ impl Signals {
         })
     }
 
-    /// Whether to stop gracefully (SIGTERM), or at once (SIGINT).
+    /// Waits for a signal, and says whether to stop gracefully (SIGTERM), or at once (SIGINT).
     pub async fn next(&mut self) -> bool {
         tokio::select! {
             _ = self.terminate.recv() => true,

@@ -7,15 +7,14 @@ use ledgerline_host::{Distribution, Histogram, Metrics, Stage};
 use ledgerline_server::{Stats, WAIT_BOUNDS_MICROS};
 use ledgerline_volume::status::{FleetStatus, StorageState};
 
-use crate::logging::unix_ms;
-use crate::status::{KEPT_SECONDS, Repair, Second, StageTime};
+use crate::status::{KEPT_SECONDS, Repair, Second, StageTime, unix_ms};
 
 /// Samples fall on the wall clock's seconds, so that those of different nodes line up.
 pub fn until_next_second() -> Duration {
     Duration::from_millis(1001 - unix_ms() % 1000)
 }
 
-/// The waits of the commits between two readings.
+/// Returns the waits of the commits between two readings.
 pub fn commit_waits(now: &Stats, before: &Stats) -> Distribution {
     let bounds = WAIT_BOUNDS_MICROS.iter().map(|&micros| micros as f64 / 1e6).chain([f64::MAX]);
     let counts =
@@ -34,7 +33,7 @@ pub struct History {
 /// Reads the histograms of the writer's stages once a second.
 pub struct Stages {
     readings: Vec<(Stage, Histogram, Distribution)>,
-    /// Without the stages that nothing passed.
+    /// These are the stages' times in the last second, without the stages that nothing passed.
     pub last_second: Vec<StageTime>,
 }
 
@@ -88,7 +87,7 @@ impl History {
         self.storm = fleet.and_then(|fleet| Storm::follow(storm, fleet));
     }
 
-    /// All that is kept, or only the last second.
+    /// Returns all the traffic that is kept if `all` is set, and otherwise only the last second.
     pub fn traffic(&self, all: bool) -> Vec<Second> {
         let skipped = if all { 0 } else { self.seconds.len().saturating_sub(1) };
         self.seconds.iter().skip(skipped).cloned().collect()
@@ -111,7 +110,7 @@ impl Storm {
             } else if node.state == StorageState::Up {
                 behind += node.segments_behind;
             }
-            arriving += node.newcomers;
+            arriving += node.learners;
             copied_bytes += node.health.copied_bytes;
         }
         let left = leaving.max(arriving) + behind;

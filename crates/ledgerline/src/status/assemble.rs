@@ -4,31 +4,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::layout::WRITE_QUORUM;
+use ledgerline_protocol::origin::Origin;
 use ledgerline_protocol::outlook;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
-use super::observer::{Records, Sighting};
+use super::observer::{Observation, Records};
 use super::render::{count, size};
 use super::{
-    DbReport, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble, diagnose,
+    DbReport, Event, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble,
+    diagnose,
 };
+use crate::config::secrets::{DATABASE, SUPERUSER};
 use crate::config::{Address, Cluster, Role};
-use crate::logging::Event;
-use crate::secrets::{DATABASE, SUPERUSER};
 
 const SHOWN_EVENTS: usize = 50;
 const PROBES_ANSWERED: Duration = Duration::from_millis(300);
 
 pub(super) fn status(
     cluster: &Cluster,
-    mut seen: Vec<Sighting>,
+    mut seen: Vec<Observation>,
     records: Result<Records, String>,
     password: Option<&str>,
 ) -> Status {
     // Shorter names first puts db-2 before db-10.
-    seen.sort_by_key(|Sighting { member, .. }| {
-        let zone = member.zone.clone().filter(|_| member.role == Role::Storage);
-        (member.role as u8, zone, member.name.len(), member.name.clone())
+    seen.sort_by_key(|Observation { known, .. }| {
+        let zone = known.zone.clone().filter(|_| known.role == Role::Storage);
+        (known.role as u8, zone, known.name.len(), known.name.clone())
     });
     let databases: Vec<&DbReport> =
         seen.iter().filter_map(|it| it.report.as_ref()?.db.as_ref()).collect();
@@ -36,41 +37,47 @@ pub(super) fn status(
     let epochs = databases.iter().map(|db| db.volume.epoch).chain(recorded.map(|it| it.epoch));
     let epoch = epochs.max().unwrap_or_default();
     // A deposed writer may not know it yet.
-    let holder = databases
+    let leader = databases
         .iter()
         .copied()
         .find(|db| db.volume.role != VolumeRole::Replica && db.volume.epoch == epoch);
-    let fleet = holder.and_then(|db| db.volume.fleet.as_ref());
+    let fleet = leader.and_then(|db| db.volume.fleet.as_ref());
 
-    let nodes = views(&seen, holder, password);
+    let nodes = views(&seen, leader, password);
     let copies = copies(fleet, records.as_ref().ok(), &nodes);
     let mut by_copies = BTreeMap::new();
     copies.iter().for_each(|&copies| *by_copies.entry(copies).or_default() += 1);
     let total = if copies.is_empty() { cluster.groups.unwrap_or(0) as usize } else { copies.len() };
 
+    let archive = fleet.and_then(|fleet| fleet.archive.as_ref());
     let mut status = Status {
         health: Health::Unavailable,
         headline: String::new(),
         epoch: epoch.0.into(),
         // An idle writer has no stalled commit to show that a group is short.
-        writable: holder.is_some_and(DbReport::takes_writes)
+        writable: leader.is_some_and(DbReport::takes_writes)
             && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
-        oldest_commit_ms: holder.map_or(0, |db| db.oldest_commit.as_millis() as u64),
+        read_only: cluster.read_only,
+        oldest_commit_ms: leader.map_or(0, |db| db.oldest_commit.as_millis() as u64),
         dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
             .map(|dsn| dsn + "?target_session_attrs=read-write"),
         problems: Vec::new(),
         nodes,
         groups: Groups { total, by_copies, copies: Some(copies) },
-        repair: holder.and_then(|db| db.repair.clone()),
+        repair: leader.and_then(|db| db.repair.clone()),
         zone_and_node: fleet.map(|fleet| outlook::after_zone_and_node(&fleet.storage).into()),
         short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
+        archive: archive.map(Into::into),
         events: events(&seen),
         stages: (databases.iter().map(|db| &db.stages).find(|stages| !stages.is_empty()))
             .cloned()
             .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
     };
-    let blockage = match holder {
+    if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) {
+        return read_only(status, origin);
+    }
+    let blockage = match leader {
         Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),
         None => databases.iter().find_map(|db| db.volume.blockage.as_ref()),
     };
@@ -78,11 +85,12 @@ pub(super) fn status(
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
         .chain(registrations.map(|entry| entry.old_metadata))
         .find_map(|old| old);
-    let is_local = seen.iter().all(|it| it.is_local);
-    let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
+    let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
+    let findings = diagnose::Findings { leader, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
+    status.problems.extend(archive.into_iter().flat_map(super::archive::problems));
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
@@ -90,15 +98,24 @@ pub(super) fn status(
     status
 }
 
-fn views(seen: &[Sighting], holder: Option<&DbReport>, password: Option<&str>) -> Vec<NodeView> {
+/// Completes the status of a node on an archive, which has no writer, storage or metadata to miss.
+fn read_only(mut status: Status, origin: &Origin) -> Status {
+    status.headline = format!("read-only, on LSN {} of {}", origin.lsn, origin.url);
+    let serving = status.nodes.iter().find(|node| node.trouble.is_none());
+    status.health = if serving.is_some() { Health::Healthy } else { Health::Unavailable };
+    status.dsn = status.nodes.first().and_then(|node| node.dsn.clone());
+    status
+}
+
+fn views(seen: &[Observation], leader: Option<&DbReport>, password: Option<&str>) -> Vec<NodeView> {
     let mut disks = BTreeMap::<&str, Vec<&StorageStatus>>::new();
-    for disk in holder.iter().flat_map(|db| &db.volume.fleet).flat_map(|fleet| &fleet.storage) {
+    for disk in leader.iter().flat_map(|db| &db.volume.fleet).flat_map(|fleet| &fleet.storage) {
         disks.entry(&disk.name).or_default().push(disk);
     }
-    let view = |it: &Sighting| {
+    let view = |it: &Observation| {
         let mut view = NodeView::new(it, password);
         if let Some(db) = it.report.as_ref().and_then(|report| report.db.as_ref()) {
-            view.describe_db(db, holder);
+            view.describe_db(db, leader);
         }
         if let Some(disks) = disks.get(&*view.name) {
             view.describe_storage(disks);
@@ -120,15 +137,16 @@ fn dsn<'a>(addresses: impl Iterator<Item = &'a Address>, password: Option<&str>)
     (!hosts.is_empty()).then(|| format!("postgresql://{SUPERUSER}{password}@{hosts}/{DATABASE}"))
 }
 
-/// The holder knows which disks may vote, but may not yet have noticed a node that we found gone.
+/// Counts the copies of each group. The leader knows which disks may vote, but may not yet have
+/// noticed a node that we found gone.
 fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeView]) -> Vec<u8> {
     let up: BTreeSet<_> = nodes.iter().filter(|node| node.up).map(|node| &node.name).collect();
     let reached = records.and_then(|records| {
         let answering = records.storage.iter().filter(|(name, _)| up.contains(name));
         let answering: BTreeSet<_> = answering.map(|(_, entry)| entry.id).collect();
         let groups = records.volume.as_ref()?.layout.groups.iter();
-        Some(groups.map(move |seats| {
-            seats.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8
+        Some(groups.map(move |known_nodes| {
+            known_nodes.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8
         }))
     });
     let unnoticed =
@@ -142,7 +160,7 @@ fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeV
     }
 }
 
-fn events(seen: &[Sighting]) -> Vec<Event> {
+fn events(seen: &[Observation]) -> Vec<Event> {
     // Storage nodes are many, and the writer already says what matters of them.
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
     let notable = reports.flat_map(|report| {
@@ -173,14 +191,16 @@ fn latest_events(mut events: Vec<Event>) -> Vec<Event> {
     events.split_off(events.len().saturating_sub(SHOWN_EVENTS))
 }
 
-/// Each second is told by whichever node was the writer then.
+/// Keeps the latest seconds of traffic, with one entry for each. Each second is told by whichever
+/// node was the writer then.
 fn latest_traffic(mut seconds: Vec<Second>) -> Vec<Second> {
     seconds.sort_by_key(|second| (second.unix, std::cmp::Reverse(second.commits)));
     seconds.dedup_by_key(|second| second.unix);
     seconds.split_off(seconds.len().saturating_sub(KEPT_SECONDS))
 }
 
-/// A node's history dies with it, just when it is most wanted, so a watcher keeps what it has seen.
+/// Carries the history of an earlier status over into `status`. A node's history dies with it, just
+/// when it is most wanted, so a watcher keeps what it has seen.
 pub(super) fn remember(status: &mut Status, mut earlier: Status) {
     earlier.events.append(&mut status.events);
     earlier.traffic.append(&mut status.traffic);
@@ -205,40 +225,40 @@ fn headline(status: &Status) -> String {
 }
 
 impl NodeView {
-    fn new(Sighting { member, report, pid, .. }: &Sighting, password: Option<&str>) -> Self {
+    fn new(Observation { known, report, pid, .. }: &Observation, password: Option<&str>) -> Self {
         let (trouble, summary) = match (report, pid) {
             (Some(_), _) => (None, "up"),
             (None, Some(_)) => (Some(Trouble::Silent), "not answering"),
             (None, None) => (Some(Trouble::Down), "down"),
         };
         Self {
-            name: member.name.clone(),
-            role: match member.role {
+            name: known.name.clone(),
+            role: match known.role {
                 Role::Db => NodeRole::Replica,
                 Role::Storage => NodeRole::Storage,
                 Role::Meta => NodeRole::Meta,
             },
-            zone: member.zone.clone(),
+            zone: known.zone.clone(),
             up: report.is_some(),
             pid: *pid,
             trouble,
             summary: summary.to_owned(),
-            address: member.address.clone(),
-            http: member.http.clone(),
-            sql: member.sql.clone(),
-            dsn: dsn(member.sql.iter(), password),
+            address: known.address.clone(),
+            http: known.http.clone(),
+            sql: known.sql.clone(),
+            dsn: dsn(known.sql.iter(), password),
             lag_ms: None,
-            data_dir: member.data.as_ref().map(|path| path.display().to_string()),
+            data_dir: known.data.as_ref().map(|path| path.display().to_string()),
             segments: None,
             stored_bytes: None,
             draining: false,
         }
     }
 
-    fn describe_db(&mut self, db: &DbReport, holder: Option<&DbReport>) {
-        let holds_epoch = holder.is_some_and(|holder| holder.volume.name == self.name);
+    fn describe_db(&mut self, db: &DbReport, leader: Option<&DbReport>) {
+        let holds_epoch = leader.is_some_and(|leader| leader.volume.name == self.name);
         let connections = count(db.connections as usize, "connection");
-        let mut followers = holder.iter().flat_map(|holder| &holder.volume.replicas);
+        let mut followers = leader.iter().flat_map(|leader| &leader.volume.replicas);
         let applied =
             followers.find(|replica| replica.name == self.name).map(|replica| replica.lag);
         // A replica's own figure is mostly the age of its last probe, until probes stop being answered.
@@ -260,13 +280,15 @@ impl NodeView {
             (false, _, Some(lag)) => {
                 (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms"))
             }
-            (false, _, None) => match holder {
-                Some(holder) => {
-                    (Some(Trouble::Stale), format!("waiting for {}", holder.volume.name))
+            (false, _, None) => match leader {
+                Some(leader) => {
+                    (Some(Trouble::Stale), format!("waiting for {}", leader.volume.name))
                 }
                 None => (Some(Trouble::Stale), "looking for the writer".to_owned()),
             },
         };
+        // A replica learns from the metadata store who the writer is.
+        let is_seeking_writer = !holds_epoch && lag.is_none();
         // Each of these explains more than that the node refuses reads.
         if let Some(failure) = &db.login_failure {
             self.trouble = Some(Trouble::RefusingLogins);
@@ -276,12 +298,13 @@ impl NodeView {
         {
             self.trouble = Some(Trouble::NoStorage);
             self.summary = "refusing logins, reaches no storage".to_owned();
-        } else if db.volume.metadata_unreachable && self.trouble.is_none() {
+        } else if db.volume.metadata_unreachable && (self.trouble.is_none() || is_seeking_writer) {
             self.trouble = Some(Trouble::NoMetadata);
         }
     }
 
-    /// A node has two disks on record while the segments of a lost one are being replaced.
+    /// Describes a storage node from its disks. A node has two disks on record while the segments
+    /// of a lost one are being replaced.
     fn describe_storage(&mut self, disks: &[&StorageStatus]) {
         let Some(disk) = disks.iter().min_by_key(|disk| disk.state == StorageState::DiskLost)
         else {
@@ -306,7 +329,7 @@ impl NodeView {
         };
         self.trouble = trouble;
         self.summary = format!("{note}{}, ", count(disk.segments as usize, "segment"));
-        self.summary += &match (disk.newcomers, disk.segments_behind) {
+        self.summary += &match (disk.learners, disk.segments_behind) {
             (0, 0) => format!(
                 "{}, fsync {:.1} ms",
                 size(disk.health.stored_bytes),

@@ -13,15 +13,15 @@ use super::render::count;
 use super::{DbReport, NodeRole, NodeView, Problem, Status, Trouble};
 
 const NAMED_NODES: usize = 5;
-/// Under load even a fresh snapshot has some log after it, which is no news.
+/// Under load even a fresh snapshot has some log after it, which is not worth reporting.
 const YOUNGEST_SNAPSHOT_SHOWN: Duration = Duration::from_secs(5);
 /// A snapshot is shown once it holds back this much log, or a quarter of its limit if that is less.
 const SHOWN_SNAPSHOT_BYTES: u64 = 256 << 20;
 
-/// What the nodes' reports say that [`Status`] does not show.
+/// Holds what the nodes' reports say that [`Status`] does not show.
 #[derive(Clone, Copy)]
 pub(super) struct Findings<'a> {
-    pub holder: Option<&'a DbReport>,
+    pub leader: Option<&'a DbReport>,
     pub blockage: Option<&'a Blockage>,
     pub old_metadata: Option<OldMetadata>,
     pub is_local: bool,
@@ -32,6 +32,14 @@ pub(super) fn problems(
     findings: Findings<'_>,
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
+    if let Err(error) = records
+        && status.nodes.is_empty()
+    {
+        let what = "No node could be asked, since the metadata store lists them, so commits may be \
+                    going on.";
+        let remedy = "Bring the store back, or ask a node's own `/writer` or console meanwhile.";
+        return vec![problem(format!("{what} {}", sentence(error)), remedy)];
+    }
     let is_anything_running = status.nodes.iter().any(|node| node.pid.is_some());
     if findings.is_local && !is_anything_running {
         return vec![problem("The cluster is stopped.", "`ledgerline up` starts it.")];
@@ -50,7 +58,7 @@ pub(super) fn problems(
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
         let remedy = "There can be no failover, repair or node start until an operator puts the \
-                      current metadata back or uses `ledgerline rebuild-metadata`. See \
+                      current metadata back or empties the store. See \
                       OldMetadata in the runbook.";
         problems.push(problem(sentence(&old.to_string()), remedy));
         return problems;
@@ -65,6 +73,9 @@ pub(super) fn problems(
     }
     if let Err(error) = records {
         let remedy = match status.writable {
+            true if findings.leader.and_then(cannot_grow).is_some() => {
+                "Restore it: the volume's growth, failover, repair and node starts wait for it."
+            }
             true => "Commits and reads go on without it; failover, repair and node starts wait.",
             false => "Restore it: failover, repair and node starts wait for it.",
         };
@@ -74,19 +85,20 @@ pub(super) fn problems(
         let remedy = "DELETE, TRUNCATE and DROP still work. See DiskFull in the runbook.";
         problems.push(problem("Inserts and updates are refused for lack of disk space.", remedy));
     }
+    problems.extend(findings.leader.and_then(cannot_grow));
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     let is_unexplained =
         |node: &&NodeView| node.role != NodeRole::Meta && !losses.contains_key(&*node.name);
     for node in status.nodes.iter().filter(is_unexplained) {
-        // Without a writer every replica is stale, which is no news.
+        // Without a writer every replica is stale, which is not worth reporting.
         // Nor is it that a node cannot reach a store which we cannot reach either.
-        let is_news = |trouble: &Trouble| match trouble {
+        let is_worth_reporting = |trouble: &Trouble| match trouble {
             Trouble::NoMetadata => records.is_ok(),
             _ => status.writable || *trouble < Trouble::Stale,
         };
-        if let Some(trouble) = node.trouble.filter(is_news) {
+        if let Some(trouble) = node.trouble.filter(is_worth_reporting) {
             alike.entry((trouble, node.role)).or_default().push(node);
         }
     }
@@ -134,6 +146,7 @@ fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
 
 fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Records>) -> Problem {
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
+    // Several causes may hold at once. The first that does is the one reported.
     if let Some(blockage) = findings.blockage {
         let remedy = match blockage.reason {
             Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
@@ -156,12 +169,12 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             "Some groups have fewer than four copies.",
             "Commits wait until nodes return, or repair makes a fourth.",
         )
-    } else if let Some(writer) = findings.holder.filter(|holder| holder.is_stalled()) {
+    } else if let Some(writer) = findings.leader.filter(|leader| leader.is_stalled()) {
         let (name, seconds) = (&writer.volume.name, writer.oldest_commit.as_secs());
         let remedy = "Storage is not the cause. Look for a very large transaction; `ledgerline \
                       switchover` ends it. See CommitsStalled in the runbook.";
         problem(format!("A commit has waited {seconds} s inside {name}."), remedy)
-    } else if let Some(writer) = findings.holder.filter(|it| it.login_failure.is_some()) {
+    } else if let Some(writer) = findings.leader.filter(|it| it.login_failure.is_some()) {
         let what = format!("The writer, {}, does not let clients in.", writer.volume.name);
         problem(what, "`ledgerline switchover` replaces it.")
     } else if let Some(writer) = status.writer() {
@@ -175,6 +188,16 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
     } else {
         problem("There is no writer.", "A replica takes over once it can claim the epoch.")
     }
+}
+
+fn cannot_grow(leader: &DbReport) -> Option<Problem> {
+    let is_full = leader.volume.fleet.as_ref()?.headroom_bytes == 0;
+    (is_full && leader.volume.metadata_unreachable).then(|| {
+        problem(
+            "Inserts and updates are refused, as the volume cannot grow without the metadata store.",
+            "They resume by themselves once it answers. See MetadataUnreachable in the runbook.",
+        )
+    })
 }
 
 fn short_groups(status: &Status) -> Option<Problem> {
@@ -227,7 +250,8 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         }
         (Trouble::NoMetadata, _) => (
             "Cannot reach the metadata store",
-            "A replica cannot take over. A writer repairs nothing, and hands over if it can.",
+            "A replica can neither take over nor find a new writer. A writer repairs nothing, and \
+             hands over if it can.",
         ),
         (Trouble::Stale, _) => {
             ("Refusing reads", "A replica serves again once it is within 1 s of the writer.")

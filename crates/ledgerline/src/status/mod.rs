@@ -1,14 +1,16 @@
 //! The state of a cluster as seen from outside: gathered (`observer`), put together (`assemble`),
 //! explained (`diagnose`) and printed (`render`). It is also the JSON of `status` and the console.
 
+mod archive;
 mod assemble;
+pub mod control;
 mod diagnose;
 mod observer;
 mod render;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use ledgerline_protocol::outlook::Outlook;
@@ -16,15 +18,28 @@ use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Address;
-use crate::logging::Event;
 pub use observer::Observer;
+pub use render::{size, span};
 
 /// The width of the console's charts.
 pub const KEPT_SECONDS: usize = 120;
 /// A writer that keeps a commit waiting this long does not count as taking writes.
 const STALL: Duration = Duration::from_secs(2);
 
-/// What a node says of itself.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// A line of a node's log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Event {
+    pub unix_ms: u64,
+    pub node: String,
+    pub warning: bool,
+    pub text: String,
+}
+
+/// Holds what a node says of itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
@@ -33,12 +48,12 @@ pub struct Report {
     pub db: Option<DbReport>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DbReport {
     pub volume: NodeStatus,
-    /// Whether the engine would serve a statement now.
+    /// This says whether the engine would serve a statement now.
     pub readable: bool,
-    /// Why a login through the node's SQL port fails, although the node would serve.
+    /// This says why a login through the node's SQL port fails, although the node would serve.
     #[serde(default)]
     pub login_failure: Option<String>,
     /// How long the oldest commit that is not yet durable has waited.
@@ -85,7 +100,7 @@ pub struct Second {
     pub p99_ms: Option<f64>,
 }
 
-/// In segments, since there was last nothing to repair.
+/// Describes the progress of repair, counted in segments since there was last nothing to repair.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Repair {
     pub done: u32,
@@ -108,7 +123,7 @@ impl Repair {
     }
 }
 
-/// What it would cost to lose a zone and one more storage node now.
+/// Holds what it would cost to lose a zone and one more storage node now.
 #[derive(Clone, Serialize)]
 pub struct ZoneAndNode {
     /// How long commits would wait. Absent if that is unknown, or until a node returned.
@@ -143,6 +158,8 @@ pub struct Status {
     pub headline: String,
     pub epoch: u64,
     pub writable: bool,
+    /// The cluster is one node on an archive, which is healthy without taking commits.
+    pub read_only: bool,
     /// How long the oldest commit that is not yet durable has waited.
     pub oldest_commit_ms: u64,
     /// Lists every database node. It holds the password only if the reader can read that anyway.
@@ -155,6 +172,8 @@ pub struct Status {
     pub zone_and_node: Option<ZoneAndNode>,
     /// Statements that would grow the volume are being refused.
     pub short_of_room: bool,
+    /// Absent if no storage node has an archive, or no node holds the epoch.
+    pub archive: Option<archive::Archive>,
     pub events: Vec<Event>,
     pub traffic: Vec<Second>,
     /// The writer's stages of a commit, in order.
@@ -173,7 +192,7 @@ pub enum Health {
 #[derive(Clone, Serialize)]
 pub struct Problem {
     pub what: String,
-    /// What is being done about it, or what the operator must do.
+    /// This is what is being done about it, or what the operator must do.
     pub remedy: String,
 }
 
@@ -197,9 +216,9 @@ pub enum NodeRole {
 #[serde(rename_all = "snake_case")]
 pub enum Trouble {
     Down,
-    /// Its process exists, and does not answer.
+    /// The node's process exists, but does not answer.
     Silent,
-    /// It answers here, but the writer does not hear it.
+    /// The node answers here, but the writer does not hear it.
     CutOff,
     DiskFull,
     NearlyFull,

@@ -14,11 +14,10 @@ use ledgerline_protocol::metadata::{
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::control::{ControlClient, ControlReply, ControlRequest};
 use super::{Report, Status, assemble};
-use crate::config::{Address, Cluster, Node, Role};
-use crate::control::{Answer, Call, Caller};
-use crate::local::Process;
-use crate::{console, metadata};
+use crate::config::{Address, Cluster, Locate, Node, Role, metadata};
+use crate::process::Process;
 
 /// There are at most two rounds, and `status` promises an answer within two seconds.
 const ROUND_LIMIT: Duration = Duration::from_millis(800);
@@ -27,7 +26,7 @@ const REUSE_FOR: Duration = Duration::from_millis(500);
 
 /// A node that the configuration lists, or that has registered.
 #[derive(Clone)]
-pub(super) struct Member {
+pub(super) struct KnownNode {
     pub name: String,
     pub role: Role,
     pub zone: Option<String>,
@@ -37,12 +36,12 @@ pub(super) struct Member {
     pub data: Option<PathBuf>,
 }
 
-pub(super) struct Sighting {
-    pub member: Member,
+pub(super) struct Observation {
+    pub known: KnownNode,
     pub report: Option<Report>,
     /// Known even for a node that does not answer, if the cluster is local.
     pub pid: Option<u32>,
-    /// If so, a node without a `pid` is surely not running.
+    /// This is true if the cluster is local. Then a node without a `pid` is surely not running.
     pub is_local: bool,
 }
 
@@ -57,13 +56,19 @@ pub struct Observer {
     /// The folder of a local cluster.
     pub dir: Option<PathBuf>,
     pub meta: Arc<dyn Store>,
-    pub caller: Caller,
-    /// As of the last time that the metadata store answered.
-    registered: Mutex<Vec<Member>>,
+    pub caller: ControlClient,
+    /// These nodes were registered the last time that the metadata store answered.
+    registered: Mutex<Vec<KnownNode>>,
     last: tokio::sync::Mutex<Option<(Instant, Status)>>,
 }
 
 impl Observer {
+    /// Observes the cluster that a command's flags name.
+    pub fn locate(flags: Locate) -> anyhow::Result<Self> {
+        let dir = flags.dir.clone();
+        Self::connect(flags.cluster()?, dir.as_deref())
+    }
+
     pub fn connect(cluster: Cluster, dir: Option<&Path>) -> anyhow::Result<Self> {
         Self::on(&real::host(cluster.node_tls()?), cluster, dir)
     }
@@ -73,25 +78,26 @@ impl Observer {
             meta: metadata::connect(&cluster, host)?,
             cluster,
             dir: dir.map(Path::to_owned),
-            caller: Caller::new(host),
+            caller: ControlClient::new(host),
             registered: Mutex::default(),
             last: tokio::sync::Mutex::default(),
         })
     }
 
     pub async fn report(&self, address: &Address, history: bool) -> Option<Report> {
-        match self.caller.call(address, &Call::Report { history }, ROUND_LIMIT).await? {
-            Answer::Report(report) => Some(*report),
+        match self.caller.call(address, &ControlRequest::Report { history }, ROUND_LIMIT).await? {
+            ControlReply::Report(report) => Some(*report),
             _ => None,
         }
     }
 
-    /// With recent events and traffic, if `history` is set.
+    /// Returns the cluster's status, with recent events and traffic if `history` is set.
     pub async fn observe(&self, history: bool) -> Status {
         self.look(history, self.cluster.password().ok()).await
     }
 
-    /// For the console, whose token must not lead to the superuser's password.
+    /// Returns a recent status for the console, whose token must not lead to the superuser's
+    /// password.
     pub async fn recent(&self) -> Status {
         let mut last = self.last.lock().await;
         match &*last {
@@ -108,34 +114,35 @@ impl Observer {
 
     async fn look(&self, history: bool, password: Option<String>) -> Status {
         let (records, mut seen) =
-            tokio::join!(self.read_records(), self.sight(self.members(), history));
+            tokio::join!(self.read_records(), self.poll(self.known_nodes(), history));
         if let Ok(records) = &records {
-            *self.registered.lock() = records.members();
-            let mut members = self.members();
-            seen.retain(|it| members.iter().any(|member| member.is(&it.member)));
-            members.retain(|member| !seen.iter().any(|it| member.is(&it.member)));
-            seen.extend(self.sight(members, history).await);
+            *self.registered.lock() = records.known_nodes();
+            let mut known_nodes = self.known_nodes();
+            seen.retain(|it| known_nodes.iter().any(|known| known.is(&it.known)));
+            known_nodes.retain(|known| !seen.iter().any(|it| known.is(&it.known)));
+            seen.extend(self.poll(known_nodes, history).await);
         }
         assemble::status(&self.cluster, seen, records, password.as_deref())
     }
 
-    /// The file may have been read before a node was added, so registrations count too.
-    fn members(&self) -> Vec<Member> {
-        let listed = self.cluster.nodes.iter().map(|node| Member::listed(node, &self.cluster));
+    /// Returns the nodes of the cluster. The file may have been read before a node was added, so
+    /// registrations count too.
+    fn known_nodes(&self) -> Vec<KnownNode> {
+        let listed = self.cluster.nodes.iter().map(|node| KnownNode::listed(node, &self.cluster));
         let all = self.registered.lock().clone().into_iter().chain(listed);
-        all.map(|member| (member.name.clone(), member))
+        all.map(|known| (known.name.clone(), known))
             .collect::<BTreeMap<_, _>>()
             .into_values()
             .collect()
     }
 
-    async fn sight(&self, members: Vec<Member>, history: bool) -> Vec<Sighting> {
-        join_all(members.into_iter().map(|member| async move {
+    async fn poll(&self, known_nodes: Vec<KnownNode>, history: bool) -> Vec<Observation> {
+        join_all(known_nodes.into_iter().map(|known| async move {
             let report =
-                self.report(&member.address, history).await.filter(|it| it.name == member.name);
-            let local = || Some(Process::running(self.dir.as_ref()?, &member.name)?.pid);
+                self.report(&known.address, history).await.filter(|it| it.name == known.name);
+            let local = || Some(Process::running(self.dir.as_ref()?, &known.name)?.pid);
             let pid = report.as_ref().map(|report| report.pid).or_else(local);
-            Sighting { member, report, pid, is_local: self.dir.is_some() }
+            Observation { known, report, pid, is_local: self.dir.is_some() }
         }))
         .await
     }
@@ -158,10 +165,10 @@ impl Observer {
 }
 
 impl Records {
-    fn members(&self) -> Vec<Member> {
-        let member = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
+    fn known_nodes(&self) -> Vec<KnownNode> {
+        let known = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
             let (name, zone, http) = (name.clone(), Some(zone.clone()), http.clone());
-            Some(Member {
+            Some(KnownNode {
                 name,
                 role,
                 zone,
@@ -172,17 +179,17 @@ impl Records {
             })
         };
         let storage = self.storage.iter().filter_map(|(name, it)| {
-            member(name, Role::Storage, &it.zone, &it.address, &it.http_address)
+            known(name, Role::Storage, &it.zone, &it.address, &it.http_address)
         });
         let databases = self.databases.iter().filter_map(|(name, it)| {
-            let member = member(name, Role::Db, &it.zone, &it.address, &it.http_address)?;
-            Some(Member { sql: it.sql_address.parse().ok(), ..member })
+            let known = known(name, Role::Db, &it.zone, &it.address, &it.http_address)?;
+            Some(KnownNode { sql: it.sql_address.parse().ok(), ..known })
         });
         storage.chain(databases).collect()
     }
 }
 
-impl Member {
+impl KnownNode {
     fn listed(node: &Node, cluster: &Cluster) -> Self {
         let http = node.http_listen();
         Self {
@@ -191,10 +198,7 @@ impl Member {
             zone: node.zone.clone(),
             address: node.advertised().clone(),
             sql: (node.role == Role::Db).then(|| node.public(&node.sql_listen())),
-            http: Some(console::url(
-                &node.public(&http),
-                cluster.uses_tls() && !http.is_loopback(),
-            )),
+            http: Some(node.public(&http).http_url(cluster.uses_tls() && !http.is_loopback())),
             data: node.data.clone(),
         }
     }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Health, NodeRole, NodeView, Status};
-use crate::logging::unix_ms;
+use super::{Health, NodeRole, NodeView, Status, unix_ms};
 
 /// A larger fleet gets a line for each zone; its troubled nodes are named among the problems.
 const MAX_LISTED_STORAGE: usize = 18;
@@ -50,6 +49,7 @@ impl Status {
             by_copies.map(|(copies, groups)| format!("{groups} with {copies} copies")).collect();
         rows.extend((!groups.is_empty()).then(|| ["groups".to_owned(), groups.join(", ")]));
         rows.extend(self.repair.iter().map(|repair| ["repair".to_owned(), repair.summary.clone()]));
+        rows.extend(self.archive.iter().map(|it| ["backup".to_owned(), it.summary.clone()]));
         let outlook = self.zone_and_node.iter().filter(|_| self.writable);
         rows.extend(outlook.map(|outlook| ["outlook".to_owned(), outlook.summary.clone()]));
         rows
@@ -96,7 +96,7 @@ pub(super) fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
-pub(super) fn size(bytes: u64) -> String {
+pub fn size(bytes: u64) -> String {
     match bytes as f64 {
         bytes @ ..1e9 => format!("{:.0} MB", bytes / 1e6),
         bytes @ ..1e12 => format!("{:.1} GB", bytes / 1e9),
@@ -104,7 +104,7 @@ pub(super) fn size(bytes: u64) -> String {
     }
 }
 
-pub(super) fn span(seconds: u64) -> String {
+pub fn span(seconds: u64) -> String {
     match seconds {
         ..120 => format!("{seconds} s"),
         120..7200 => format!("{} min", seconds / 60),

@@ -3,18 +3,18 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Stdio;
 
-use crate::harness::{Site, ledgerline};
+use clap::Parser;
+use ledgerline_testbed::audit::{Args, run};
+use ledgerline_testbed::{Site, block_on};
 
 async fn audit(flags: &str) {
     let site = Site::reserve().await;
-    let mut run = ledgerline(&format!("audit run -R 200 --riders 5000 {flags}"));
-    run.args(["--port", &site.first_port.to_string()]).arg("--dir").arg(site.path("audit"));
-    // It bounds each of its own waits, and may rightly take longer than the harness allows.
-    let output = run.stdin(Stdio::null()).output().await.unwrap();
-    let [verdict, faults] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    assert!(output.status.success(), "{faults}{verdict}");
+    let line = format!("audit -R 200 --riders 5000 {flags} --port {} --dir", site.first_port);
+    let dir = site.path("audit");
+    let args = Args::parse_from(line.split_whitespace().chain(dir.to_str()));
+    // It bounds each of its own waits, and may rightly take longer than other tests may.
+    tokio::task::spawn_blocking(move || block_on(run(&args))).await.unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -37,12 +37,32 @@ async fn commits_go_on_while_the_cluster_digs_itself_out() {
     audit(&format!("--groups 40 --etcd --faults {faults}")).await;
 }
 
+#[tokio::test]
+async fn one_client_cannot_stop_the_others() {
+    let faults = "large-insert,large-update,drop-schema,long-computation,long-planning,\
+                  never-read,temporary-objects";
+    audit(&format!("--groups 40 --cache-mb 8 --neighbour-percent 5 --faults {faults}")).await;
+}
+
+#[tokio::test]
+async fn commits_go_on_beside_a_client_that_hoards_memory_and_on_a_writer_of_last_resort() {
+    let faults = "exhaust-memory,last-resort-writer,exhaust-memory";
+    audit(&format!("--groups 40 --client-memory-mb 256 --faults {faults}")).await;
+}
+
 /// Where it cannot mount a FUSE file system, as in many containers, its kills keep unsynced writes.
 #[tokio::test]
 async fn promises_hold_where_one_rule_alone_keeps_them() {
     let faults = "strand-idle-writer,race-the-fence,tear-last-batches,lose-kept-batches,\
-                  starve-newcomers,roll-back-unseen,kill-everything";
+                  starve-learners,roll-back-unseen,outstay-failover,kill-everything";
     let is_root = Path::new("/proc/self").metadata().unwrap().uid() == 0;
     let power_cuts = if is_root && Path::new("/dev/fuse").exists() { "--power-cuts" } else { "" };
     audit(&format!("--groups 40 --faults {faults} {power_cuts}")).await;
+}
+
+#[tokio::test]
+async fn a_restore_to_any_moment_of_a_run_with_faults_has_what_clients_had_been_told() {
+    let faults = "kill-writer,split-brain,lose-zone-and-node,tear-last-batches,switchover,\
+                  interrupt-recovery,kill-everything";
+    audit(&format!("--groups 40 --restores 12 --faults {faults}")).await;
 }

@@ -6,7 +6,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::harness::{Cluster, Load, Signal, metric, query, succeed, until};
+use ledgerline_testbed::{Cluster, Load, Signal, metric, query, succeed, until};
 
 const SIX_NODES: &str = "--storage-nodes 6 --replicas 0 --groups 40";
 const VICTIM: &str = "store-a1";
@@ -41,7 +41,7 @@ async fn a_disk_restored_from_an_old_copy_is_condemned_and_rebuilt() {
     load.until_more(500).await;
 
     cluster.kill(&[VICTIM]).await;
-    cluster.restore(VICTIM);
+    cluster.restore(VICTIM).await;
     cluster.start(&[VICTIM]).await;
     until("the disk is condemned", async || cluster.log(VICTIM).find("is condemned")).await;
     cluster.until_status("it has segments again", |it| it.node(VICTIM).segments == Some(40)).await;
@@ -50,9 +50,9 @@ async fn a_disk_restored_from_an_old_copy_is_condemned_and_rebuilt() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_torn_tail_is_dropped_and_the_disk_keeps_its_vote() {
-    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let cluster = Cluster::up_on_faulty_disks(SIX_NODES).await;
     let load = cluster.pay("").await;
-    let tearing = cluster.afflict(VICTIM, "tearing");
+    let tearing = cluster.inject_disk_fault(VICTIM, "tearing");
     cluster.until_gone(VICTIM).await;
     drop(tearing);
     load.until_more(500).await;
@@ -120,9 +120,9 @@ async fn damage_is_repaired_under_a_running_node(distances: &[u64], logged_repai
 
 #[tokio::test(flavor = "multi_thread")]
 async fn full_disks_acknowledge_nothing_and_carry_on_when_there_is_room() {
-    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let cluster = Cluster::up_on_faulty_disks(SIX_NODES).await;
     let load = cluster.pay("").await;
-    let full = [VICTIM, "store-a2", "store-b2"].map(|name| cluster.afflict(name, "full"));
+    let full = [VICTIM, "store-a2", "store-b2"].map(|name| cluster.inject_disk_fault(name, "full"));
     let reported = |text: String| text.contains("Disk full") && text.contains("Commits wait for 4");
     cluster.until_status("status says why", |status| reported(status.complaints())).await;
     load.stands_still().await;
@@ -132,10 +132,10 @@ async fn full_disks_acknowledge_nothing_and_carry_on_when_there_is_room() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_failed_fsync_ends_the_node_without_an_acknowledgment() {
-    let cluster = Cluster::up_on_frail_disks(SIX_NODES).await;
+    let cluster = Cluster::up_on_faulty_disks(SIX_NODES).await;
     let load = cluster.pay("").await;
     let names = [VICTIM, "store-a2", "store-b2"];
-    let failing = names.map(|name| cluster.afflict(name, "failing"));
+    let failing = names.map(|name| cluster.inject_disk_fault(name, "failing"));
     for name in names {
         cluster.until_gone(name).await;
     }
@@ -175,9 +175,9 @@ async fn page_reads_are_hedged_past_nodes_that_say_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_stays_slow_is_drained_and_used_again_once_it_is_quick() {
-    let cluster = Cluster::up_on_frail_disks("--replicas 0 --groups 40 --slow-grace-s 3").await;
+    let cluster = Cluster::up_on_faulty_disks("--replicas 0 --groups 40 --slow-grace-s 3").await;
     let load = cluster.pay("").await;
-    let slow = cluster.afflict(VICTIM, "slow");
+    let slow = cluster.inject_disk_fault(VICTIM, "slow");
     let reported = format!("Slow disk: {VICTIM}");
     cluster.until_status("it is reported", |it| it.complaints().contains(&reported)).await;
     cluster.until_status("it is empty", |it| it.node(VICTIM).segments == Some(0)).await;

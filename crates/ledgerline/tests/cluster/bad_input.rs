@@ -1,10 +1,9 @@
 //! Mistakes get a clear answer, lose no data and stop no node.
 
+use ledgerline_testbed::{Cluster, PATIENCE, Site, complaint, ledgerline, query, succeed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::error::ErrorPosition;
-
-use crate::harness::{Cluster, PATIENCE, Site, complaint, ledgerline, query, succeed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bad_sql_gets_its_sqlstate_and_a_position() {
@@ -56,7 +55,7 @@ async fn a_malformed_or_oversized_frame_closes_only_its_connection() {
     .await;
 
     load.until_more(100).await;
-    let pids = |status: &crate::harness::Status| {
+    let pids = |status: &ledgerline_testbed::Status| {
         status.nodes.iter().map(|node| node.pid).collect::<Vec<_>>()
     };
     assert_eq!(pids(&cluster.until_healthy().await), pids(&before));

@@ -3,10 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use ledgerline_testbed::{Cluster, PATIENCE, query, succeed};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-
-use crate::harness::{Cluster, PATIENCE, query, succeed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pgbench_initialises_and_runs_its_scripts_in_every_protocol_mode() {

@@ -2,10 +2,9 @@
 
 use std::process::Stdio;
 
+use ledgerline_testbed::{Cluster, Site, http, ledgerline, succeed, until};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-
-use crate::harness::{Cluster, Site, http, ledgerline, succeed, until};
 
 /// The page as Chromium has it once its scripts have run.
 async fn render(site: &Site, url: &str) -> String {
@@ -60,7 +59,7 @@ async fn the_demo_keeps_its_ledger_true_while_things_are_killed() {
         .kill_on_drop(true)
         .spawn()
         .unwrap();
-    let cluster = Cluster { site, dir, dsn: String::new(), etcd: None };
+    let cluster = Cluster::adopt(dir, site);
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
     let link = loop {
         if let Some(link) =

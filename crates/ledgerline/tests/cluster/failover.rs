@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_log::PAGE_SIZE;
+use ledgerline_testbed::{
+    Cluster, Etcd, PATIENCE, Signal, Site, Status, Store, connect, metric, query, until, workload,
+};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::RwLock;
 use tokio_postgres::error::SqlState;
-
-use crate::harness::{
-    Cluster, Etcd, PATIENCE, Signal, Site, Status, Store, connect, metric, query, until, workload,
-};
 
 /// Makes two tests of each of these: one with the embedded store, and one with etcd.
 macro_rules! on_both_stores {

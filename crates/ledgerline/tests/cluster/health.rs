@@ -2,11 +2,11 @@
 //! that the cluster gets out of by itself.
 
 use ledgerline_host::Stage;
-use tokio_postgres::error::SqlState;
-
-use crate::harness::{
-    Cluster, Node, Signal, Status, complaint, connect, http, metric, query, succeed, until,
+use ledgerline_testbed::{
+    Cluster, Node, Signal, Site, Status, complaint, connect, http, ledgerline, metric, query,
+    succeed, until,
 };
+use tokio_postgres::error::SqlState;
 
 const SMALL: &str = "--storage-nodes 6 --replicas 1 --groups 8";
 
@@ -76,6 +76,26 @@ async fn the_wait_of_a_stalled_commit_is_shown_and_the_writer_does_not_call_itse
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_waits_behind_a_commit_is_told_when_the_writer_is_cut_off() {
+    let cluster = Cluster::up(SMALL).await;
+    let writer = cluster.until_healthy().await.writer().clone();
+    let (payer, reader) = (cluster.writer().await, cluster.writer().await);
+    query(&payer, "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    cluster.kill(&["store-a1", "store-a2", "store-b1"]).await;
+
+    let read_until_cut_off = async {
+        let has_aged =
+            async || (metric(&writer, "oldest_commit_seconds").await > 0.0).then_some(());
+        until("the commit waits", has_aged).await;
+        tokio::join!(query(&reader, "TABLE t"), cluster.kill(&["meta"])).0
+    };
+    let (commit, read) =
+        tokio::join!(query(&payer, "INSERT INTO t VALUES (1)"), read_until_cut_off);
+    assert_eq!(commit.unwrap_err().code(), Some(&SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
+    assert_eq!(read.unwrap_err().code(), Some(&SqlState::ADMIN_SHUTDOWN));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_writer_that_is_cut_off_from_the_metadata_store_is_named_and_replaced() {
     let cluster = Cluster::up(SMALL).await;
     let proxies = cluster.behind_proxies().await;
@@ -86,10 +106,30 @@ async fn a_writer_that_is_cut_off_from_the_metadata_store_is_named_and_replaced(
     cluster
         .until_status("it has handed over", |it| it.writable && it.writer().name != writer)
         .await;
+    until_told(&cluster, &format!("Cannot reach the metadata store: {writer}")).await;
     load.until_more(100).await;
     proxies.heal();
     cluster.until_healthy().await;
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_cannot_grow_refuses_inserts_and_goes_on_with_other_commits() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 4 --group-mb 4").await;
+    let session = cluster.writer().await;
+    query(&session, "CREATE TABLE t (id serial PRIMARY KEY, pad text)").await.unwrap();
+    cluster.kill(&["meta"]).await;
+    until_told(&cluster, "metadata store").await;
+
+    let insert = "INSERT INTO t (pad) SELECT repeat('x', 1500) FROM generate_series(1, 500)";
+    let refusal = until("a refusal", async || query(&session, insert).await.err()).await;
+    assert_eq!(refusal.code(), Some(&SqlState::INSUFFICIENT_RESOURCES));
+    until_told(&cluster, "the volume cannot grow").await;
+    query(&session, "DELETE FROM t WHERE id = 1").await.unwrap();
+
+    cluster.start(&["meta"]).await;
+    until("inserts resume", async || query(&session, insert).await.ok()).await;
+    cluster.until_healthy().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -137,4 +177,12 @@ async fn the_advice_fits_a_cluster_that_is_short_of_copies_or_stopped() {
     assert!(advice.contains("waits for three copies"), "{advice}");
     cluster.run("down").await;
     assert!(cluster.status().await.complaints().contains("The cluster is stopped"));
+}
+
+#[tokio::test]
+async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
+    let site = Site::reserve().await;
+    let status = format!("status --etcd http://127.0.0.1:{} --insecure", site.spare_port(0));
+    let said = succeed(&mut ledgerline(&status)).await;
+    assert!(said.contains("commits may be going on") && !said.contains("stopped"), "{said}");
 }

@@ -1,23 +1,28 @@
 //! Whole clusters of real processes, driven only through the command line and their sockets.
 //! One binary, because each one is slow to link.
 
+mod access;
 mod audit;
+mod backups;
 mod bad_disks;
 mod bad_input;
 mod clients;
 mod console;
 mod differential;
-mod doors;
+mod exported_snapshots;
 mod failover;
 mod formats;
-mod harness;
+mod haproxy;
 mod health;
+mod large;
 mod main_job;
+mod notify;
 mod operations;
 mod repair;
 mod replicas;
 mod rollback;
 mod schema_changes;
 mod small_cache;
+mod switchover;
 mod tools;
 mod verify;

@@ -1,9 +1,8 @@
 //! Paying for rides, end to end.
 
 use ledgerline_audit::bench::Report;
+use ledgerline_testbed::{Cluster, connect, metric, query, succeed, until, workload};
 use tokio::process::Command;
-
-use crate::harness::{Cluster, connect, metric, query, succeed, until, workload};
 
 /// Fails unless `check.sql` counts these payments, and finds nothing wrong.
 async fn check(cluster: &Cluster, payments: u64) {
@@ -97,7 +96,7 @@ async fn nothing_is_acknowledged_on_three_copies_and_commits_resume_with_a_fourt
     cluster.kill(&["store-a1", "store-a2", "store-b1"]).await;
     let insert = tokio::spawn(async move { query(&client, "INSERT INTO t VALUES (1)").await });
 
-    let stalled = |it: &crate::harness::Status| {
+    let stalled = |it: &ledgerline_testbed::Status| {
         !it.writable && format!("{:?}", it.problems).contains("store-b1")
     };
     cluster.until_status("status names the missing copies", stalled).await;
@@ -127,7 +126,7 @@ async fn bench_drives_every_mix_and_fails_when_the_ledger_is_wrong() {
     query(&cluster.writer().await, "UPDATE accounts SET balance = balance + 1 WHERE id = 1")
         .await
         .unwrap();
-    let output = crate::harness::run(&mut cluster.command("bench -T 1 -c 2")).await;
+    let output = ledgerline_testbed::run(&mut cluster.command("bench -T 1 -c 2")).await;
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stdout).contains("ledger DIFFERS"));
 }

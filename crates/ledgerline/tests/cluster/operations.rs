@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use crate::harness::{
+use ledgerline_testbed::{
     Cluster, Signal, Site, complaint, connect, http, ledgerline, metric, query, succeed, until,
 };
 

@@ -1,6 +1,6 @@
 //! The fleet healing itself, under payments (P1, P2, P6).
 
-use crate::harness::{Cluster, Signal, Status, metric, query, succeed, until};
+use ledgerline_testbed::{Cluster, Signal, Status, metric, query, succeed, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_zone_a_node_and_the_writer_are_lost_with_their_disks_and_all_is_rebuilt() {
@@ -73,7 +73,7 @@ async fn recovery_waits_on_an_old_disk_an_empty_one_and_two_copies_that_missed_c
 
     cluster.kill(&["db-1", "store-b1", "store-c1", "store-c2"]).await;
     cluster.wipe("store-b2").await;
-    cluster.restore("store-b1");
+    cluster.restore("store-b1").await;
     cluster.start(&["store-a1", "store-a2", "store-b1", "store-b2", "db-1"]).await;
     let explains = |it: &Status| it.complaints().contains("ecovery waits for 3 of 6 copies");
     cluster.until_status("status says that recovery waits", explains).await;

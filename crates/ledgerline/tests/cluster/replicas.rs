@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use ledgerline_testbed::{
+    Cluster, Signal, Status, complaint, http, metric, query, until, workload,
+};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-
-use crate::harness::{Cluster, Signal, Status, complaint, http, metric, query, until, workload};
 
 const COUNT: &str = "SELECT count(*) FROM payments";
 /// Past the second after which a replica refuses.
@@ -81,6 +82,28 @@ async fn a_long_report_keeps_its_snapshot_while_storage_folds_and_the_writer_cha
     assert!(metric(reporter, "cache_misses_total").await > misses);
     read(&report, "COMMIT").await;
     assert!(audit(&report).await > paid);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_imported_snapshot_holds_the_floor_after_its_exporter_has_gone() {
+    let cluster = Cluster::up(FORGETFUL).await;
+    let load = cluster.pay("--riders 100000 --rate 3000 --pipeline 4").await;
+    let status = cluster.until_healthy().await;
+    for node in [status.writer(), status.with_role("replica")[0]] {
+        let (exporter, importer) = (cluster.session(node).await, cluster.session(node).await);
+        read(&exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        let id = read(&exporter, "SELECT pg_export_snapshot()").await;
+        let paid = audit(&exporter).await;
+        load.until_more(500).await;
+        read(&importer, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        read(&importer, &format!("SET TRANSACTION SNAPSHOT '{id}'")).await;
+        read(&exporter, "COMMIT").await;
+        load.until_more(10_000).await;
+        assert_eq!(audit(&importer).await, paid);
+        read(&importer, "COMMIT").await;
+    }
+    until_the_floor_passes(&cluster).await;
     load.finish().await;
 }
 

@@ -1,6 +1,8 @@
 //! Old copies of the metadata, alone and together with old disks.
 
-use crate::harness::{Cluster, complaint, metric, query, until};
+use std::time::Duration;
+
+use ledgerline_testbed::{Cluster, Signal, complaint, metric, query, until};
 
 const SIX_NODES: &str = "--storage-nodes 6 --groups 8 --replicas 1";
 const LOST: &str = "ACKNOWLEDGED COMMITS WERE LOST";
@@ -29,7 +31,9 @@ async fn commits_lost_to_a_restore_are_kept_and_reported_by_the_zone_that_return
     }
     kill_all(&cluster).await;
 
-    restored.iter().for_each(|name| cluster.restore(name));
+    for name in &restored {
+        cluster.restore(name).await;
+    }
     cluster.start(&restored).await;
     cluster.start(&["store-c1", "store-c2", "db-1", "db-2"]).await;
     let rows = async || query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap();
@@ -67,7 +71,7 @@ async fn metadata_from_an_earlier_epoch_is_named_by_status_and_can_be_rebuilt() 
     cluster.until_healthy().await;
     cluster.run("switchover").await;
     cluster.kill(&["meta"]).await;
-    cluster.restore("meta");
+    cluster.restore("meta").await;
     cluster.start(&["meta"]).await;
 
     let until_named = async |writable| {
@@ -87,7 +91,7 @@ async fn metadata_from_an_earlier_epoch_is_named_by_status_and_can_be_rebuilt() 
     // After a restart of everything, only the storage nodes know, and they refuse to start.
     kill_all(&cluster).await;
     cluster.start(&["meta", "db-1"]).await;
-    crate::harness::run(&mut cluster.command("start store-a1")).await;
+    ledgerline_testbed::run(&mut cluster.command("start store-a1")).await;
     assert_eq!(until_named(false).await.epoch, 1);
 
     cluster.until_gone("store-a1").await;
@@ -96,5 +100,23 @@ async fn metadata_from_an_earlier_epoch_is_named_by_status_and_can_be_rebuilt() 
     cluster.run("rebuild-metadata").await;
     cluster.run("up --detach").await;
     cluster.until_healthy().await;
+    assert_eq!(query(&cluster.writer().await, "TABLE t").await.unwrap(), "7");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_waits_for_a_metadata_store_that_is_slow_to_answer() {
+    let cluster = Cluster::up(SIX_NODES).await;
+    query(&cluster.writer().await, "CREATE TABLE t AS SELECT 7").await.unwrap();
+    cluster.kill(&cluster.names(|node| node.name != "meta").await).await;
+    cluster.wipe("meta").await;
+    cluster.start(&["meta"]).await;
+    cluster.signal("meta", Signal::STOP);
+    let wake = async {
+        // This is longer than the command's look at the cluster and its first call together.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        cluster.signal("meta", Signal::CONT);
+    };
+    tokio::join!(cluster.run("rebuild-metadata"), wake);
+    cluster.run("up --detach").await;
     assert_eq!(query(&cluster.writer().await, "TABLE t").await.unwrap(), "7");
 }

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use ledgerline_testbed::{Cluster, connect, metric, query, until};
 use rand::Rng;
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-
-use crate::harness::{Cluster, connect, metric, query, until};
 
 const SMALL: &str = "--storage-nodes 6 --groups 8 --replicas 1";
 
@@ -275,12 +274,23 @@ async fn temporary_tables_are_one_sessions_and_go_with_it_or_with_its_writer() {
     let refusal = state(&second, &format!("TABLE {schema}.t")).await;
     assert_eq!(refusal, Some(SqlState::FEATURE_NOT_SUPPORTED));
 
-    drop(first);
-    until("its table is dropped", async || query(&other, LEFT).await.ok().filter(|n| n == "1"))
-        .await;
+    assert_eq!(query(&first, LEFT).await.unwrap(), "1");
+    assert_eq!(query(&other, LEFT).await.unwrap(), "0");
 
+    query(&first, "CREATE TEMP VIEW v AS TABLE public.t").await.unwrap();
+    let drop_column = "BEGIN; ALTER TABLE t DROP kind; ROLLBACK";
+    assert_eq!(state(&other, drop_column).await, Some(SqlState::DEPENDENT_OBJECTS_STILL_EXIST));
+    drop(first);
+    let is_free = async || query(&other, &format!("ROLLBACK; {drop_column}")).await.ok();
+    until("its view is gone", is_free).await;
+
+    // No other session sees a temporary table, so only its pages show that it is gone. It has over 200.
+    let fill = "INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 60000) g";
+    query(&second, fill).await.unwrap();
     cluster.run("switchover").await;
-    let writer = cluster.writer().await;
+    let (status, writer) = (cluster.until_healthy().await, cluster.writer().await);
+    let freed = async || metric(status.writer(), "engine_pages_freed_total").await;
+    until("its pages are freed", async || (freed().await > 200.0).then_some(())).await;
     query(&writer, "CREATE TABLE next ()").await.unwrap();
     assert_eq!(query(&writer, LEFT).await.unwrap(), "0");
     catch_up(&writer, &other).await;

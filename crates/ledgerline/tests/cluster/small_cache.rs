@@ -1,9 +1,8 @@
 //! Tables that are many times the size of the cache, so that rows are logged without their leaves (R14).
 
+use ledgerline_testbed::{Cluster, ledgerline, metric, query, succeed, until};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-
-use crate::harness::{Cluster, ledgerline, metric, query, succeed, until};
 
 const ACCOUNTS: u32 = 300;
 /// Each round gives every account one row. The first so many are loaded at once.

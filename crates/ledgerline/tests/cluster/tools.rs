@@ -3,9 +3,8 @@
 
 use std::path::{Path, PathBuf};
 
+use ledgerline_testbed::{Cluster, Postgres, query, succeed, until};
 use tokio::process::Command;
-
-use crate::harness::{Cluster, Postgres, succeed};
 
 struct Pair {
     cluster: Cluster,
@@ -121,6 +120,85 @@ async fn active_record_migrates_queries_and_dumps_its_schema() {
         ruby
     };
     Pair::start().await.agree(ruby).await;
+}
+
+#[tokio::test]
+async fn information_schema_shows_each_role_what_postgresql_does() {
+    let unaligned = |dsn: &str| {
+        let mut psql = strict_psql(dsn, &file("information_schema.sql"));
+        psql.arg("-aA");
+        psql
+    };
+    Pair::with_shop().await.agree(unaligned).await;
+}
+
+#[tokio::test]
+async fn a_replica_has_the_writers_information_schema() {
+    const VIEWS: &str =
+        "SELECT format('SELECT it::text FROM information_schema.%I it ORDER BY 1', relname)
+        FROM pg_class WHERE relnamespace = 'information_schema'::regnamespace AND relacl IS NOT NULL";
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1").await;
+    succeed(&mut strict_psql(&cluster.dsn, &file("shop.sql"))).await;
+    let status = cluster.until_healthy().await;
+    let writer = cluster.writer().await;
+    let replica = cluster.session(status.with_role("replica")[0]).await;
+    for client in [&writer, &replica] {
+        until("it has the role", async || query(client, "SET ROLE clerk").await.ok()).await;
+    }
+    for sql in query(&writer, VIEWS).await.unwrap().lines() {
+        let expected = query(&writer, sql).await.unwrap();
+        until(sql, async || query(&replica, sql).await.ok().filter(|it| *it == expected)).await;
+    }
+}
+
+/// Java, with the JDBC driver and the jars in `more`.
+fn java(more: &str) -> Command {
+    let mut java = Command::new("java");
+    java.args(["-cp", &format!("/usr/share/java/postgresql.jar:{more}")]);
+    java
+}
+
+#[tokio::test]
+async fn every_method_of_jdbcs_metadata_gives_the_same() {
+    let metadata = |dsn: &str| {
+        let mut java = java("");
+        java.arg(file("Metadata.java")).arg(dsn);
+        java
+    };
+    Pair::with_shop().await.agree(metadata).await;
+}
+
+/// Liquibase's snapshot, less the lines that name the server, and views' texts, which are as written.
+async fn liquibase_snapshot(dsn: &str) -> String {
+    let jars = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/liquibase");
+    assert!(jars.exists(), "Liquibase is not installed; run scripts/setup.sh test");
+    let login: tokio_postgres::Config = dsn.parse().unwrap();
+    let mut liquibase = java(jars.join("*").to_str().unwrap());
+    liquibase.arg("liquibase.integration.commandline.LiquibaseCommandLine");
+    liquibase.args(["--analytics-enabled=false", "snapshot", "--schemas=public,audit"]);
+    liquibase.arg(format!("--url=jdbc:postgresql://127.0.0.1:{}/ledgerline", login.get_ports()[0]));
+    let password = String::from_utf8_lossy(login.get_password().unwrap_or(b"unused"));
+    liquibase.args(["--username=ledgerline", &format!("--password={password}")]);
+
+    let text = succeed(&mut liquibase).await;
+    let indent = |line: &str| line.len() - line.trim_start().len();
+    let (mut lines, mut kept) = (text.lines().peekable(), String::new());
+    while let Some(line) = lines.next() {
+        if line.trim_start().starts_with("definition: SELECT") {
+            while lines.next_if(|next| indent(next) > indent(line)).is_some() {}
+        } else if !line.starts_with("Database ") {
+            kept += &format!("{line}\n");
+        }
+    }
+    kept
+}
+
+#[tokio::test]
+async fn liquibase_takes_the_same_snapshot() {
+    let pair = Pair::with_shop().await;
+    let expected = liquibase_snapshot(&pair.postgres.dsn).await;
+    assert!(expected.contains("invoices_customer_fkey"), "{expected}");
+    assert_same(&expected, &liquibase_snapshot(&pair.cluster.dsn).await);
 }
 
 /// A dump, less the lines that differ between any two runs or servers.

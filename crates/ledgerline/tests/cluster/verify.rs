@@ -1,6 +1,6 @@
 //! `ledgerline verify`. The server's own tests cover each kind of damage.
 
-use crate::harness::{Cluster, ledgerline, query, run, succeed};
+use ledgerline_testbed::{Cluster, ledgerline, query, run, succeed};
 
 const SCHEMA: &str = "
     CREATE FUNCTION bucket(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 1000';

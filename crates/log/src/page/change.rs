@@ -18,8 +18,8 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::edit::{MISFIT, slot_at};
-use super::{CAPACITY, CELLS, Cell, HEAP, PAGE_SIZE, Page, Place, SLOT_BYTES, compare_keys};
-use crate::prefetch::Wishes;
+use super::{CAPACITY, CELLS, Cell, CellBounds, HEAP, PAGE_SIZE, Page, SLOT_BYTES, compare_keys};
+use crate::prefetch::PrefetchBatch;
 use crate::{Lsn, Malformed, prefetch, varint};
 
 const FORMAT: usize = 0;
@@ -64,7 +64,8 @@ impl Change<'_> {
         }
     }
 
-    /// Even an empty range is logged: it marks a page whose split moved only new cells.
+    /// Removes the cells in `slots`. Even an empty range is logged: it marks a page whose split
+    /// moved only new cells.
     pub fn remove(&mut self, slots: Range<usize>) {
         self.start(REMOVE, slots.start);
         self.number(slots.len());
@@ -73,7 +74,8 @@ impl Change<'_> {
     /// Turns the value `old` into `new`, logging only the part that differs.
     pub fn update(&mut self, slot: usize, old: &[u8], new: &[u8]) {
         let offset = common_prefix(old, new);
-        let (old, new) = (&old[offset..], &new[offset..]);
+        let old = &old[offset..];
+        let new = &new[offset..];
         let suffix = old.iter().rev().zip(new.iter().rev()).take_while(|(a, b)| a == b).count();
         if old.len() > suffix || new.len() > suffix {
             self.splice(slot, offset..offset + old.len() - suffix, &new[..new.len() - suffix]);
@@ -149,6 +151,45 @@ pub fn frees_page(change: &[u8]) -> bool {
     change == [FORMAT as u8, 0]
 }
 
+/// Visits each key that the change may add to a page.
+pub fn visit_added_keys(mut change: &[u8], mut visit: impl FnMut(&[u8])) -> Result<(), Malformed> {
+    let input = &mut change;
+    while !input.is_empty() {
+        match number(input)? % (1 << KIND_BITS) {
+            INSERT_ONE | PUT => visit(take_cell(input)?.key),
+            INSERT_MANY => {
+                let count = number(input)?;
+                let mut key = take_cell(input)?.key.to_vec();
+                visit(&key);
+                for _ in 1..count {
+                    let (shared_key, _shared_value) = (number(input)?, number(input)?);
+                    key.truncate(shared_key);
+                    key.extend_from_slice(take_cell(input)?.key);
+                    visit(&key);
+                }
+            }
+            FORMAT | REMOVE => _ = varint::take(input)?,
+            DELETE => _ = varint::take_bytes(input)?,
+            kind => {
+                let _offset = number(input)?;
+                if kind == SPLICE {
+                    let _old_length = number(input)?;
+                }
+                varint::take_bytes(input)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[inline]
+fn take_cell<'a>(input: &mut &'a [u8]) -> Result<Cell<'a>, Malformed> {
+    let (key_length, tagged) = (number(input)?, number(input)?);
+    let key = input.split_off(..key_length).ok_or(MISFIT)?;
+    let value = input.split_off(..tagged >> 1).ok_or(MISFIT)?;
+    Ok(Cell { key, value, external: tagged & 1 == 1 })
+}
+
 /// For tests of the layers that carry records: a change that adds `payload` as the page's first
 /// cell. If `afresh` it empties the page first; otherwise it is valid for any page with room.
 pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {
@@ -161,23 +202,24 @@ pub fn sample_change(afresh: bool, payload: &[u8]) -> Vec<u8> {
 }
 
 impl Page {
-    /// Asks for the header and for the slot that `change` starts at.
+    /// Prefetches the header and the slot that `change` starts at.
     #[inline]
-    pub fn expect_record(&self, mut change: &[u8], wishes: &mut Wishes) {
+    pub fn prefetch_record(&self, mut change: &[u8], prefetches: &mut PrefetchBatch) {
         let head = number(&mut change).unwrap_or(0);
         let inserts = head % (1 << KIND_BITS) == INSERT_ONE;
-        self.visit_slots(head >> KIND_BITS, inserts, |byte| wishes.add(byte));
+        self.visit_slots(head >> KIND_BITS, inserts, |byte| prefetches.add(byte));
     }
 
-    /// Asks for the part of the heap that `change` starts at. Best some time after `expect_record`.
+    /// Prefetches the part of the heap that `change` starts at. It is best called some time after
+    /// `prefetch_record`.
     #[inline]
-    pub fn expect_cell(&self, change: &[u8], wishes: &mut Wishes) {
-        self.visit_cell(self.heap_offset(self.old_slot(change)), |byte| wishes.add(byte));
+    pub fn prefetch_cell(&self, change: &[u8], prefetches: &mut PrefetchBatch) {
+        self.visit_cell(self.heap_offset(self.old_slot(change)), |byte| prefetches.add(byte));
     }
 
-    /// The same for changes that follow one another.
+    /// Prefetches the parts of the heap that several consecutive changes start at.
     #[inline]
-    pub fn expect_cells<'a>(&self, changes: impl Iterator<Item = &'a [u8]>) {
+    pub fn prefetch_cells<'a>(&self, changes: impl Iterator<Item = &'a [u8]>) {
         let mut added = 0;
         for change in changes {
             let old = self.old_slot(change);
@@ -191,7 +233,8 @@ impl Page {
     #[inline]
     fn old_slot(&self, mut change: &[u8]) -> Option<usize> {
         let head = number(&mut change).ok()?;
-        let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
+        let slot = head >> KIND_BITS;
+        let kind = head % (1 << KIND_BITS);
         ((REMOVE..=SPLICE).contains(&kind) && slot < self.len()).then_some(slot)
     }
 
@@ -212,7 +255,8 @@ impl Page {
         mut change: &[u8],
         undo: &mut Vec<u8>,
     ) -> Result<bool, Malformed> {
-        let (start, mut shrank) = (undo.len(), false);
+        let start = undo.len();
+        let mut shrank = false;
         while !change.is_empty() {
             let earlier = undo.len() - start;
             let kind = self.apply_operation(&mut change, Some(Change(undo)))?;
@@ -224,13 +268,16 @@ impl Page {
         Ok(shrank)
     }
 
+    /// Applies the next operation of `input`, writes its reverse to `undo` if that is given, and
+    /// returns its kind.
     fn apply_operation(
         &mut self,
         input: &mut &[u8],
         undo: Option<Change<'_>>,
     ) -> Result<usize, Malformed> {
         let head = number(input)?;
-        let (slot, kind) = (head >> KIND_BITS, head % (1 << KIND_BITS));
+        let slot = head >> KIND_BITS;
+        let kind = head % (1 << KIND_BITS);
         if kind != FORMAT {
             self.check_header()?;
         }
@@ -298,9 +345,7 @@ impl Page {
         input: &mut &[u8],
         undo: Option<Change<'_>>,
     ) -> Result<(), Malformed> {
-        let (key_length, tagged) = (number(input)?, number(input)?);
-        let key = input.split_off(..key_length).ok_or(MISFIT)?;
-        let value = input.split_off(..tagged >> 1).filter(|_| tagged & 1 == 0).ok_or(MISFIT)?;
+        let Cell { key, value, external: false } = take_cell(input)? else { return Err(MISFIT) };
         match self.find_inline(key)? {
             Ok(slot) => {
                 let old = self.heap_place(slot)?.value;
@@ -327,7 +372,8 @@ impl Page {
         if self.level() > 0 {
             return Err(MISFIT);
         }
-        let (mut low, mut high) = (0, self.len());
+        let mut low = 0;
+        let mut high = self.len();
         while low < high {
             let middle = (low + high) / 2;
             let place = self.place(middle).ok_or(MISFIT)?;
@@ -346,12 +392,9 @@ impl Page {
         slot: usize,
         relative: bool,
         input: &mut &[u8],
-    ) -> Result<Place, Malformed> {
+    ) -> Result<CellBounds, Malformed> {
         let shared = if relative { [number(input)?, number(input)?] } else { [0, 0] };
-        let (key_length, tagged) = (number(input)?, number(input)?);
-        let key = input.split_off(..key_length).ok_or(MISFIT)?;
-        let value = input.split_off(..tagged >> 1).ok_or(MISFIT)?;
-        let external = tagged & 1 == 1;
+        let Cell { key, value, external } = take_cell(input)?;
         let new = self.open_cell(slot, shared[0] + key.len(), shared[1] + value.len(), external)?;
         if relative {
             let previous = self.heap_place(slot - 1)?;
@@ -372,9 +415,10 @@ impl Page {
     /// Appends up to `most` cells for as long as they have the lengths of `last`, the cell just
     /// added at the end, and need no compaction. Each is a copy of the one before, with new endings.
     #[inline]
-    fn append_lookalikes(&mut self, last: &Place, most: usize, input: &mut &[u8]) -> usize {
+    fn append_lookalikes(&mut self, last: &CellBounds, most: usize, input: &mut &[u8]) -> usize {
         let bytes = last.value.end - last.start;
-        let (cells, heap) = (self.len(), self.field(HEAP));
+        let cells = self.len();
+        let heap = self.field(HEAP);
         let most = most.min((CAPACITY - cells * SLOT_BYTES - heap) / (SLOT_BYTES + bytes));
         let mut added = 0;
         while added < most
@@ -397,7 +441,8 @@ impl Page {
                 }
             }
             self.set_field(slot_at(cells + added), start);
-            (*input, added) = (rest, added + 1);
+            *input = rest;
+            added += 1;
         }
         self.set_field(CELLS, cells + added);
         self.set_field(HEAP, heap + added * bytes);
@@ -413,7 +458,7 @@ impl Page {
     }
 }
 
-/// A slot, count or length: small enough that sums of a few cannot overflow.
+/// Reads a slot, count or length, and refuses one so large that sums of a few could overflow.
 #[inline]
 fn number(input: &mut &[u8]) -> Result<usize, Malformed> {
     let number = varint::take(input)?;

@@ -4,8 +4,8 @@
 use std::ops::Range;
 
 use super::{
-    BAD_PAGE, CAPACITY, CELLS, CURRENT_FORMAT, DEAD, FORMAT, HEAP, LEVEL, PAGE_SIZE, Page, Place,
-    SLOT_BYTES, SLOTS, TREE, heap_bytes,
+    BAD_PAGE, CAPACITY, CELLS, CURRENT_FORMAT, CellBounds, DEAD, FORMAT, HEAP, LEVEL, PAGE_SIZE,
+    Page, SLOT_BYTES, SLOTS, TREE, heap_bytes,
 };
 use crate::Malformed;
 
@@ -26,8 +26,9 @@ impl Page {
         key: usize,
         value: usize,
         external: bool,
-    ) -> Result<Place, Malformed> {
-        let (count, bytes) = (self.len(), heap_bytes(key, value));
+    ) -> Result<CellBounds, Malformed> {
+        let count = self.len();
+        let bytes = heap_bytes(key, value);
         if slot > count || self.used() + SLOT_BYTES + bytes > CAPACITY {
             return Err(MISFIT);
         }
@@ -52,7 +53,7 @@ impl Page {
                 at += 2;
             }
         }
-        Ok(Place { start, key: at..at + key, value: at + key..at + key + value, external })
+        Ok(CellBounds { start, key: at..at + key, value: at + key..at + key + value, external })
     }
 
     pub(super) fn remove(&mut self, slots: Range<usize>) -> Result<(), Malformed> {
@@ -92,7 +93,8 @@ impl Page {
             self.0[old].copy_from_slice(new);
             return Ok(());
         }
-        let (before, after) = (place.key.start..old.start, old.end..place.value.end);
+        let before = place.key.start..old.start;
+        let after = old.end..place.value.end;
         let content = [&self.0[before], new, &self.0[after]].concat();
         self.remove(slot..slot + 1)?;
         let key = place.key.len();
@@ -102,7 +104,7 @@ impl Page {
     }
 
     /// A cell that can be changed without harm to the header or the slots.
-    pub(super) fn heap_place(&self, slot: usize) -> Result<Place, Malformed> {
+    pub(super) fn heap_place(&self, slot: usize) -> Result<CellBounds, Malformed> {
         self.place(slot).filter(|place| place.start + self.field(HEAP) >= PAGE_SIZE).ok_or(MISFIT)
     }
 
@@ -115,7 +117,8 @@ impl Page {
         self.check_header()?;
         for slot in 0..self.len() {
             let place = self.heap_place(slot)?;
-            let (half, bit) = (place.start / 2, 1 << (place.start / 2 % 64));
+            let half = place.start / 2;
+            let bit = 1 << (place.start / 2 % 64);
             if starts[half / 64] & bit != 0 {
                 return Err(BAD_PAGE);
             }
@@ -128,7 +131,8 @@ impl Page {
             while let Some(bit) = bits.checked_ilog2() {
                 bits ^= 1 << bit;
                 let (slot, end) = cells[word * 64 + bit as usize];
-                let (slot, end) = (slot_at(slot.into()), usize::from(end));
+                let slot = slot_at(slot.into());
+                let end = usize::from(end);
                 if end > run.start {
                     return Err(BAD_PAGE);
                 }

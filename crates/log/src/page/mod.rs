@@ -9,6 +9,7 @@
 
 mod change;
 mod edit;
+mod keys;
 mod packed;
 mod search;
 #[cfg(test)]
@@ -17,9 +18,11 @@ mod tests;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-pub use change::{Change, frees_page, sample_change, starts_afresh};
+pub use change::{Change, frees_page, sample_change, starts_afresh, visit_added_keys};
+pub use keys::KeyHash;
 pub use search::Search;
 
+use crate::prefetch::PrefetchBatch;
 use crate::{Lsn, Malformed, prefetch};
 
 pub const PAGE_SIZE: usize = 8192;
@@ -47,7 +50,7 @@ pub struct Page(Box<[u8; PAGE_SIZE]>);
 pub struct Cell<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
-    /// `value` only says where the real value is.
+    /// Whether the real value is in other pages, so that `value` only says where it is.
     pub external: bool,
 }
 
@@ -69,7 +72,7 @@ fn heap_bytes(key: usize, value: usize) -> usize {
 }
 
 /// Where a cell lies in its page. The ranges are in bounds.
-struct Place {
+struct CellBounds {
     start: usize,
     key: Range<usize>,
     value: Range<usize>,
@@ -102,7 +105,7 @@ impl Page {
         u64::from_le_bytes(*self.0[TREE..].first_chunk().expect("a page holds its tree"))
     }
 
-    /// Zero for a leaf.
+    /// Returns the page's level in its tree, which is zero for a leaf.
     #[inline]
     pub fn level(&self) -> u8 {
         self.0[LEVEL]
@@ -126,11 +129,13 @@ impl Page {
     /// The cell in `slot`, which must exist in a page that passed [`Page::check`].
     #[inline]
     pub fn cell(&self, slot: usize) -> Cell<'_> {
-        let Place { key, value, external, .. } = self.place(slot).expect("a checked page's slot");
+        let CellBounds { key, value, external, .. } =
+            self.place(slot).expect("a checked page's slot");
         Cell { key: &self.0[key], value: &self.0[value], external }
     }
 
-    /// Bytes added to the heap since this cell was, which tells ascending inserts from random ones.
+    /// Counts the bytes added to the heap since this cell was, which tells ascending inserts from
+    /// random ones.
     pub fn age(&self, slot: usize) -> usize {
         (self.offset(slot) + self.field(HEAP)).saturating_sub(PAGE_SIZE)
     }
@@ -139,16 +144,16 @@ impl Page {
     pub fn search(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
         let mut search = Search::new(self, first);
         loop {
-            search.expect(self);
+            search.prefetch(self);
             if let Some(place) = search.narrow(self, key) {
                 return place;
             }
         }
     }
 
-    /// Asks for the header and the slots that most pages have.
+    /// Prefetches the header and the slots that most pages have.
     #[inline]
-    pub fn expect_search(&self) {
+    pub fn prefetch_search(&self) {
         prefetch::start_of(&self.0[..], USUAL_SLOT_BYTES / 64);
     }
 
@@ -158,11 +163,32 @@ impl Page {
         slot.map_or(PAGE_SIZE.saturating_sub(self.field(HEAP) + 32), |slot| self.offset(slot))
     }
 
-    /// Asks for what a change at `slot` and near `offset` will touch.
+    /// Notes for prefetching what a change at `slot` and near `offset` will touch.
     #[inline]
-    pub fn expect_change(&self, slot: usize, offset: usize, inserts: bool) {
-        self.visit_slots(slot, inserts, prefetch::for_writing);
-        self.visit_cell(offset, prefetch::for_writing);
+    pub fn prefetch_change(
+        &self,
+        slot: usize,
+        offset: usize,
+        inserts: bool,
+        prefetches: &mut PrefetchBatch,
+    ) {
+        self.visit_slots(slot, inserts, |byte| prefetches.add(byte));
+        self.visit_cell(offset, |byte| prefetches.add(byte));
+    }
+
+    /// Notes for prefetching the header, the slots from `slot` to the next, and ranges of the heap.
+    #[inline]
+    pub fn prefetch_ranges(
+        &self,
+        slot: usize,
+        ranges: impl IntoIterator<Item = Range<usize>>,
+        prefetches: &mut PrefetchBatch,
+    ) {
+        let slots = SLOTS + slot * SLOT_BYTES..SLOTS + (slot + 2) * SLOT_BYTES;
+        for range in [0..SLOTS, slots].into_iter().chain(ranges) {
+            let lines = range.start / 64..range.end.min(PAGE_SIZE).div_ceil(64);
+            lines.for_each(|line| prefetches.add(self.byte(line * 64)));
+        }
     }
 
     /// The header and the slots that a change at `slot` touches, a byte for each cache line.
@@ -183,13 +209,20 @@ impl Page {
     /// Verifies that the header adds up and that every slot holds a cell.
     pub fn check(&self) -> Result<(), Malformed> {
         self.check_header()?;
+        let heap_start = PAGE_SIZE - self.field(HEAP);
         let mut live = 0;
-        for slot in 0..self.len() {
-            let place = self.place(slot).ok_or(BAD_PAGE)?;
-            if place.start < PAGE_SIZE - self.field(HEAP) {
+        let slots = self.0[SLOTS..].as_chunks().0[..self.len()].iter();
+        for (slot, start) in slots.map(|&it| usize::from(u16::from_le_bytes(it))).enumerate() {
+            let end = match self.0.get(start..) {
+                Some(&[key, tagged, ..]) if (key | tagged) < 0x80 => {
+                    start + 2 + usize::from(key) + usize::from(tagged >> 1)
+                }
+                _ => self.place(slot).ok_or(BAD_PAGE)?.value.end,
+            };
+            if start < heap_start || end > PAGE_SIZE {
                 return Err(BAD_PAGE);
             }
-            live += place.value.end - place.start;
+            live += end - start;
         }
         if live + self.field(DEAD) == self.field(HEAP) { Ok(()) } else { Err(BAD_PAGE) }
     }
@@ -202,7 +235,7 @@ impl Page {
         if sound { Ok(()) } else { Err(BAD_PAGE) }
     }
 
-    /// Cheaper than `cell`, for the usual lengths.
+    /// Returns the key in `slot`. This is cheaper than `cell`, for the usual lengths.
     #[inline(always)]
     fn key(&self, slot: usize) -> &[u8] {
         match self.0.get(self.offset(slot)..) {
@@ -227,7 +260,7 @@ impl Page {
     }
 
     #[inline(always)]
-    fn place(&self, slot: usize) -> Option<Place> {
+    fn place(&self, slot: usize) -> Option<CellBounds> {
         if slot >= self.len().min(CAPACITY / SLOT_BYTES) {
             return None;
         }
@@ -244,7 +277,12 @@ impl Page {
         };
         let (key, tagged) = (length()?, length()?);
         let (key, value) = (at..at + key, at + key..at + key + (tagged >> 1));
-        (value.end <= PAGE_SIZE).then_some(Place { start, key, value, external: tagged & 1 == 1 })
+        (value.end <= PAGE_SIZE).then_some(CellBounds {
+            start,
+            key,
+            value,
+            external: tagged & 1 == 1,
+        })
     }
 }
 
@@ -260,7 +298,8 @@ pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
         if a != b {
             return u64::from_be_bytes(*a).cmp(&u64::from_be_bytes(*b));
         }
-        (left, right) = (left_rest, right_rest);
+        left = left_rest;
+        right = right_rest;
     }
     left.iter().cmp(right)
 }

@@ -15,12 +15,13 @@ use crate::{Malformed, prefetch};
 
 const WORD: usize = 8;
 const MAX_CELL_WORDS: usize = PAGE_SIZE / WORD;
-/// More than a page of the smallest cells needs.
+/// Bounds the marks of a page. It is more than a page of the smallest cells needs.
 const MAX_MARKS: usize = PAGE_SIZE / 2;
 const HEADER_BYTES: usize = SLOTS + 2;
 /// The marks are written apart from the kept bytes at first.
 const BUFFER_BYTES: usize = HEADER_BYTES + PAGE_SIZE + MAX_MARKS;
-/// By the low half of a mark, which is a count of bytes.
+/// The masks that keep a word's lowest bytes, indexed by the low half of a mark, which is their
+/// count.
 const LOW_BYTES: [u64; 16] = {
     let (mut masks, mut count) = ([u64::MAX; 16], 0);
     while count < WORD {
@@ -52,7 +53,8 @@ impl Page {
         buffer.get(..end + WORD).filter(|packed| packed.len() < PAGE_SIZE)
     }
 
-    /// The result is as sound as the page that was packed: see [`Page::check`].
+    /// Makes a page again from what [`Page::pack`] gave. The result is as sound as the page that
+    /// was packed: see [`Page::check`].
     pub fn unpack(packed: &[u8]) -> Result<Self, Malformed> {
         match packed.len() {
             PAGE_SIZE => Self::from_bytes(packed),
@@ -60,7 +62,8 @@ impl Page {
         }
     }
 
-    /// Says how many marks and bytes that took. `None` if there is no room, or the page is damaged.
+    /// Packs the slots and the cells, and says how many marks and bytes that took. Returns `None`
+    /// if there is no room, or the page is damaged.
     fn put_words(&self, mut packer: Packer<'_>) -> Option<(usize, usize)> {
         // Cells that were added in order lie at even steps, and then each word's step is the last's.
         let (slots_end, mut last, mut last_step) = (self.slots_end()?, 0, 0);
@@ -68,7 +71,8 @@ impl Page {
             let word = self.word(at) & LOW_BYTES[(slots_end - at).min(WORD)];
             let step = word.wrapping_sub(last);
             packer.put(step ^ last_step)?;
-            (last, last_step) = (word, step);
+            last = word;
+            last_step = step;
         }
         let mut previous = [0; MAX_CELL_WORDS];
         for slot in 0..self.len() {
@@ -106,21 +110,24 @@ impl Page {
         let mut previous = [0; MAX_CELL_WORDS];
         for slot in 0..page.len() {
             previous[0] ^= unpacker.take()?;
-            let (mut word, start) = (previous[0], page.offset(slot));
+            let mut word = previous[0];
+            let start = page.offset(slot);
             let cell = page.0.get_mut(start..start + cell_bytes(word))?;
             if cell.len() < WORD {
                 cell.copy_from_slice(&word.to_le_bytes()[..cell.len()]);
                 continue;
             }
             *cell.first_chunk_mut()? = word.to_le_bytes();
-            let (mut at, mut index) = (WORD, 1);
+            let mut at = WORD;
+            let mut index = 1;
             while at < cell.len() {
                 let next = &mut previous[index % MAX_CELL_WORDS];
                 *next ^= unpacker.take()?;
                 // A last word that is short is written with the end of the one before it.
                 let taken = (cell.len() - at).min(WORD);
                 word = ((u128::from(*next) << 64 | u128::from(word)) >> (8 * taken)) as u64;
-                (at, index) = (at + taken, index + 1);
+                at += taken;
+                index += 1;
                 *cell[..at].last_chunk_mut()? = word.to_le_bytes();
             }
         }
@@ -131,7 +138,7 @@ impl Page {
         Some(SLOTS + self.len() * SLOT_BYTES).filter(|&end| end <= PAGE_SIZE)
     }
 
-    /// Zeros follow the page's end.
+    /// Reads the word at an offset, as if zeros followed the page's end.
     #[inline(always)]
     fn word(&self, at: usize) -> u64 {
         match self.0.get(at..).and_then(<[u8]>::first_chunk) {
@@ -148,7 +155,8 @@ fn cell_bytes(mut word: u64) -> usize {
         return 2 + (word & 0xff) as usize + (word >> 9 & 0x7f) as usize;
     }
     let mut length = || {
-        let (low, high) = (word as usize & 0xff, word as usize >> 8 & 0xff);
+        let low = word as usize & 0xff;
+        let high = word as usize >> 8 & 0xff;
         word >>= if low < 0x80 { 8 } else { 16 };
         if low < 0x80 { low } else { low & 0x7f | high << 7 }
     };
@@ -163,7 +171,8 @@ struct Packer<'a> {
 }
 
 impl Packer<'_> {
-    /// The mark has the count of bytes skipped in its high half, and of those kept in its low.
+    /// Adds a word's mark and its kept bytes. The mark has the count of bytes skipped in its high
+    /// half, and of those kept in its low.
     #[inline(always)]
     fn put(&mut self, word: u64) -> Option<()> {
         let skipped_bits = word.trailing_zeros() & 0x38;
@@ -179,7 +188,7 @@ impl Packer<'_> {
 
 struct Unpacker<'a> {
     marks: std::slice::Iter<'a, u8>,
-    /// With a word to spare, so that whole ones can be read.
+    /// The kept bytes, with a word to spare, so that whole ones can be read.
     bytes: &'a [u8],
 }
 

@@ -29,9 +29,9 @@ impl Search {
         (((self.high - self.low) / step).min(WAYS), move |index| self.low + index * step + step - 1)
     }
 
-    /// Asks for the cells of the next round.
+    /// Prefetches the cells of the next round.
     #[inline]
-    pub fn expect(self, page: &Page) {
+    pub fn prefetch(self, page: &Page) {
         let (count, pivot) = self.pivots();
         (0..count).for_each(|index| prefetch::for_reading(page.byte(page.offset(pivot(index)))));
     }

@@ -60,14 +60,18 @@ proptest! {
     fn changes_by_key_keep_a_leaf_in_order_and_can_be_undone(
         writes in vec((vec(1..4u8, 0..4), proptest::option::of(vec(1..3u8, 0..140))), 1..200),
     ) {
-        let (mut page, mut model) = (Page::zeroed(), std::collections::BTreeMap::new());
+        let mut page = Page::zeroed();
+        let mut model = std::collections::BTreeMap::new();
         for (key, value) in writes {
-            let (before, mut change, mut undo) = (cells(&page), Vec::new(), Vec::new());
+            let before = cells(&page);
+            let mut change = Vec::new();
+            let mut undo = Vec::new();
             match &value {
                 Some(value) => Change(&mut change).put(&key, value),
                 None => Change(&mut change).delete(&key),
             }
             page.apply_reversibly(Lsn(9), &change, &mut undo).unwrap();
+            prop_assert_eq!(KeyHash::of(&key).may_be_added_by(&change), value.is_some());
             match value {
                 Some(value) => model.insert(key, value),
                 None => model.remove(&key),
@@ -86,7 +90,8 @@ proptest! {
         for at in flips.into_iter().filter(|&at| at < old.len()) {
             new[at] ^= 4;
         }
-        let (mut page, mut change) = (Page::zeroed(), sample_change(true, &old));
+        let mut page = Page::zeroed();
+        let mut change = sample_change(true, &old);
         Change(&mut change).patch(0, &old, &new);
         page.apply(Lsn(9), &change).unwrap();
         prop_assert_eq!(page.cell(0).value, &new[..]);
@@ -94,12 +99,18 @@ proptest! {
 
     #[test]
     fn changes_do_what_they_say_and_can_be_undone(records in vec(vec(operation(), 1..4), 1..60)) {
-        let (mut page, mut model) = (Page::zeroed(), Model::new());
+        let mut page = Page::zeroed();
+        let mut model = Model::new();
         for operations in records {
-            let (before, mut change, mut undo) = (model.clone(), Vec::new(), Vec::new());
+            let before = model.clone();
+            let mut change = Vec::new();
+            let mut undo = Vec::new();
             for operation in operations {
                 operate(&mut model, operation, Change(&mut change));
             }
+            let mut keys: Vec<_> = before.iter().map(|(key, ..)| key.clone()).collect();
+            visit_added_keys(&change, |key| keys.push(key.to_vec())).unwrap();
+            prop_assert!(model.iter().all(|(key, ..)| keys.contains(key)));
             let mut twin = page.clone();
             page.apply(Lsn(9), &change).unwrap();
             twin.apply_reversibly(Lsn(9), &change, &mut undo).unwrap();
@@ -121,7 +132,8 @@ proptest! {
         operations in vec(operation(), 40),
         damage in vec((0..PAGE_SIZE, any::<u8>()), 200),
     ) {
-        let (mut page, mut model) = (Page::zeroed(), Model::new());
+        let mut page = Page::zeroed();
+        let mut model = Model::new();
         for (operation, damage) in operations.into_iter().zip(damage.chunks(5)) {
             let mut change = Vec::new();
             operate(&mut model, operation, Change(&mut change));
@@ -151,16 +163,48 @@ proptest! {
     fn keys_compare_as_byte_strings(left in vec(0..2u8, 0..20), right in vec(0..2u8, 0..20)) {
         prop_assert_eq!(compare_keys(&left, &right), left.cmp(&right));
     }
+
+    /// The keys differ only in their last bytes, on both sides of where a word ends and of where a
+    /// length takes a second byte.
+    #[test]
+    fn search_agrees_with_a_binary_search(
+        start in prop_oneof![vec(any::<u8>(), 0..18), vec(any::<u8>(), 124..128)],
+        ends in vec((vec(prop_oneof![Just(0), Just(1), Just(255u8)], 0..6), 0..80usize), 0..120),
+        first in 0..2usize,
+    ) {
+        let key_of = |end: &[u8]| [&start[..], end].concat();
+        let mut page = Page::zeroed();
+        let mut keys = Vec::new();
+        for (end, value_length) in ends.iter().step_by(2) {
+            let (key, value) = (key_of(end), vec![255; *value_length]);
+            let cell = Cell::new(&key, &value);
+            if let Err(slot) = keys.binary_search(&key) && page.used() + cell.size() <= CAPACITY {
+                let mut change = Vec::new();
+                Change(&mut change).insert(slot, [cell].into_iter());
+                page.apply(Lsn(1), &change).unwrap();
+                keys.insert(slot, key);
+            }
+        }
+        let first = first.min(keys.len());
+        let beginnings = (0..start.len()).map(|length| start[..length].to_vec());
+        for key in ends.iter().map(|(end, _)| key_of(end)).chain(beginnings) {
+            let expected = keys[first..].binary_search(&key);
+            let expected = expected.map(|at| first + at).map_err(|at| first + at);
+            prop_assert_eq!(page.search(first, &key), expected);
+        }
+    }
 }
 
 #[test]
 fn search_finds_every_key_and_every_gap() {
-    let (mut page, mut keys) = (Page::zeroed(), Vec::new());
+    let mut page = Page::zeroed();
+    let mut keys = Vec::new();
     for count in 0..200u16 {
         for key in (0..=count * 2).map(u16::to_be_bytes) {
             assert_eq!(page.search(0, &key), keys.binary_search(&key));
         }
-        let (key, mut change) = ((count * 2 + 1).to_be_bytes(), Vec::new());
+        let key = (count * 2 + 1).to_be_bytes();
+        let mut change = Vec::new();
         Change(&mut change).insert(count.into(), [Cell::new(&key, &[])].into_iter());
         page.apply(Lsn(1), &change).unwrap();
         keys.push(key);
@@ -193,7 +237,8 @@ fn a_run_of_like_cells_gives_the_same_bytes_as_adding_them_one_by_one() {
     // The dead space makes the run compact the page on its way.
     let mut start = sample_change(true, &[7; PAGE_SIZE / 2]);
     Change(&mut start).remove(0..1);
-    let (mut together, mut singly) = (start.clone(), start);
+    let mut together = start.clone();
+    let mut singly = start;
     Change(&mut together).insert(0, (0..rows.len()).map(cell));
     (0..rows.len()).for_each(|at| Change(&mut singly).insert(at, [cell(at)].into_iter()));
 
@@ -209,7 +254,8 @@ fn a_run_of_like_cells_gives_the_same_bytes_as_adding_them_one_by_one() {
 fn like_cells_pack_small_and_no_page_grows() {
     let page_of = |count: usize, value: &dyn Fn(usize) -> Vec<u8>| {
         let model = (0..count).map(|at| (vec![7, at as u8], value(at), false)).collect();
-        let (mut page, mut change) = (Page::zeroed(), sample_change(true, &[]));
+        let mut page = Page::zeroed();
+        let mut change = sample_change(true, &[]);
         Change(&mut change).insert(1, borrowed(&model));
         page.apply(Lsn(1), &change).unwrap();
         assert!(Page::unpack(&packed(&page)).unwrap() == page);

@@ -57,7 +57,7 @@ impl State {
         }
     }
 
-    /// A call was answered after `waited`.
+    /// Notes that a call was answered after `waited`.
     fn note_wait(&mut self, waited: Duration) {
         let behind = !self.allowance.is_zero() && waited > FIRST_REPEAT * 4;
         self.allowance = if behind { LONGEST_WAIT.min(waited * 3) } else { Duration::ZERO };
@@ -92,7 +92,9 @@ impl Client {
         let request = codec::encode(&Request { id, ask });
         loop {
             self.link.send(request.clone());
-            if let Some(answer) = self.host.timeout(patience, &mut receiver).await {
+            // Up to half as long again, so that clients which began together do not repeat together.
+            let wait = patience / 2 + ledgerline_host::jitter(patience, id.0);
+            if let Some(answer) = self.host.timeout(wait, &mut receiver).await {
                 self.state.lock().note_wait(self.host.now().since(asked));
                 return answer.unwrap_or(Answer::Forgotten);
             }
@@ -102,7 +104,7 @@ impl Client {
         }
     }
 
-    /// The version written, or `None` after a conflict.
+    /// Makes a conditional write. Returns the version written, or `None` after a conflict.
     ///
     /// Looking first turns "absent" into a version, and settles old conflicts without a write, of
     /// which the server could say only that it has forgotten.

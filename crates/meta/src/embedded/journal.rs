@@ -42,8 +42,8 @@ struct Frame<'a> {
 }
 
 impl Journal {
-    /// Every entry in the file, oldest first. Some may be only in the page cache, so they must be
-    /// written anew before anyone is told of them.
+    /// Returns every entry in the file, oldest first. Some may be only in the page cache, so they
+    /// must be written anew before anyone is told of them.
     pub async fn read(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
         let file = match disk.open(NAME).await {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
@@ -67,7 +67,8 @@ impl Journal {
         Ok(journal)
     }
 
-    /// After an error this journal must not be used again.
+    /// Appends the entries and makes them durable. After an error this journal must not be used
+    /// again.
     pub async fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
         self.write_frame(entries).await?;
         self.file.sync().await?;

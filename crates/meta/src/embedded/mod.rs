@@ -10,7 +10,7 @@ mod table;
 pub use client::Client;
 pub use server::serve;
 
-/// What the store saves and says, for the tests that pin those formats.
+/// Exposes what the store saves and says, for the tests that pin those formats.
 pub mod formats {
     pub use super::message::{Reply, Request};
     pub use super::table::Entry;

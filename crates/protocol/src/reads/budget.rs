@@ -13,7 +13,8 @@ use super::MAX_OUTSTANDING;
 const TOKENS_PER_HEDGE: u64 = 25;
 /// A database node that reads little still has to get past a storage node that is gone.
 const TIME_PER_TOKEN: Duration = Duration::from_millis(2);
-/// Only reads at silent nodes may use these. They pay for all that two nodes can have outstanding.
+/// Only reads at silent nodes may use the last so many tokens. They pay for all that two nodes can
+/// have outstanding.
 const RESERVED_TOKENS: u64 = 2 * MAX_OUTSTANDING as u64 * TOKENS_PER_HEDGE;
 const MAX_TOKENS: u64 = 2 * RESERVED_TOKENS;
 
@@ -37,11 +38,12 @@ impl HedgeBudget {
     pub fn earn_for_time(&mut self, now: Instant) {
         let earned = (now.since(self.earned_until).as_nanos() / TIME_PER_TOKEN.as_nanos()) as u64;
         if earned > 0 {
-            (self.tokens, self.earned_until) = (MAX_TOKENS.min(self.tokens + earned), now);
+            self.tokens = MAX_TOKENS.min(self.tokens + earned);
+            self.earned_until = now;
         }
     }
 
-    /// For a late read at a node that is answering others.
+    /// Pays, if the budget allows, to hedge a late read at a node that is answering others.
     pub fn spend_on_slow_answer(&mut self) -> bool {
         self.spend_down_to(RESERVED_TOKENS)
     }

@@ -7,14 +7,21 @@ use ledgerline_host::Instant;
 
 use crate::NodeId;
 
-/// Enough to keep a disk busy across a round trip of 2 ms. More would only wait in the storage
-/// node's queue, where a read can be neither dropped nor given to another copy.
+/// Bounds the requests outstanding at one node. It is enough to keep a disk busy across a round
+/// trip of 2 ms. More would only wait in the storage node's queue, where a read can be neither
+/// dropped nor given to another copy. As many probes may be outstanding beside them, since most of
+/// those are answered from memory and should not wait for the disk.
 pub const MAX_OUTSTANDING: usize = 64;
 /// A copy other than the group's first choice is asked once it has this many fewer requests
-/// outstanding: one in the same zone, one in another zone, and one that has just let a read down.
-const NEAR_HANDICAP: usize = 12;
-const FAR_HANDICAP: usize = 40;
+/// outstanding: one in the same zone, the group's first in another zone, any other there, and one that
+/// has just let a read down. Each copy that is asked must first fill its own cache with the group's
+/// recent records. So a burst stays at the first choice, and a group spills to as few copies as it can.
+const NEAR_HANDICAP: usize = 32;
+const FIRST_FAR_HANDICAP: usize = 40;
+const FAR_HANDICAP: usize = 60;
 const AVOIDED_HANDICAP: usize = MAX_OUTSTANDING;
+/// A group's two near copies come first in its order of preference.
+const FIRST_FAR_RANK: usize = 2;
 /// A node that refuses a read is probably behind, and would refuse the next one too.
 const AVOID_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 /// A node that ends a silence is avoided for this many times as long, up to the bound. So one that
@@ -26,12 +33,15 @@ pub(super) struct Source {
     pub node: NodeId,
     /// Whether it is in the database node's zone.
     pub is_near: bool,
-    /// Oldest first, and at most [`MAX_OUTSTANDING`]. A request stays after another copy has ended
-    /// its read, because the node is still working on it.
+    /// The unanswered requests, oldest first, and at most [`MAX_OUTSTANDING`] of each kind. A request stays
+    /// after another copy has ended its read, because the node is still working on it.
     outstanding: VecDeque<Sent>,
-    /// Its last answer, or the request that it was sent when it had none, whichever is later.
+    /// How many of those are probes.
+    probes: usize,
+    /// The time of the node's last answer, or of the request that it was sent when it had none,
+    /// whichever is later.
     quiet_since: Instant,
-    /// It had requests and answered none for too long, and it has not answered since.
+    /// The node had requests and answered none for too long, and it has not answered since.
     is_silent: bool,
     avoided_until: Instant,
 }
@@ -40,6 +50,7 @@ pub(super) struct Source {
 pub(super) struct Sent {
     pub id: u64,
     pub at: Instant,
+    is_probe: bool,
     /// This is the read's latest request, so the read must be queued again if it fails.
     pub is_watched: bool,
 }
@@ -50,21 +61,27 @@ impl Source {
             node,
             is_near,
             outstanding: VecDeque::new(),
+            probes: 0,
             quiet_since: Instant::default(),
             is_silent: false,
             avoided_until: Instant::default(),
         }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.outstanding.len() < MAX_OUTSTANDING
+    pub fn has_room(&self, for_probe: bool) -> bool {
+        (if for_probe { self.probes } else { self.page_reads() }) < MAX_OUTSTANDING
+    }
+
+    fn page_reads(&self) -> usize {
+        self.outstanding.len() - self.probes
     }
 
     pub fn expected_answers(&self) -> usize {
         if self.is_silent { 0 } else { self.outstanding.len() }
     }
 
-    /// A silent node is sent one request at a time, which finds out when it is back.
+    /// Says whether the node should be sent a read. A silent node is sent one request at a time,
+    /// which finds out when it is back.
     pub fn is_worth_asking(&self) -> bool {
         !self.is_silent || self.outstanding.is_empty()
     }
@@ -73,22 +90,25 @@ impl Source {
         self.is_silent || now < self.avoided_until
     }
 
-    /// A read goes to the copy for which this is least.
-    pub fn cost(&self, now: Instant, is_first_choice: bool) -> usize {
-        let distance = match (is_first_choice, self.is_near) {
-            (true, _) => 0,
-            (false, true) => NEAR_HANDICAP,
-            (false, false) => FAR_HANDICAP,
+    /// Returns the cost of asking this node, which has `rank` in the group's order of preference. A
+    /// read goes to the copy for which this is least.
+    pub fn cost(&self, now: Instant, rank: usize) -> usize {
+        let distance = match rank {
+            0 => 0,
+            _ if self.is_near => NEAR_HANDICAP,
+            1..=FIRST_FAR_RANK => FIRST_FAR_HANDICAP,
+            _ => FAR_HANDICAP,
         };
         let avoidance = if now < self.avoided_until { AVOIDED_HANDICAP } else { 0 };
-        self.outstanding.len() + distance + avoidance
+        self.page_reads() + distance + avoidance
     }
 
-    pub fn note_request(&mut self, now: Instant, id: u64) {
+    pub fn note_request(&mut self, now: Instant, id: u64, is_probe: bool) {
         if self.outstanding.is_empty() {
             self.quiet_since = now;
         }
-        self.outstanding.push_back(Sent { id, at: now, is_watched: true });
+        self.probes += usize::from(is_probe);
+        self.outstanding.push_back(Sent { id, at: now, is_probe, is_watched: true });
     }
 
     /// Gives the request that is answered, unless it was taken for lost or the answer is a repeat.
@@ -98,14 +118,17 @@ impl Source {
             self.avoided_until = now + avoidance;
         }
         self.quiet_since = now;
-        self.outstanding.remove(self.outstanding.iter().position(|sent| sent.id == id)?)
+        let sent =
+            self.outstanding.remove(self.outstanding.iter().position(|sent| sent.id == id)?)?;
+        self.probes -= usize::from(sent.is_probe);
+        Some(sent)
     }
 
     pub fn note_refusal(&mut self, now: Instant) {
         self.avoided_until = self.avoided_until.max(now + AVOID_AFTER_REFUSAL);
     }
 
-    /// For how long the node has owed an answer and given none, if that is `patience` or more.
+    /// Says for how long the node has owed an answer and given none, if that is `patience` or more.
     pub fn check_silence(&mut self, now: Instant, patience: Duration) -> Option<Duration> {
         let quiet = now.since(self.quiet_since);
         self.is_silent |= quiet >= patience && !self.outstanding.is_empty();
@@ -127,6 +150,7 @@ impl Source {
     }
 
     fn forget_oldest(&mut self, count: usize) -> impl Iterator<Item = u64> {
+        self.probes -= self.outstanding.range(..count).filter(|sent| sent.is_probe).count();
         self.outstanding.drain(..count).filter(|sent| sent.is_watched).map(|sent| sent.id)
     }
 }

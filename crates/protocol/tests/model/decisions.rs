@@ -1,4 +1,4 @@
-//! Puts what a model holder knows to the shipped state machines, and returns what they decide.
+//! Puts what a model leader knows to the shipped state machines, and returns what they decide.
 //!
 //! They are rebuilt for each question, so that the model's own state stays plain data that can be
 //! sorted. Without that symmetry, six nodes would be out of reach.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId};
-use ledgerline_protocol::layout::{Seat, Segment};
+use ledgerline_protocol::layout::{Member, Segment};
 use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
@@ -30,25 +30,25 @@ pub fn tails(world: &World, batch: BatchNo) -> Tails {
     Tails { lsn: world.lsn(batch), groups }
 }
 
-/// Nodes are sorted by part, so the one that leaves is the sixth, and the newcomer the seventh.
+/// Nodes are sorted by part, so the one that leaves is the sixth, and the learner the seventh.
 fn layout(world: &World, swapped: bool) -> Layout {
-    let seat = |group, index| match (index, world.nodes.len()) {
-        (5, 7) if swapped => Seat { voter: segment(6, group), newcomer: None },
-        (5, 7) => Seat { voter: segment(5, group), newcomer: Some(segment(6, group)) },
-        _ => Seat { voter: segment(index, group), newcomer: None },
+    let member = |group, index| match (index, world.nodes.len()) {
+        (5, 7) if swapped => Member { voter: segment(6, group), learner: None },
+        (5, 7) => Member { voter: segment(5, group), learner: Some(segment(6, group)) },
+        _ => Member { voter: segment(index, group), learner: None },
     };
     Layout {
         geometry: Geometry { stripe_groups: world.groups as u32, group_pages: 1 },
         version: 0,
         nodes: BTreeMap::new(),
         groups: (0..world.groups)
-            .map(|group| std::array::from_fn(|index| seat(group, index)))
+            .map(|group| std::array::from_fn(|index| member(group, index)))
             .collect(),
         next_segment: SegmentId(0),
     }
 }
 
-/// One holder's knowledge.
+/// One leader's knowledge.
 struct Mind {
     layout: Layout,
     /// What it would record next.
@@ -56,8 +56,8 @@ struct Mind {
     quorum: Quorum,
 }
 
-fn mind(world: &World, holder: usize) -> Mind {
-    let change = world.holders[holder].change;
+fn mind(world: &World, leader: usize) -> Mind {
+    let change = world.leaders[leader].change;
     let layout = layout(world, change == Change::Done);
     let (mut next, mut quorum) = (layout.clone(), Quorum::default());
     quorum.set_layout(&layout);
@@ -66,7 +66,7 @@ fn mind(world: &World, holder: usize) -> Mind {
             let Segment { id, node: from } = segment(index, group);
             quorum.handle_progress(
                 from,
-                Progress { segment: id, complete: world.lsn(node.acknowledged[holder][group]) },
+                Progress { segment: id, complete: world.lsn(node.acknowledged[leader][group]) },
             );
         }
     }
@@ -82,14 +82,14 @@ fn mind(world: &World, holder: usize) -> Mind {
     Mind { layout, next, quorum }
 }
 
-pub fn may_swap(world: &World, holder: usize) -> bool {
-    mind(world, holder).next == layout(world, true)
+pub fn may_swap(world: &World, leader: usize) -> bool {
+    mind(world, leader).next == layout(world, true)
 }
 
-pub fn next_durable(world: &World, holder: usize) -> Option<BatchNo> {
-    let Phase::Open { durable } = world.holders[holder].phase else { return None };
-    let (number, batch) = world.next_batch(holder, durable)?;
-    let mut quorum = mind(world, holder).quorum;
+pub fn next_durable(world: &World, leader: usize) -> Option<BatchNo> {
+    let Phase::Open { durable } = world.leaders[leader].phase else { return None };
+    let (number, batch) = world.next_batch(leader, durable)?;
+    let mut quorum = mind(world, leader).quorum;
     quorum.expect(
         batch.lsn,
         (0..world.groups as u32)
@@ -100,25 +100,25 @@ pub fn next_durable(world: &World, holder: usize) -> Option<BatchNo> {
     quorum.poll_durable().map(|_| number)
 }
 
-pub fn cut(world: &World, holder: usize) -> Option<Tails> {
-    let reports = |node: usize| world.nodes[node].reported[holder];
-    let fencing = world.holders[holder].phase == Phase::Fencing;
-    fencing.then(|| recover(world, holder, reports, |recovery, _| recovery.cut().cloned()))?
+pub fn cut(world: &World, leader: usize) -> Option<Tails> {
+    let reports = |node: usize| world.nodes[node].reported[leader];
+    let fencing = world.leaders[leader].phase == Phase::Fencing;
+    fencing.then(|| recover(world, leader, reports, |recovery, _| recovery.cut().cloned()))?
 }
 
-pub fn may_record(world: &World, holder: usize, cut: BatchNo) -> bool {
+pub fn may_record(world: &World, leader: usize, cut: BatchNo) -> bool {
     // These reports merely bring a fresh recovery back to the cut that it had made.
     let reports = |_| Some((world.tails(cut), cut));
-    recover(world, holder, reports, |recovery, facts| recovery.poll_record(facts).is_some())
+    recover(world, leader, reports, |recovery, facts| recovery.poll_record(facts).is_some())
 }
 
 fn recover<T>(
     world: &World,
-    holder: usize,
+    leader: usize,
     reports: impl Fn(usize) -> Option<(Points, BatchNo)>,
     ask: impl FnOnce(&mut Recovery, Facts<'_>) -> T,
 ) -> T {
-    let history: History = world.history(world.holders[holder].history_len);
+    let history: History = world.history(world.leaders[leader].history_len);
     let marks = (0..world.nodes.len() as u64)
         .map(|node| (NodeId(node), Mark { checked: true, ..Mark::default() }));
     let roster = Roster::new(NOW, &marks.collect());
@@ -128,7 +128,7 @@ fn recover<T>(
             recovery.handle_report(NodeId(node as u64), report(world, node, complete, told));
         }
     }
-    let Mind { layout, quorum, .. } = mind(world, holder);
+    let Mind { layout, quorum, .. } = mind(world, leader);
     let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
     recovery.advance(NOW, facts);
     ask(&mut recovery, facts)

@@ -1,7 +1,7 @@
 //! An exhaustive check of fencing, the cut and membership change, with the real quorums.
 //!
-//! The model supplies the world: six storage nodes and a newcomer, rival holders, a metadata store,
-//! and every order in which their messages can arrive, or never arrive. A dead node or holder is
+//! The model supplies the world: six storage nodes and a learner, rival leaders, a metadata store,
+//! and every order in which their messages can arrive, or never arrive. A dead node or leader is
 //! one that takes no more steps. Every *decision* is made by the shipped code; see `decisions`.
 
 mod decisions;

@@ -44,7 +44,7 @@ pub struct Batch {
 pub enum Part {
     Staying,
     Leaving,
-    Newcomer,
+    Learner,
 }
 
 /// Holds one segment of every group.
@@ -55,10 +55,10 @@ pub struct Node {
     history_len: u8,
     complete: Points,
     told: BatchNo,
-    /// What each holder has been acknowledged. It hears at once, which is the worst case, as it
+    /// What each leader has been acknowledged. It hears at once, which is the worst case, as it
     /// may still act as late as it likes.
     pub acknowledged: [Points; MAX_HOLDERS],
-    /// What each holder was sent in answer to its fence: complete points, and the durable point.
+    /// What each leader was sent in answer to its fence: complete points, and the durable point.
     pub reported: [Option<(Points, BatchNo)>; MAX_HOLDERS],
 }
 
@@ -85,9 +85,9 @@ pub enum Change {
     Done,
 }
 
-/// The holder at index `i` has epoch `i + 1`.
+/// The leader at index `i` has epoch `i + 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Holder {
+pub struct Leader {
     pub history_len: u8,
     pub phase: Phase,
     pub change: Change,
@@ -99,8 +99,8 @@ pub struct World {
     pub log: Vec<Batch>,
     /// Sorted: nodes that play the same part are interchangeable.
     pub nodes: Vec<Node>,
-    pub holders: Vec<Holder>,
-    /// The metadata store: each cut with its holder, and whether the newcomer is seated.
+    pub leaders: Vec<Leader>,
+    /// The metadata store: each cut with its leader, and whether the learner is promoted.
     cuts: Vec<(u8, BatchNo)>,
     swapped: bool,
     wrong_tails: bool,
@@ -111,7 +111,7 @@ pub enum Step {
     Claim,
     /// A fence, or a heartbeat.
     Contact {
-        holder: usize,
+        leader: usize,
         node: usize,
     },
     Ship {
@@ -125,20 +125,20 @@ pub enum Step {
         peer: usize,
     },
     Tell {
-        holder: usize,
+        leader: usize,
         node: usize,
     },
     Acknowledge {
-        holder: usize,
+        leader: usize,
     },
     Cut {
-        holder: usize,
+        leader: usize,
     },
     RecordCut {
-        holder: usize,
+        leader: usize,
     },
     AdvanceChange {
-        holder: usize,
+        leader: usize,
     },
 }
 
@@ -167,14 +167,14 @@ impl World {
 
     pub fn history(&self, len: u8) -> History {
         let mut history = History::default();
-        for &(holder, cut) in &self.cuts[..usize::from(len)] {
-            history.push(Cut { epoch: Epoch(u32::from(holder) + 1), at: self.lsn(cut), nonce: 0 });
+        for &(leader, cut) in &self.cuts[..usize::from(len)] {
+            history.push(Cut { epoch: Epoch(u32::from(leader) + 1), at: self.lsn(cut), nonce: 0 });
         }
         history
     }
 
-    fn write(&mut self, holder: usize, mut previous: BatchNo, batches: &[u8]) {
-        let mut lsn = Lsn::first(Epoch(holder as u32 + 1));
+    fn write(&mut self, leader: usize, mut previous: BatchNo, batches: &[u8]) {
+        let mut lsn = Lsn::first(Epoch(leader as u32 + 1));
         for &groups in batches {
             self.log.push(Batch { lsn, previous, groups, links: self.tails(previous) });
             (previous, lsn) = (self.log.len() as BatchNo, lsn.next());
@@ -198,32 +198,32 @@ impl World {
         self.nodes[node] = it;
     }
 
-    /// Whether the node takes a message from the holder.
-    fn hears(&mut self, holder: usize, node: usize) -> bool {
-        self.learn(node, holder as u8 + 1, self.holders[holder].history_len);
-        self.nodes[node].epoch == holder as u8 + 1
+    /// Whether the node takes a message from the leader.
+    fn hears(&mut self, leader: usize, node: usize) -> bool {
+        self.learn(node, leader as u8 + 1, self.leaders[leader].history_len);
+        self.nodes[node].epoch == leader as u8 + 1
     }
 
-    fn is_latest(&self, holder: usize) -> bool {
-        holder + 1 == self.holders.len()
+    fn is_latest(&self, leader: usize) -> bool {
+        leader + 1 == self.leaders.len()
     }
 
     fn take(&mut self, scope: &Scope, step: Step) -> Option<()> {
         match step {
             Step::Claim => {
                 let change = if self.swapped { Change::Done } else { Change::NotBegun };
-                self.holders.push(Holder {
+                self.leaders.push(Leader {
                     history_len: self.cuts.len() as u8,
                     phase: Phase::Fencing,
                     change,
                 });
             }
-            Step::Contact { holder, node } => {
+            Step::Contact { leader, node } => {
                 let reports =
-                    self.nodes.iter().filter(|node| node.reported[holder].is_some()).count();
-                if self.hears(holder, node) && reports < MAX_REPORTS {
+                    self.nodes.iter().filter(|node| node.reported[leader].is_some()).count();
+                if self.hears(leader, node) && reports < MAX_REPORTS {
                     let node = &mut self.nodes[node];
-                    node.reported[holder].get_or_insert((node.complete, node.told));
+                    node.reported[leader].get_or_insert((node.complete, node.told));
                 }
             }
             Step::Ship { batch, group, node } => {
@@ -243,36 +243,36 @@ impl World {
                 (self.batch(next)?.links[group] == have)
                     .then(|| self.nodes[node].complete[group] = next)?;
             }
-            Step::Tell { holder, node } => {
-                let Phase::Open { durable } = self.holders[holder].phase else { return None };
-                self.hears(holder, node)
+            Step::Tell { leader, node } => {
+                let Phase::Open { durable } = self.leaders[leader].phase else { return None };
+                self.hears(leader, node)
                     .then(|| self.nodes[node].told = self.nodes[node].told.max(durable))?;
             }
-            Step::Acknowledge { holder } => {
-                self.holders[holder].phase =
-                    Phase::Open { durable: decisions::next_durable(self, holder)? };
+            Step::Acknowledge { leader } => {
+                self.leaders[leader].phase =
+                    Phase::Open { durable: decisions::next_durable(self, leader)? };
             }
-            Step::Cut { holder } => {
-                let tails = decisions::cut(self, holder)?;
+            Step::Cut { leader } => {
+                let tails = decisions::cut(self, leader)?;
                 let cut =
                     (0..=self.log.len() as BatchNo).find(|&batch| self.lsn(batch) == tails.lsn)?;
                 self.wrong_tails |= tails != decisions::tails(self, cut);
-                self.holders[holder].phase = Phase::Copying { cut };
+                self.leaders[leader].phase = Phase::Copying { cut };
             }
-            Step::RecordCut { holder } => {
-                let Phase::Copying { cut } = self.holders[holder].phase else { return None };
-                let writing = matches!(self.holders[holder].change, Change::Proposed { .. });
-                (self.is_latest(holder) && !writing && decisions::may_record(self, holder, cut))
+            Step::RecordCut { leader } => {
+                let Phase::Copying { cut } = self.leaders[leader].phase else { return None };
+                let writing = matches!(self.leaders[leader].change, Change::Proposed { .. });
+                (self.is_latest(leader) && !writing && decisions::may_record(self, leader, cut))
                     .then_some(())?;
-                self.cuts.push((holder as u8, cut));
-                self.holders[holder].history_len += 1;
-                self.holders[holder].phase = Phase::Open { durable: cut };
+                self.cuts.push((leader as u8, cut));
+                self.leaders[leader].history_len += 1;
+                self.leaders[leader].phase = Phase::Open { durable: cut };
                 if scope.successors_write {
-                    self.write(holder, cut, &[(1 << self.groups) - 1]);
+                    self.write(leader, cut, &[(1 << self.groups) - 1]);
                 }
             }
-            Step::AdvanceChange { holder } => {
-                self.holders[holder].change = self.next_change(holder)?
+            Step::AdvanceChange { leader } => {
+                self.leaders[leader].change = self.next_change(leader)?
             }
         }
         self.settle(scope);
@@ -282,14 +282,14 @@ impl World {
     /// Delivers acknowledgments, and erases whatever can no longer bear on a decision, so that
     /// states that differ only in that are one.
     fn settle(&mut self, scope: &Scope) {
-        for index in 0..self.holders.len() {
+        for index in 0..self.leaders.len() {
             // A recovery that has lost its epoch can record nothing.
-            if !self.is_latest(index) && !matches!(self.holders[index].phase, Phase::Open { .. }) {
-                self.holders[index] =
-                    Holder { phase: Phase::Lost, change: Change::Done, ..self.holders[index] };
+            if !self.is_latest(index) && !matches!(self.leaders[index].phase, Phase::Open { .. }) {
+                self.leaders[index] =
+                    Leader { phase: Phase::Lost, change: Change::Done, ..self.leaders[index] };
             }
-            let holder = self.holders[index];
-            let counting = match holder.phase {
+            let leader = self.leaders[index];
+            let counting = match leader.phase {
                 Phase::Fencing | Phase::Lost => false,
                 Phase::Copying { .. } => true,
                 Phase::Open { durable } => {
@@ -301,34 +301,34 @@ impl World {
                 let known = &mut node.acknowledged[index];
                 if !counting {
                     *known = [0; MAX_GROUPS];
-                } else if (node.epoch, node.history_len) == (index as u8 + 1, holder.history_len) {
+                } else if (node.epoch, node.history_len) == (index as u8 + 1, leader.history_len) {
                     *known = std::array::from_fn(|group| known[group].max(node.complete[group]));
                 }
                 node.reported[index] =
-                    node.reported[index].filter(|_| holder.phase == Phase::Fencing);
+                    node.reported[index].filter(|_| leader.phase == Phase::Fencing);
             }
         }
         self.nodes.sort_unstable();
     }
 
-    /// The holder's own batch that follows `after`.
-    pub fn next_batch(&self, holder: usize, after: BatchNo) -> Option<(BatchNo, &Batch)> {
+    /// The leader's own batch that follows `after`.
+    pub fn next_batch(&self, leader: usize, after: BatchNo) -> Option<(BatchNo, &Batch)> {
         (1..)
             .zip(&self.log)
-            .find(|(_, it)| it.previous == after && it.lsn.epoch().0 as usize == holder + 1)
+            .find(|(_, it)| it.previous == after && it.lsn.epoch().0 as usize == leader + 1)
     }
 
-    fn next_change(&mut self, holder: usize) -> Option<Change> {
+    fn next_change(&mut self, leader: usize) -> Option<Change> {
         let (Phase::Copying { cut: reached } | Phase::Open { durable: reached }) =
-            self.holders[holder].phase
+            self.leaders[leader].phase
         else {
             return None;
         };
-        match self.holders[holder].change {
+        match self.leaders[leader].change {
             Change::NotBegun => Some(Change::Joint { target: reached }),
-            Change::Joint { target } => decisions::may_swap(self, holder)
+            Change::Joint { target } => decisions::may_swap(self, leader)
                 .then_some(Change::Proposed { target, landed: false }),
-            Change::Proposed { target, landed: false } if self.is_latest(holder) => {
+            Change::Proposed { target, landed: false } if self.is_latest(leader) => {
                 self.swapped = true;
                 Some(Change::Proposed { target, landed: true })
             }
@@ -339,14 +339,14 @@ impl World {
 
     /// Every point that has been acknowledged to clients, or recorded as a cut.
     fn promised(&self) -> impl Iterator<Item = BatchNo> {
-        self.holders.iter().filter_map(|holder| match holder.phase {
+        self.leaders.iter().filter_map(|leader| match leader.phase {
             Phase::Open { durable } => Some(durable),
             _ => None,
         })
     }
 
     fn copies(&self, batch: BatchNo, group: usize) -> usize {
-        let absent = if self.swapped { Part::Leaving } else { Part::Newcomer };
+        let absent = if self.swapped { Part::Leaving } else { Part::Learner };
         let tail = self.tails(batch)[group];
         let holds = |node: &&Node| {
             node.part != absent
@@ -367,7 +367,7 @@ impl Model for Scope {
     fn init_states(&self) -> Vec<World> {
         let mut parts = vec![Part::Staying; 5];
         parts.extend(if self.replacement {
-            &[Part::Leaving, Part::Newcomer][..]
+            &[Part::Leaving, Part::Learner][..]
         } else {
             &[Part::Staying]
         });
@@ -385,7 +385,7 @@ impl Model for Scope {
             groups: self.groups,
             log: Vec::new(),
             nodes: parts.into_iter().map(node).collect(),
-            holders: vec![Holder {
+            leaders: vec![Leader {
                 history_len: 1,
                 phase: Phase::Open { durable: 0 },
                 change: Change::NotBegun,
@@ -404,17 +404,17 @@ impl Model for Scope {
                 .filter(|&node| node == 0 || world.nodes[node] != world.nodes[node - 1])
         };
         let untold = world.nodes.iter().all(|node| node.told == 0);
-        steps.extend((world.holders.len() <= self.recoveries).then_some(Step::Claim));
-        for holder in 0..world.holders.len() {
+        steps.extend((world.leaders.len() <= self.recoveries).then_some(Step::Claim));
+        for leader in 0..world.leaders.len() {
             steps.extend([
-                Step::Acknowledge { holder },
-                Step::Cut { holder },
-                Step::RecordCut { holder },
+                Step::Acknowledge { leader },
+                Step::Cut { leader },
+                Step::RecordCut { leader },
             ]);
-            steps.extend(self.replacement.then_some(Step::AdvanceChange { holder }));
-            steps.extend(distinct().map(|node| Step::Contact { holder, node }));
+            steps.extend(self.replacement.then_some(Step::AdvanceChange { leader }));
+            steps.extend(distinct().map(|node| Step::Contact { leader, node }));
             steps.extend(
-                distinct().filter(|_| self.tells && untold).map(|node| Step::Tell { holder, node }),
+                distinct().filter(|_| self.tells && untold).map(|node| Step::Tell { leader, node }),
             );
         }
         for (node, group) in
@@ -457,7 +457,7 @@ impl Model for Scope {
                 world.nodes.iter().any(|node| world.is_annulled(node.complete[0]))
             }),
             Property::sometimes("an unacknowledged batch is kept", |_, world: &World| {
-                world.holders[0].phase == Phase::Open { durable: 0 }
+                world.leaders[0].phase == Phase::Open { durable: 0 }
                     && world.cuts.last().is_some_and(|cut| cut.1 > 0)
             }),
             Property::sometimes("every recovery opens", |scope: &Self, world: &World| {

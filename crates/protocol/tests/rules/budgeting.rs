@@ -18,7 +18,7 @@ fn copying_stays_near_the_speed_at_which_commits_begin_to_suffer() {
 }
 
 #[test]
-fn a_holder_that_never_saw_a_quiet_period_still_finds_that_speed() {
+fn a_leader_that_never_saw_a_quiet_period_still_finds_that_speed() {
     let speed = settle(&mut Budget::default(), true, |speed| if speed > 100 { 30 } else { 10 });
     assert!((70..=102).contains(&speed), "{speed}");
 }

@@ -1,4 +1,4 @@
-//! The durable point (P2) and the change of a seat (R8).
+//! The durable point (P2) and the change of a member (R8).
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
@@ -23,13 +23,13 @@ fn counting(layout: &Layout) -> Quorum {
     quorum
 }
 
-/// One group whose last seat has a newcomer.
+/// One group whose last member has a learner.
 fn changing() -> (Layout, Quorum, [Segment; 6], Segment) {
     let mut layout = layout(6, 1);
-    let newcomer = layout.new_segment(NodeId(99));
-    layout.groups[0][5].newcomer = Some(newcomer);
-    let (quorum, voters) = (counting(&layout), layout.groups[0].map(|seat| seat.voter));
-    (layout, quorum, voters, newcomer)
+    let learner = layout.new_segment(NodeId(99));
+    layout.groups[0][5].learner = Some(learner);
+    let (quorum, voters) = (counting(&layout), layout.groups[0].map(|member| member.voter));
+    (layout, quorum, voters, learner)
 }
 
 proptest! {
@@ -44,9 +44,9 @@ proptest! {
         for (number, &mask) in (1..).zip(&batches) {
             quorum.expect(Lsn(number), touched(mask).map(|group| GroupId(group as u32)).collect());
         }
-        for (group, seat, complete) in acks {
-            acknowledge(&mut quorum, layout.groups[group][seat].voter, complete);
-            naive[group][seat] = complete.max(naive[group][seat]);
+        for (group, index, complete) in acks {
+            acknowledge(&mut quorum, layout.groups[group][index].voter, complete);
+            naive[group][index] = complete.max(naive[group][index]);
             while let Some((lsn, _)) = quorum.poll_durable() {
                 durable = lsn.0;
             }
@@ -68,18 +68,18 @@ fn a_node_cannot_acknowledge_for_another() {
 }
 
 #[test]
-fn a_newcomer_is_not_counted_until_it_is_recorded() {
-    let (layout, mut quorum, voters, newcomer) = changing();
-    for segment in [voters[0], voters[1], voters[2], newcomer] {
+fn a_learner_is_not_counted_until_it_is_recorded() {
+    let (layout, mut quorum, voters, learner) = changing();
+    for segment in [voters[0], voters[1], voters[2], learner] {
         acknowledge(&mut quorum, segment, 1);
     }
     let mut next = layout.clone();
     Changes::default().advance(at(0), &mut next, &mut quorum, &Tails::default(), &Tails::default());
-    assert_eq!(next.groups[0][5].voter, newcomer, "three copies are enough for the change itself");
+    assert_eq!(next.groups[0][5].voter, learner, "three copies are enough for the change itself");
     assert!(!quorum.holds(GROUP, Lsn(1)));
     assert_eq!(
         quorum.confirmed_round(|node| u64::from(
-            node == newcomer.node || voters[..3].iter().any(|it| it.node == node)
+            node == learner.node || voters[..3].iter().any(|it| it.node == node)
         )),
         0
     );
@@ -88,17 +88,17 @@ fn a_newcomer_is_not_counted_until_it_is_recorded() {
 }
 
 #[test]
-fn while_a_seat_changes_hands_both_sets_must_hold_a_batch() {
-    let (layout, mut quorum, voters, newcomer) = changing();
+fn while_a_member_is_replaced_both_sets_must_hold_a_batch() {
+    let (layout, mut quorum, voters, learner) = changing();
     let (durable, mut changes, mut next) =
         (Tails { lsn: Lsn(1), groups: vec![Lsn(1)] }, Changes::default(), layout.clone());
     changes.advance(at(0), &mut next, &mut quorum, &durable, &Tails::default());
-    assert_eq!(next, layout, "the newcomer lacks what the old set was counted for");
+    assert_eq!(next, layout, "the learner lacks what the old set was counted for");
     for &voter in &voters[2..] {
         acknowledge(&mut quorum, voter, 2);
     }
     assert!(!quorum.holds(GROUP, Lsn(2)), "the fourth copy is the one that is leaving");
-    acknowledge(&mut quorum, newcomer, 2);
+    acknowledge(&mut quorum, learner, 2);
     assert!(quorum.holds(GROUP, Lsn(2)));
 }
 
@@ -107,9 +107,9 @@ fn a_lost_disk_no_longer_counts_towards_a_waiting_batch() {
     let layout = layout(6, 2);
     let mut quorum = counting(&layout);
     quorum.expect(Lsn(1), vec![GroupId(0), GroupId(1)]);
-    layout.groups[0][..4].iter().for_each(|seat| acknowledge(&mut quorum, seat.voter, 1));
+    layout.groups[0][..4].iter().for_each(|member| acknowledge(&mut quorum, member.voter, 1));
     assert_eq!(quorum.poll_durable(), None);
     quorum.forget(layout.groups[0][0].voter.node);
-    layout.groups[1].iter().for_each(|seat| acknowledge(&mut quorum, seat.voter, 1));
+    layout.groups[1].iter().for_each(|member| acknowledge(&mut quorum, member.voter, 1));
     assert_eq!(quorum.poll_durable(), None);
 }

@@ -5,19 +5,19 @@ use std::collections::BTreeMap;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::codec::{decode_metadata as decode, encode_metadata as encode};
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::holder::{Action, Holder};
-use ledgerline_protocol::message::{Answer, Boot, Reply, Report};
+use ledgerline_protocol::leader::{Action, Leader};
+use ledgerline_protocol::message::{Boot, Reply, ReplyBody, Report};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::relay::FanOut;
-use ledgerline_protocol::{History, NodeId};
+use ledgerline_protocol::{BootNumber, History, JournalPosition, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
 fn state() -> VolumeState {
     let mut history = History::default();
     history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
-    let (holder, marks) = (Default::default(), BTreeMap::new());
-    VolumeState { epoch: Epoch(2), holder, history, layout: layout(6, 2), marks }
+    let (leader, marks) = (Default::default(), BTreeMap::new());
+    VolumeState { epoch: Epoch(2), leader, history, layout: layout(6, 2), marks }
 }
 
 #[test]
@@ -42,21 +42,26 @@ fn a_volume_that_contradicts_itself_does_not_decode() {
 
 #[test]
 fn a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut() {
-    let mut holder =
-        Holder::new(at(0), state(), registrations(6), FanOut::Direct, Default::default(), true);
+    let mut leader =
+        Leader::new(at(0), state(), registrations(6), FanOut::Direct, Default::default(), true);
     for node in 0..6 {
         let durable = lsn(if node == 0 { "2/1" } else { "1/5" });
-        let report = Report { boot: Boot { number: 1, position: 0 }, durable, ..Report::default() };
-        let reply = Reply { from: NodeId(node), view: holder.view(), body: Answer::Report(report) };
-        holder.handle_reply(at(1), reply);
+        let report = Report {
+            boot: Boot { number: BootNumber(1), position: JournalPosition(0) },
+            durable,
+            ..Report::default()
+        };
+        let reply =
+            Reply { from: NodeId(node), view: leader.view(), body: ReplyBody::Report(report) };
+        leader.handle_reply(at(1), reply);
     }
     let mut cuts = Vec::new();
     for millis in (2..3000).step_by(10) {
-        holder.tick(at(millis));
-        while let Some(action) = holder.poll_action() {
+        leader.tick(at(millis));
+        while let Some(action) = leader.poll_action() {
             if let Action::Record(next) = action {
                 cuts.push(next.history.last_cut());
-                holder.handle_recorded(at(millis));
+                leader.handle_recorded(at(millis));
             }
         }
     }

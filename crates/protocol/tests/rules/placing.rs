@@ -7,7 +7,7 @@ use ledgerline_protocol::message::Boot;
 use ledgerline_protocol::placement::Placer;
 use ledgerline_protocol::repair::{Repair, RepairPolicy};
 use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::{Layout, NodeId};
+use ledgerline_protocol::{BootNumber, JournalPosition, Layout, NodeId};
 
 use crate::{at, layout};
 
@@ -16,7 +16,12 @@ fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout
     let mut roster = Roster::new(at(0), &BTreeMap::new());
     roster.set_layout(layout);
     for &node in layout.nodes.keys().filter(|node| !silent(node.0)) {
-        roster.check(at(millis), node, Boot { number: 1, position: 0 }, 0);
+        roster.check(
+            at(millis),
+            node,
+            Boot { number: BootNumber(1), position: JournalPosition(0) },
+            JournalPosition(0),
+        );
     }
     let mut next = layout.clone();
     Repair::new(at(0), RepairPolicy::default()).plan(
@@ -28,13 +33,13 @@ fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout
     next
 }
 
-/// Each seat that is changing hands, as (from, to).
+/// Each member that is being replaced, as (from, to).
 fn moves(layout: &Layout) -> Vec<(NodeId, NodeId)> {
     layout
         .groups
         .iter()
         .flatten()
-        .filter_map(|seat| Some((seat.voter.node, seat.newcomer?.node)))
+        .filter_map(|member| Some((member.voter.node, member.learner?.node)))
         .collect()
 }
 
@@ -42,9 +47,12 @@ fn moves(layout: &Layout) -> Vec<(NodeId, NodeId)> {
 fn every_group_has_two_copies_in_each_zone_and_the_load_is_even() {
     for nodes in [6, 7, 9, 12, 26, 100, 999] {
         let layout = layout(nodes, 400);
-        for seats in &layout.groups {
-            assert_eq!(seats.map(|seat| seat.voter.node.0 % 3), [0, 0, 1, 1, 2, 2]);
-            assert_eq!(seats.iter().map(|seat| seat.voter.node).collect::<BTreeSet<_>>().len(), 6);
+        for members in &layout.groups {
+            assert_eq!(members.map(|member| member.voter.node.0 % 3), [0, 0, 1, 1, 2, 2]);
+            assert_eq!(
+                members.iter().map(|member| member.voter.node).collect::<BTreeSet<_>>().len(),
+                6
+            );
         }
         assert_eq!(Placer::new(&layout, |_| true).overloaded(), [], "{nodes} nodes");
         assert_eq!(moves(&planned(&layout, 5000, |_| false)), [], "{nodes} nodes");
@@ -54,10 +62,10 @@ fn every_group_has_two_copies_in_each_zone_and_the_load_is_even() {
 #[test]
 fn a_large_fleet_has_one_copy_of_each_group_in_each_lane() {
     let layout = layout(48, 400);
-    for seats in &layout.groups {
-        let lanes = seats
+    for members in &layout.groups {
+        let lanes = members
             .iter()
-            .map(|seat| &layout.nodes[&seat.voter.node])
+            .map(|member| &layout.nodes[&member.voter.node])
             .map(|node| (&node.zone, node.lane));
         assert_eq!(lanes.collect::<BTreeSet<_>>().len(), 6);
     }

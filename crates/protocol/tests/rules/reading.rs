@@ -6,11 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{PageRequest, ReadError, Recipient, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::Map;
 use ledgerline_protocol::message::{ReadPage, Refusal};
-use ledgerline_protocol::reads::{Actions, Finished, MAX_OUTSTANDING, Reads};
+use ledgerline_protocol::reads::{
+    Actions, Fetched, Finished, MAX_OUTSTANDING, Prober, Reads, Wanted,
+};
 use ledgerline_protocol::{History, NodeId};
 
 use crate::{at, layout};
@@ -31,9 +34,18 @@ impl Recipient for Client {
     fn receive(self: Box<Self>, _: Result<Page, ReadError>) {}
 }
 
+impl Prober for Client {
+    fn is_waiting(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    fn receive(self: Box<Self>, _: Result<bool, ReadError>) {}
+}
+
 #[derive(Default)]
 struct Node {
-    queue: VecDeque<ReadPage>,
+    /// The requests, each with its key if it is a probe.
+    queue: VecDeque<(ReadPage, Option<KeyHash>)>,
     /// When it began on the head of its queue.
     busy_since: Instant,
     service_time: Duration,
@@ -69,8 +81,16 @@ impl Fleet {
         let (page, is_waiting) = (PageId(self.pages % 8000), Arc::new(AtomicBool::new(true)));
         let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
         let recipient = Box::new(Client(is_waiting.clone()));
-        self.reads.handle_request(self.now, PageRequest { page, at, is_urgent, recipient });
+        self.reads
+            .handle_request(self.now, Wanted::Page(PageRequest { page, at, is_urgent, recipient }));
         (page, is_waiting)
+    }
+
+    fn begin_probe(&mut self) {
+        self.pages += 1;
+        let (page, prober) = (PageId(self.pages % 8000), Box::new(Client(Arc::new(true.into()))));
+        let at = ReadPoint(Arc::new(Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] }));
+        self.reads.handle_request(self.now, Wanted::Probe { page, key: KeyHash(1), at, prober });
     }
 
     /// Keeps `clients` reads pending.
@@ -92,12 +112,12 @@ impl Fleet {
         let mut actions = Actions::default();
         self.next_poll = self.reads.poll(self.now, &mut actions);
         self.finished.append(&mut actions.finished);
-        for (to, read) in actions.sends {
+        for (to, read, key) in actions.sends {
             let node = self.nodes.get_mut(&to).unwrap();
             if node.queue.is_empty() {
                 node.busy_since = self.now;
             }
-            node.queue.push_back(read);
+            node.queue.push_back((read, key));
             self.sent.push((self.now, to, read.page));
         }
     }
@@ -105,10 +125,12 @@ impl Fleet {
     fn serve(&mut self) {
         for (&id, node) in &mut self.nodes {
             if self.now.since(node.busy_since) >= node.service_time
-                && let Some(read) = node.queue.pop_front()
+                && let Some((read, key)) = node.queue.pop_front()
             {
                 node.busy_since = self.now;
-                let answer = node.refusal.map_or_else(|| Ok(Page::zeroed()), Err);
+                let fetched =
+                    key.map_or(Fetched::Page(Page::zeroed()), |_| Fetched::MayHold(false));
+                let answer = node.refusal.map_or(Ok(fetched), Err);
                 self.finished.extend(self.reads.handle_answer(self.now, id, read.id, answer));
             }
         }
@@ -139,6 +161,18 @@ fn a_light_load_reads_each_group_from_one_near_copy() {
     let used: BTreeSet<_> = fleet.sent.iter().map(|&(_, node, page)| (group(page), node)).collect();
     assert_eq!(used.len(), GROUPS as usize);
     assert!(used.iter().all(|(_, node)| NEAR.contains(node)));
+}
+
+#[test]
+fn a_heavy_load_spills_each_group_to_one_far_copy() {
+    let mut fleet = Fleet::new(MILLISECOND);
+    fleet.run(120, 1000 * MILLISECOND);
+    let mut far = BTreeMap::<u64, BTreeSet<NodeId>>::new();
+    let later_half = &fleet.sent[fleet.sent.len() / 2..];
+    for &(_, node, page) in later_half.iter().filter(|(_, node, _)| !NEAR.contains(node)) {
+        far.entry(page.0 % u64::from(GROUPS)).or_default().insert(node);
+    }
+    assert!(!far.is_empty() && far.values().all(|nodes| nodes.len() == 1), "{far:?}");
 }
 
 #[test]
@@ -220,4 +254,46 @@ fn a_read_is_too_old_only_once_every_copy_has_been_asked() {
     fleet.run(0, 10 * MILLISECOND);
     let errors: Vec<_> = fleet.finished.iter().map(|read| read.outcome.as_ref().err()).collect();
     assert_eq!(errors, [Some(&ReadError::TooOld), None]);
+}
+
+#[test]
+fn probes_wait_for_the_two_near_copies_until_those_are_silent() {
+    let mut fleet = Fleet::new(Duration::MAX);
+    (0..1000).for_each(|_| fleet.begin_probe());
+    fleet.poll();
+    assert_eq!(fleet.sent.len(), 2 * MAX_OUTSTANDING);
+    fleet.run(0, Duration::from_millis(20));
+    assert!(fleet.nodes.values().all(|node| !node.queue.is_empty()));
+}
+
+#[test]
+fn probes_return_at_once_to_a_copy_that_was_silent_for_a_moment() {
+    let mut fleet = Fleet::new(STEP);
+    let probe_each_group = |fleet: &mut Fleet| {
+        fleet.sent.clear();
+        (0..GROUPS).for_each(|_| fleet.begin_probe());
+        fleet.poll();
+        Vec::from_iter(fleet.sent.iter().map(|&(_, node, _)| node))
+    };
+    fleet.nodes.get_mut(&NEAR[0]).unwrap().service_time = Duration::MAX;
+    let first_choices = probe_each_group(&mut fleet);
+    assert!(first_choices.contains(&NEAR[0]));
+    fleet.run(0, 8 * MILLISECOND);
+    assert_eq!(fleet.finished.len(), GROUPS as usize, "the other near copy has answered");
+
+    fleet.nodes.get_mut(&NEAR[0]).unwrap().service_time = STEP;
+    fleet.run(0, 2 * MILLISECOND);
+    assert_eq!(probe_each_group(&mut fleet), first_choices);
+}
+
+#[test]
+fn probes_do_not_wait_behind_page_reads() {
+    let mut fleet = Fleet::new(Duration::MAX);
+    (0..1000).for_each(|_| _ = fleet.begin(false));
+    fleet.poll();
+    fleet.sent.clear();
+    (0..10).for_each(|_| fleet.begin_probe());
+    fleet.poll();
+    assert_eq!(fleet.sent.len(), 10);
+    assert!(fleet.sent.iter().all(|(_, node, _)| NEAR.contains(node)));
 }

@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use ledgerline_log::{Epoch, GroupId};
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
-use ledgerline_protocol::{History, Layout, NodeId, placement};
+use ledgerline_protocol::{BootNumber, History, Layout, NodeId, placement};
 
 use crate::{layout, registrations};
 
 fn nodes_of(layout: &Layout, group: GroupId) -> Vec<NodeId> {
-    layout.groups[group.index()].iter().map(|seat| seat.voter.node).collect()
+    layout.groups[group.index()].iter().map(|member| member.voter.node).collect()
 }
 
 /// What the node's disk says once it has been told of the layout.
 fn witness(layout: &Layout, id: NodeId) -> Witness {
-    let assigned = layout.iter().filter_map(|(group, seats)| {
-        let segment = seats.iter().find(|seat| seat.voter.node == id)?.voter.id;
+    let assigned = layout.iter().filter_map(|(group, members)| {
+        let segment = members.iter().find(|member| member.voter.node == id)?.voter.id;
         let peers = nodes_of(layout, group).into_iter().filter(|peer| *peer != id).collect();
         Some(Assigned { group, segment, voting: true, peers })
     });
@@ -25,7 +25,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
     let addresses = peers.map(|peer| (*peer, layout.nodes[peer].address.clone())).collect();
     let assignment = Assign {
         id: AssignmentId { epoch: Epoch(1), layout_version: layout.version },
-        boot: 1,
+        boot: BootNumber(1),
         history: History::default(),
         geometry: layout.geometry,
         segments,

@@ -10,12 +10,12 @@ use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
 use ledgerline_protocol::roster::{Roster, Verdict};
-use ledgerline_protocol::{History, Layout, NodeId};
+use ledgerline_protocol::{BootNumber, History, JournalPosition, Layout, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
-const CHECKED: Boot = Boot { number: 1, position: 0 };
-const RESTARTED: Boot = Boot { number: 2, position: 10 };
+const CHECKED: Boot = Boot { number: BootNumber(1), position: JournalPosition(0) };
+const RESTARTED: Boot = Boot { number: BootNumber(2), position: JournalPosition(10) };
 
 /// Six nodes and two groups. Epoch 1 wrote 1/1 to both groups, 1/2 to group 0, and 1/3 to group 1.
 struct Script {
@@ -32,8 +32,9 @@ impl Script {
             (layout(6, 2), History::default(), Quorum::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         quorum.set_layout(&layout);
-        let marks =
-            layout.nodes.keys().map(|&node| (node, Mark { position: 10, boot: 1, checked: true }));
+        let marks = layout.nodes.keys().map(|&node| {
+            (node, Mark { position: JournalPosition(10), boot: BootNumber(1), checked: true })
+        });
         Self {
             roster: Roster::new(at(0), &marks.collect()),
             layout,
@@ -46,14 +47,14 @@ impl Script {
     /// The node reports these slices of each group.
     fn report(&mut self, millis: u64, node: u64, boot: Boot, slices: [&[&str]; 2]) {
         let node = NodeId(node);
-        assert_eq!(self.roster.check(at(millis), node, boot, 10), Verdict::Sound);
+        assert_eq!(self.roster.check(at(millis), node, boot, JournalPosition(10)), Verdict::Sound);
         let mut report = Report {
             attempt: self.recovery.wants_report(node).unwrap_or(0),
             boot,
             ..Report::default()
         };
-        for (seats, slices) in self.layout.groups.iter().zip(slices) {
-            let segment = seats.iter().find(|seat| seat.voter.node == node).unwrap().voter.id;
+        for (members, slices) in self.layout.groups.iter().zip(slices) {
+            let segment = members.iter().find(|member| member.voter.node == node).unwrap().voter.id;
             let above: Vec<Lsn> = slices.iter().map(|text| lsn(text)).collect();
             report.batches.extend(above.iter().map(|&lsn| match lsn.sequence() {
                 1 => BatchHeader { lsn, previous: Lsn::ZERO, groups: 2 },
@@ -170,9 +171,13 @@ fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
 #[test]
 fn a_rolled_back_disk_is_condemned_for_good_and_an_old_boot_is_not_heard() {
     let (mut roster, node) = (Script::new().roster, NodeId(0));
-    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
-    assert_eq!(roster.check(at(1), node, Boot { number: 2, position: 20 }, 25), Verdict::Sound);
-    assert_eq!(roster.check(at(2), node, CHECKED, 30), Verdict::Outdated);
-    assert_eq!(roster.check(at(3), node, Boot { number: 3, position: 24 }, 99), Verdict::Condemned);
-    assert_eq!(roster.check(at(4), node, Boot { number: 4, position: 99 }, 99), Verdict::Condemned);
+    let boot =
+        |number, position| Boot { number: BootNumber(number), position: JournalPosition(position) };
+    let mut check =
+        |millis, boot, position| roster.check(at(millis), node, boot, JournalPosition(position));
+    assert_eq!(check(0, CHECKED, 20), Verdict::Sound);
+    assert_eq!(check(1, boot(2, 20), 25), Verdict::Sound);
+    assert_eq!(check(2, CHECKED, 30), Verdict::Outdated);
+    assert_eq!(check(3, boot(3, 24), 99), Verdict::Condemned);
+    assert_eq!(check(4, boot(4, 99), 99), Verdict::Condemned);
 }

@@ -7,7 +7,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Lsn};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Place, Probe};
+use ledgerline_protocol::feed::{Feed, MapVersion, Notice, Probe, ReplicaLocation};
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::lease::Rounds;
 use ledgerline_protocol::message::Shipment;
@@ -23,6 +23,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         last_resort: false,
         unfit: false,
         sent: at(millis),
+        received: None,
         applied,
         floor: applied,
         map,
@@ -69,7 +70,7 @@ fn neighbours() -> Feed {
 
 fn probe_as(feed: &mut Feed, reader: u64, millis: u64, applied: u64) {
     let zone = if reader == 4 { "b" } else { "a" }.to_owned();
-    let place = Some(Place { zone, address: reader.to_string() });
+    let place = Some(ReplicaLocation { zone, address: reader.to_string() });
     feed.handle_probe(at(millis), Probe { reader, place, ..probe(millis, applied) }, 0);
 }
 
@@ -107,6 +108,59 @@ fn what_a_neighbour_did_not_pass_on_is_sent_again_directly() {
         }
     }
     assert_eq!(routes(&mut feed, 10_200, 7, |_| true), ["1<7>2", "3<6>", "4<7>"]);
+}
+
+#[test]
+fn a_replica_that_is_only_slow_to_apply_its_batches_goes_on_sharing_them() {
+    let mut feed = neighbours();
+    routes(&mut feed, 10_000, 6, |_| true);
+    for millis in [10_100, 10_200, 10_300] {
+        [1, 2, 4].into_iter().for_each(|reader| probe_as(&mut feed, reader, millis, 6));
+        let slow = Probe { reader: 3, received: Some(Lsn(6)), ..probe(millis, 5) };
+        feed.handle_probe(at(millis), slow, 0);
+    }
+    assert_eq!(routes(&mut feed, 10_300, 7, |_| true), ["1<7>2,3", "4<7>"]);
+}
+
+#[test]
+fn a_silent_replica_is_still_passed_the_batches_but_is_not_chosen_to_pass_them_on() {
+    let mut feed = neighbours();
+    for millis in [10_100, 10_200] {
+        (2..=4).for_each(|reader| probe_as(&mut feed, reader, millis, 5));
+    }
+    assert_eq!(routes(&mut feed, 10_200, 6, |_| true), ["2<6>3,1", "4<6>"]);
+}
+
+#[test]
+fn a_silent_replica_passes_the_batches_on_until_a_neighbour_has_them_late() {
+    let mut feed = neighbours();
+    routes(&mut feed, 10_000, 6, |_| true);
+    let probe_others = |feed: &mut Feed, times: std::ops::RangeInclusive<u64>, applied| {
+        for millis in times.step_by(100) {
+            (2..=4).for_each(|reader| probe_as(feed, reader, millis, applied));
+        }
+    };
+    probe_others(&mut feed, 10_100..=10_200, 6);
+    assert_eq!(routes(&mut feed, 10_200, 7, |_| true), ["1<7>2,3", "4<7>"]);
+    probe_others(&mut feed, 10_300..=10_400, 6);
+    assert_eq!(routes(&mut feed, 10_400, 8, |_| true), ["1<8>", "2<7>", "3<7>", "4<8>"]);
+    probe_others(&mut feed, 10_500..=10_700, 8);
+    assert_eq!(routes(&mut feed, 10_700, 9, |_| true), ["2<9>3,1", "4<9>"]);
+}
+
+#[test]
+fn a_path_between_replicas_that_keeps_failing_is_tried_less_and_less() {
+    let (mut feed, mut had, mut tries) = (neighbours(), 5, Vec::new());
+    let mut was_shared = false;
+    for (lsn, millis) in (6..).zip((10_000..30_000).step_by(50)) {
+        let is_shared = routes(&mut feed, millis, lsn, |_| true)[0].contains(",3");
+        tries.extend((is_shared && !was_shared).then_some(millis - 10_000));
+        (was_shared, had) = (is_shared, if is_shared { had } else { lsn });
+        for (reader, applied) in [(1, lsn), (2, lsn), (3, had), (4, lsn)] {
+            probe_as(&mut feed, reader, millis, applied);
+        }
+    }
+    assert_eq!(tries, [0, 500, 1300, 2700, 5300, 10_300, 15_500]);
 }
 
 #[test]
@@ -168,7 +222,7 @@ fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_reco
 }
 
 #[test]
-fn a_recovering_holder_is_given_longer_after_each_recovery_that_was_cut_short() {
+fn a_recovering_leader_is_given_longer_after_each_recovery_that_was_cut_short() {
     let claims_at = |epoch| {
         let mut suspicion = Suspicion::new(at(0), false);
         suspicion.handle_history(ledgerline_log::Epoch(epoch), &Default::default());
@@ -219,7 +273,7 @@ fn a_replica_that_gets_no_answers_in_time_does_not_ask_the_whole_fleet() {
 }
 
 #[test]
-fn surveys_of_the_whole_fleet_become_rare_while_it_hears_the_holder() {
+fn surveys_of_the_whole_fleet_become_rare_while_it_hears_the_leader() {
     let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
     let mut surveys = Vec::new();
     for millis in (5000..65_000).step_by(100) {
@@ -237,7 +291,7 @@ fn surveys_of_the_whole_fleet_become_rare_while_it_hears_the_holder() {
 }
 
 #[test]
-fn a_sample_of_the_fleet_convicts_a_silent_holder_however_late() {
+fn a_sample_of_the_fleet_convicts_a_silent_leader_however_late() {
     let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
     for node in suspicion.poll_inquiry(at(9000), &layout, 0) {
         suspicion.handle_hearing(node, at(9000), Duration::from_secs(9));

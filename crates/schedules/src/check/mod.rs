@@ -1,6 +1,7 @@
 //! What must hold after every schedule.
 
 mod balances;
+mod notifications;
 mod postgres;
 mod rights;
 mod rows;
@@ -54,6 +55,7 @@ pub async fn judge(
 ) -> Result<Verdict> {
     let mut requests = subject.run(steps).await?;
     let ending = tables::inspect(subject, &mut requests).await?;
+    let heard = subject.take_notifications().await?;
     let mut verdict = Verdict::default();
     verdict.violation = match History::new(&requests) {
         Err(error) => Some(Violation::new("malformed-row", error.to_string())),
@@ -61,7 +63,8 @@ pub async fn judge(
             let found = internal_error(&requests)
                 .or_else(|| rights::check(&history))
                 .or_else(|| rows::check(&history))
-                .or_else(|| balances::check(&history));
+                .or_else(|| balances::check(&history))
+                .or_else(|| notifications::check(&history, &heard));
             if found.is_some() {
                 break 'checks found;
             }

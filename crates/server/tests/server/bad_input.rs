@@ -40,7 +40,7 @@ async fn a_malformed_or_oversized_frame_closes_only_its_connection_and_undoes_it
 }
 
 #[tokio::test]
-async fn a_stranger_is_told_why_and_turned_away() {
+async fn a_client_that_cannot_log_in_is_told_why_and_turned_away() {
     let node = Node::writer();
     for (greeting, state) in [
         (&b"GET / HTTP/1.1\r\n\r\n"[..], "08P01"),
@@ -110,12 +110,9 @@ async fn bad_sql_gets_its_state_and_a_position_in_characters() {
             (state, Some(&ErrorPosition::Original(position)))
         );
     }
-    for text in [
-        "LISTEN x",
-        "PREPARE TRANSACTION 'x'",
-        "SET synchronous_commit = off",
-        "COPY (SELECT 1) TO '/x'",
-    ] {
+    for text in
+        ["PREPARE TRANSACTION 'x'", "SET synchronous_commit = off", "COPY (SELECT 1) TO '/x'"]
+    {
         assert_eq!(code(client.batch_execute(text).await), "0A000", "{text}");
     }
 }

@@ -1,5 +1,5 @@
 //! Commutative columns: their arithmetic against ordinary columns', and their bounds under load.
-//! `tests/schedules/ledgerline_only/commutative.txt` has the cases in which one session waits.
+//! `sql/tests/schedules/ledgerline_only/commutative.txt` has the cases in which one session waits.
 
 use std::cell::Cell;
 

@@ -49,6 +49,29 @@ async fn statement_and_lock_timeouts_end_only_the_statement() {
     assert!(raw.query("SELECT pg_advisory_lock(1)").await.ends_with("SELECT 1, ready I"));
 }
 
+/// They are made on another thread, so that a cancel need not wait for them.
+#[tokio::test]
+async fn calls_on_large_values_give_their_results_and_errors() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    let large = "repeat('a', 1000000)";
+    for (expression, expected) in [
+        (format!("md5({large})"), "(7707d6ae4e027c70eea2a935c2296f21)"),
+        (format!("{large}::varchar(2)"), "(aa)"),
+        (format!("position('ab'::bytea IN ({large} || 'b')::bytea)"), "(1000000)"),
+        (format!("{large} ~ '^(a|b)*$'"), "(t)"),
+        ("right(rpad('a', 1000000, 'xé'), 3)".to_owned(), "(xéx)"),
+        ("count(*) FROM unnest(array_fill(1, ARRAY[100000]))".to_owned(), "(100000)"),
+        ("array_fill(1, ARRAY[100000])".to_owned(), ",1,1})"),
+        (format!("{large}::jsonb"), "ERROR 22P02"),
+    ] {
+        assert!(
+            raw.query(&format!("SELECT {expression}")).await.contains(expected),
+            "{expression}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn an_idle_transaction_is_ended_and_its_locks_freed() {
     let node = Node::writer();

@@ -86,13 +86,13 @@ async fn a_schema_of_thousands_of_tables_is_dropped() {
 #[tokio::test]
 async fn clients_that_have_not_logged_in_take_no_connection_slot() {
     let node = Node::writer_with(|config| config.max_connections = 2);
-    let (mut strangers, mut startup) = (Vec::new(), BytesMut::new());
+    let (mut unauthenticated, mut startup) = (Vec::new(), BytesMut::new());
     frontend::startup_message([("user", USER), ("database", "ledgerline")], &mut startup).unwrap();
     for _ in 0..4 {
-        let mut stranger = Raw::connect(node.server.local_addr()).await;
-        stranger.send(&startup).await;
-        assert_eq!(stranger.next().await.unwrap().0, b'R', "it is asked for its password");
-        strangers.push(stranger);
+        let mut attempt = Raw::connect(node.server.local_addr()).await;
+        attempt.send(&startup).await;
+        assert_eq!(attempt.next().await.unwrap().0, b'R', "it is asked for its password");
+        unauthenticated.push(attempt);
     }
     assert_eq!(node.raw().await.query("SELECT 1").await, "T, (1), SELECT 1, ready I");
 }

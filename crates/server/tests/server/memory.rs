@@ -38,8 +38,6 @@ async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
         "SELECT count(set_config('my.v' || i, repeat('x', 1000000), true) = '') FROM generate_series(1, 100) i",
         "SELECT count(pg_advisory_lock(i)) FROM generate_series(1, 1000000) i",
         "SELECT count(pg_advisory_xact_lock(i)) FROM generate_series(1, 1000000) i",
-        "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 100000) i",
-        "INSERT INTO watched SELECT generate_series(1, 20000)",
         "SELECT cardinality(array_agg(i)) FROM generate_series(1, 5000000) i",
         "SELECT length(repeat('x', 100000000) || random())",
         "SELECT sink(100)",
@@ -57,6 +55,39 @@ async fn whatever_a_statement_hoards_fails_it_and_is_given_back() {
 }
 
 #[tokio::test]
+async fn writes_and_queued_triggers_that_do_not_fit_go_to_disk() {
+    let (node, mut raw) = small_node().await;
+    let rows = "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 100000) i";
+    assert_eq!(raw.query(rows).await, "INSERT 0 100000, ready I");
+    let triggers = "INSERT INTO watched SELECT generate_series(1, 20000)";
+    assert_eq!(raw.query(triggers).await, "INSERT 0 20000, ready I");
+    assert_eq!(node.engine.memory().used(), 0);
+}
+
+#[tokio::test]
+async fn views_of_grants_and_exported_snapshots_are_charged() {
+    let (node, mut raw) = small_node().await;
+    let columns: Vec<_> = (0..1000).map(|n| format!("c{n} int")).collect();
+    raw.query(&format!("CREATE TABLE wide ({})", columns.join(", "))).await;
+    let grants = "DO $$ BEGIN FOR i IN 1..200 LOOP
+        EXECUTE format('CREATE ROLE r%s', i);
+        EXECUTE format('GRANT ALL ON wide TO r%s', i);
+    END LOOP; END $$";
+    assert_eq!(raw.query(grants).await, "DO, ready I");
+    let small = "SELECT count(*) FROM information_schema.table_privileges WHERE grantee = 'r1'";
+    assert_eq!(raw.query(small).await, "T, (7), SELECT 1, ready I");
+    let used = node.engine.memory().used();
+    for hoarder in [
+        "SELECT count(*) FROM information_schema.column_privileges",
+        "SELECT count(pg_export_snapshot()) FROM generate_series(1, 1000000)",
+    ] {
+        let replies = raw.query(hoarder).await;
+        assert!(replies.ends_with("ERROR 53200, ready I"), "{hoarder}: {replies}");
+        assert_eq!(node.engine.memory().used(), used, "{hoarder}");
+    }
+}
+
+#[tokio::test]
 async fn the_details_of_notices_count_towards_their_bound() {
     let (_node, mut raw) = small_node().await;
     let chatter = "DO $$ BEGIN FOR i IN 1..100 LOOP
@@ -70,28 +101,46 @@ async fn the_details_of_notices_count_towards_their_bound() {
 async fn transactions_share_the_budget_and_small_ones_go_on_when_it_is_spent() {
     let (node, mut first) = small_node().await;
     let (mut second, mut payer) = (node.raw().await, node.raw().await);
-    let insert = |from| {
-        format!(
-            "INSERT INTO t SELECT i + {from}, repeat('x', 1000) FROM generate_series(1, 18000) i"
-        )
+    // Advisory locks cannot go to disk, as writes would.
+    let lock = |from| {
+        format!("SELECT count(pg_advisory_xact_lock(i + {from})) FROM generate_series(1, 70000) i")
     };
-    assert!(first.query(&format!("BEGIN; {}", insert(0))).await.ends_with("ready T"));
-    assert_eq!(second.query(&insert(100_000)).await, "ERROR 53200, ready I");
+    assert!(first.query(&format!("BEGIN; {}", lock(0))).await.ends_with("ready T"));
+    assert!(second.query(&lock(100_000)).await.ends_with("ERROR 53200, ready I"));
 
     node.engine.memory().set_limit(0);
     assert_eq!(payer.query("INSERT INTO t VALUES (0, 'paid')").await, "INSERT 0 1, ready I");
     node.engine.memory().set_limit(BUDGET_BYTES);
     first.query("COMMIT").await;
-    assert_eq!(second.query(&insert(100_000)).await, "INSERT 0 18000, ready I");
+    assert_eq!(second.query(&lock(100_000)).await, "T, (70000), SELECT 1, ready I");
 }
 
 #[tokio::test]
-async fn row_locks_are_charged() {
+async fn row_locks_that_do_not_fit_go_to_disk_and_still_hold() {
     let (node, mut raw) = small_node().await;
     raw.query("INSERT INTO t SELECT generate_series(1, 100000)").await;
     node.engine.memory().set_limit(2 << 20);
-    let replies = raw.query("SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked").await;
-    assert!(replies.ends_with("ERROR 53200, ready I"), "{replies}");
+    let replies = raw.query("BEGIN; SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked").await;
+    assert!(replies.ends_with("(100000), SELECT 1, ready T"), "{replies}");
+    assert!(node.engine.memory().used() <= 2 << 20);
+    let free = "SELECT count(*) FROM (SELECT FROM t FOR KEY SHARE SKIP LOCKED) free";
+    assert_eq!(node.raw().await.query(free).await, "T, (0), SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn writes_and_row_locks_are_charged() {
+    let (node, mut raw) = small_node().await;
+    raw.query("INSERT INTO t SELECT generate_series(1, 100000)").await;
+    node.engine.memory().set_limit(1 << 30);
+    let hoarders = [
+        "SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked",
+        "INSERT INTO t SELECT -i, repeat('x', 1000) FROM generate_series(1, 10000) i",
+    ];
+    for text in hoarders {
+        assert!(raw.query(&format!("BEGIN; {text}")).await.ends_with("ready T"));
+        assert!(node.engine.memory().used() > 8 << 20, "{text}");
+        raw.query("ROLLBACK").await;
+    }
 }
 
 #[tokio::test]
@@ -163,5 +212,86 @@ async fn a_large_copy_does_not_fail_on_rows_that_were_there_before() {
             .extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
         messages.push(message(b'c', &[]));
         assert_eq!(raw.exchange(&messages).await, format!("G, COPY {ROWS}, ready I"), "{cause}");
+    }
+}
+
+/// A short query of `wide` has a plan of several megabytes.
+async fn node_with_a_large_view() -> (Node, Raw) {
+    let (node, mut raw) = small_node().await;
+    let view = format!("CREATE VIEW wide AS SELECT ARRAY[id{}] AS a FROM t", ",id".repeat(2000));
+    assert_eq!(raw.query(&view).await, "CREATE VIEW, ready I");
+    (node, raw)
+}
+
+#[tokio::test]
+async fn whatever_compiling_takes_fails_its_statement_and_is_given_back() {
+    let (node, _) = node_with_a_large_view().await;
+    let compilations = [
+        format!("SELECT ARRAY[1{}]", ",1".repeat(200_000)),
+        format!("TABLE wide{}", " UNION ALL TABLE wide".repeat(300)),
+        format!("DO $$ DECLARE n int; BEGIN {} END $$", "n := 1 + 1;".repeat(30_000)),
+        format!("DO $$ BEGIN {} END $$", "PERFORM a FROM wide;".repeat(300)),
+        "SELECT execute_nested(100)".to_owned(),
+    ];
+    let nested =
+        "CREATE FUNCTION execute_nested(depth int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        IF depth > 0 THEN
+            EXECUTE 'SELECT execute_nested($1), (SELECT a FROM wide), (SELECT a FROM wide)'
+                USING depth - 1;
+        END IF;
+        RETURN 0;
+    END $$";
+    node.raw().await.query(nested).await;
+    for text in compilations {
+        let mut raw = node.raw().await;
+        let (replies, start) = (raw.query(&text).await, &text[..26]);
+        assert!(replies.ends_with("ERROR 53200, ready I"), "{start}: {replies}");
+        assert_eq!(node.engine.memory().used(), 0, "{start}");
+    }
+}
+
+#[tokio::test]
+async fn the_unnamed_statement_is_charged_too() {
+    let (node, mut raw) = node_with_a_large_view().await;
+    let text = format!("TABLE wide{}", " UNION ALL TABLE wide".repeat(20));
+    assert_eq!(raw.exchange(&[parse("", &text), sync()]).await, "1, ready I");
+    assert!(node.engine.memory().used() > 0);
+    drop(raw);
+    until(async || node.engine.memory().used() == 0).await;
+}
+
+#[tokio::test]
+async fn the_catalog_is_charged_and_cannot_outgrow_its_share() {
+    let (node, mut raw) = small_node().await;
+    let body = format!("SELECT 1 -- {}", "x".repeat(100_000));
+    let create =
+        |number| format!("CREATE FUNCTION f{number}() RETURNS int LANGUAGE sql AS '{body}'");
+    let mut made = 0;
+    while !raw.query(&create(made)).await.ends_with("ERROR 53200, ready I") {
+        made += 1;
+        assert!(made < 400, "the catalog is larger than the whole budget");
+    }
+    assert!(node.engine.memory().used() > 0);
+    assert_eq!(raw.query("DROP FUNCTION f0").await, "DROP FUNCTION, ready I");
+    assert_eq!(raw.query(&create(made)).await, "CREATE FUNCTION, ready I");
+}
+
+#[tokio::test]
+async fn a_function_that_makes_much_of_a_small_argument_is_stopped() {
+    let (_node, mut raw) = small_node().await;
+    let deep = "(repeat('[', 200) || repeat('1,', 100000) || '1' || repeat(']', 200))::jsonb";
+    let cases = [
+        (&*format!("jsonb_pretty({deep})"), "53200"),
+        ("to_char(now(), repeat('-', 5000000))", "53200"),
+        ("to_timestamp('1', repeat('-', 5000000))", "53200"),
+        ("string_to_array(repeat(',', 5000000), ',')", "53200"),
+        ("('{' || repeat('1,', 3000000) || '1}')::int[]", "53200"),
+        ("array_fill(1e-16000, ARRAY[100000])", "53200"),
+        ("repeat('a.', 3000000)::regclass", "53200"),
+        ("set_config('search_path', repeat('a,', 1000000) || 'a', true)", "22023"),
+    ];
+    for (call, state) in cases {
+        let replies = raw.query(&format!("SELECT {call} IS NULL")).await;
+        assert!(replies.ends_with(&format!("ERROR {state}, ready I")), "{call}: {replies}");
     }
 }

@@ -36,6 +36,13 @@ impl Node {
         Node::start(self.volume.replica(), self.volume.clone(), |_| {})
     }
 
+    /// Deposes this writer by a new one, whose cache is empty.
+    pub fn successor(&self, config: ledgerline_engine::Config) -> Node {
+        let engine = self.volume.replica_with(config);
+        self.volume.promote(&engine);
+        Node::start(engine, self.volume.clone(), |_| {})
+    }
+
     fn start(
         engine: Arc<Engine>,
         volume: Arc<MemoryVolume>,

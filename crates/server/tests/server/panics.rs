@@ -48,11 +48,13 @@ async fn a_panic_fails_its_statement_and_is_logged_and_counted() {
     let mut raw = node.raw().await;
     assert_eq!(raw.query("SELECT panic_in('evaluation')").await, "ERROR XX000, ready I");
     assert_eq!(raw.query("SELECT panic_in('a pure library call')").await, "ERROR XX000, ready I");
+    let replies = raw.query("SELECT panic_in('a call in the background')").await;
+    assert_eq!(replies, "ERROR XX000, ready I");
     let twice = [bind("", "", &[]), execute("", 0), bind("", "", &[]), execute("", 0)].concat();
     let replies = raw.exchange(&[parse("", "SELECT panic_in('a portal')"), twice, sync()]).await;
     assert!(replies.ends_with("ERROR XX000, ready I"), "{replies}");
     assert_eq!(raw.query("SELECT 1").await, "T, (1), SELECT 1, ready I");
-    assert_eq!(node.server.stats().panics, 3);
+    assert_eq!(node.server.stats().panics, 4);
 }
 
 #[tokio::test]

@@ -109,6 +109,7 @@ impl Raw {
         let text = String::from_utf8_lossy(&body);
         let field = |code| text.split('\0').find_map(|field| field.strip_prefix(code)).unwrap();
         match kind {
+            b'A' => String::from_utf8_lossy(&body[4..body.len() - 1]).replace('\0', ":"),
             b'C' => text.trim_end_matches('\0').into(),
             b'D' => format!("({})", String::from_utf8_lossy(&body[6..])),
             b'E' | b'N' => format!("{} {}", field('S'), field('C')),

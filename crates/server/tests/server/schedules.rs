@@ -1,6 +1,6 @@
-//! The schedules in tests/schedules must end as they do on PostgreSQL.
+//! The schedules in `crates/sql/tests/schedules` must end as they do on PostgreSQL.
 
-#[path = "../schedules/runner.rs"]
+#[path = "schedule_runner.rs"]
 mod runner;
 
 use crate::node::Node;

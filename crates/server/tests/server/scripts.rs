@@ -1,5 +1,5 @@
-//! Each script in tests/scripts must print what it prints on PostgreSQL. `record.sh`, beside them,
-//! writes the expected output from a real server.
+//! Each script in `crates/sql/tests/scripts` must print what it prints on PostgreSQL. `record.sh`,
+//! beside them, writes the expected output from a real server.
 
 use std::path::Path;
 use std::process::Stdio;
@@ -8,7 +8,7 @@ use crate::node::{Node, psql};
 
 async fn prints_what_postgresql_prints(name: &str) {
     let (node, folder) =
-        (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scripts"));
+        (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../sql/tests/scripts"));
     let output = tempfile::NamedTempFile::new().unwrap();
     let status = psql(&node.dsn())
         .args(["--echo-all", "--tuples-only", "--set=VERBOSITY=sqlstate"])
@@ -17,6 +17,12 @@ async fn prints_what_postgresql_prints(name: &str) {
         .stderr(Stdio::from(output.as_file().try_clone().unwrap()))
         .status();
     assert!(status.await.unwrap().success());
+    // A notification names the session that sent it, whose number differs from run to run.
+    let masked = std::process::Command::new("sed")
+        .args(["-i", r"s/with PID [0-9]*\.$/with PID N./"])
+        .arg(output.path())
+        .status();
+    assert!(masked.unwrap().success());
     let expected = folder.join(name).with_extension("out");
     let diff = std::process::Command::new("diff")
         .arg("-U3")
@@ -37,4 +43,5 @@ macro_rules! scripts {
 
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
-scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
+scripts!(effects select_lists arbiters trigger_columns routine_results with_writes long_keys);
+scripts!(inspection listen);

@@ -61,7 +61,8 @@ async fn checks_run_as_the_tables_owner_when_another_role_rewrites_or_validates_
             IF session_user <> 'mallory' THEN ALTER ROLE mallory SUPERUSER; END IF;
             RETURN true;
         END$$;
-        ALTER TABLE t ADD CHECK (promote()), ADD CONSTRAINT later CHECK (promote()) NOT VALID";
+        ALTER TABLE t ADD CHECK (promote() AND a IS NOT NULL),
+            ADD CONSTRAINT later CHECK (promote()) NOT VALID";
     run(&mallory, trap).await;
     for change in ["VALIDATE CONSTRAINT later", "ALTER a TYPE text"] {
         assert_denied(&admin, &format!("ALTER TABLE mallory.t {change}")).await;
@@ -150,14 +151,14 @@ async fn a_new_table_is_not_saved_if_its_own_query_dropped_its_schema_or_a_type(
 #[tokio::test]
 async fn what_a_session_leaves_behind_cannot_stop_all_ddl() {
     let (_node, admin, mallory) = node_with_attacker().await;
-    // Dropping the temporary function takes the primary key, and the rewrite then fails its check.
-    let trap = "CREATE FUNCTION pg_temp.same(a int) RETURNS int IMMUTABLE RETURN a;
-        CREATE TABLE t (
+    // Dropping the temporary function would take the primary key, and the rewrite would fail its check.
+    run(&mallory, "CREATE FUNCTION pg_temp.same(a int) RETURNS int IMMUTABLE RETURN a").await;
+    let trap = "CREATE TABLE t (
             a int CHECK (session_user = 'mallory'),
             id int GENERATED ALWAYS AS (pg_temp.same(a)) STORED PRIMARY KEY
-        );
-        INSERT INTO t VALUES (1)";
-    run(&mallory, trap).await;
+        )";
+    assert_eq!(code(mallory.batch_execute(trap).await), "0A000");
+    run(&mallory, "CREATE TABLE t (a int); CREATE TEMP VIEW v AS TABLE t").await;
     drop(mallory);
     let sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'mallory'";
     until(async || text(&admin, sessions).await == "0").await;

@@ -3,8 +3,8 @@
 use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 
+use ledgerline_catalog::{Catalog, CatalogCache};
 use ledgerline_engine::{Direction, Isolation, TreeId};
-use ledgerline_sql::catalog::{Catalog, CatalogCache};
 use tokio_postgres::Client;
 
 use crate::node::{Node, code};
@@ -38,7 +38,10 @@ impl Damaged {
     async fn tree(&self, name: &str) -> TreeId {
         let mut transaction = self.node.engine.connect(0).begin(Isolation::ReadCommitted);
         let mut catalog = Arc::<Catalog>::default();
-        CatalogCache::default().refresh(&mut transaction, &mut catalog).await.unwrap();
+        CatalogCache::new(ledgerline_sql::system_catalog())
+            .refresh(&mut transaction, &mut catalog)
+            .await
+            .unwrap();
         let mut trees = catalog.user_relations().flat_map(|relation| {
             let indexes = relation.indexes().map(|index| (&index.name, index.tree));
             indexes.chain(relation.table().map(|table| (&relation.name, table.tree)))

@@ -69,7 +69,7 @@ pub async fn lose_zone_and_node(mut strike: Strike<'_>) {
     }
     if strike.may_harm(&nodes, Loss::Evident) {
         if strike.rng.chance(0.5) {
-            nodes.push(strike.holder());
+            nodes.push(strike.leader());
         }
         strike.take_down(&nodes, |node| put_in(node, &DiskImage::default())).await;
     }
@@ -95,7 +95,7 @@ pub async fn roll_back(mut strike: Strike<'_>) {
     let mut nodes = vec![node];
     if strike.may_harm(&nodes, loss) {
         if strike.rng.chance(0.4) {
-            nodes.push(strike.holder());
+            nodes.push(strike.leader());
         }
         strike.take_down(&nodes, |node| put_in(node, &image)).await;
     }
@@ -122,7 +122,7 @@ pub async fn hide_the_last_commits(mut strike: Strike<'_>) {
         strike.announce(&node);
         informed.iter().for_each(|node| node.pause());
         put_in(&node, &image);
-        for node in [&[node, strike.holder()], &lagging[..]].concat() {
+        for node in [&[node, strike.leader()], &lagging[..]].concat() {
             strike.chaos.restart(&node);
         }
         strike.linger().await;
@@ -158,7 +158,8 @@ impl Strike<'_> {
         }
     }
 
-    /// For faults that lose nothing that was synced, and so may strike any number of disks.
+    /// Changes the conditions of some disks. It is for faults that lose nothing that was synced,
+    /// and so may strike any number of them.
     async fn afflict(&mut self, change: impl Fn(&mut DiskConditions)) {
         let nodes = match self.rng.below(8) {
             0 => vec![self.any(Kind::Meta)],

@@ -52,11 +52,11 @@ impl Harm {
 
     fn unrepaired(&self, world: &World) -> Vec<(Node, Loss)> {
         let referee = world.referee();
-        let seats = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
-        let seated: BTreeSet<NodeId> =
-            seats.flat_map(|seat| seat.segments()).map(|segment| segment.node).collect();
+        let members = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
+        let placed: BTreeSet<NodeId> =
+            members.flat_map(|member| member.segments()).map(|segment| segment.node).collect();
         let harmed = self.0.iter().filter(|(node, disk, _)| {
-            seated.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
+            placed.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
         });
         harmed.map(|(node, _, loss)| (node.clone(), *loss)).collect()
     }

@@ -1,6 +1,7 @@
 //! Faults. Each is an async function that strikes, waits and undoes itself. A seed picks a few,
 //! and runs several at once, some timed to land in the middle of recovery or repair.
 
+mod archive;
 mod disk;
 mod harm;
 mod network;
@@ -51,8 +52,8 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::kill,
     process::cut_power,
     process::pause,
-    process::kill_holder,
-    process::pause_holder,
+    process::kill_leader,
+    process::pause_leader,
     process::raise_false_alarm,
     process::stop_zone,
     process::stop_several,
@@ -61,7 +62,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::jump_wall_clock,
     network::isolate,
     network::cut_some_links,
-    network::strand_holder,
+    network::strand_leader,
     network::split,
     network::silence_zone,
     network::degrade,
@@ -87,19 +88,22 @@ const FAULTS: &[(&str, Fault)] = &faults![
 pub struct Chaos {
     pub world: Arc<World>,
     pub harm: RefCell<Harm>,
-    /// For each machine that is kept down, by how many faults.
+    /// The number of faults that keep each machine down.
     kept_down: RefCell<BTreeMap<MachineId, u32>>,
     over: Cell<bool>,
 }
 
-/// One use of one fault.
+/// One use of one fault. A fault chooses its victims and its times through this, so that the seed
+/// decides them.
 pub struct Strike<'a> {
     chaos: &'a Chaos,
     world: &'a Arc<World>,
     name: &'static str,
     rng: Rng,
-    /// The machine whose moment this is.
+    /// If the fault was timed to a [`Moment`], the machine on which that happened. It is the
+    /// likeliest victim.
     actor: Option<Node>,
+    /// The longest that the fault lasts.
     longest: Duration,
     /// Every fault undoes itself by then.
     end: Duration,
@@ -130,7 +134,7 @@ impl Chaos {
         self.over.set(true);
     }
 
-    /// One fault after another.
+    /// Inflicts one fault after another, until `end`.
     async fn lane(&self, faults: &[(&'static str, Fault)], mut rng: Rng, end: Duration) {
         let World { sim, events, workloads, .. } = &*self.world;
         let longest_gap = Duration::from_millis(*rng.pick(&[500, 2000, 6000]));
@@ -208,12 +212,13 @@ impl Chaos {
 }
 
 impl Strike<'_> {
+    /// Counts the fault for `run --counts`, and logs it. Call it as the fault begins.
     fn announce(&self, target: impl std::fmt::Debug) {
         self.world.events.count(&format!("fault: {}", self.name));
         self.world.events.show(Level::WARN, format_args!("FAULT {} {target:?}", self.name));
     }
 
-    /// Lets the fault last.
+    /// Waits for as long as the fault is to last, which is drawn from the seed.
     async fn linger(&mut self) {
         let time = if self.rng.chance(0.7) {
             self.rng.duration(Duration::ZERO..self.longest)
@@ -229,16 +234,17 @@ impl Strike<'_> {
         actor.unwrap_or_else(|| self.rng.pick(&self.world.of_kind(kind)).clone())
     }
 
-    fn holder(&mut self) -> Node {
-        self.world.holder().unwrap_or_else(|| self.any(Kind::Database))
+    fn leader(&mut self) -> Node {
+        self.world.leader().unwrap_or_else(|| self.any(Kind::Database))
     }
 
+    /// Draws a machine of any kind, with a bias towards the actor and the leader.
     fn victim(&mut self) -> Node {
         if let Some(actor) = self.actor.clone().filter(|_| self.rng.chance(0.6)) {
             return actor;
         }
         match self.rng.below(10) {
-            0..3 => self.holder(),
+            0..3 => self.leader(),
             3 => self.any(Kind::Database),
             4 => self.any(Kind::Meta),
             _ => self.any(Kind::Storage),
@@ -254,7 +260,7 @@ impl Strike<'_> {
         self.world.all().into_iter().filter(|node| node.zone() == zone && struck(node)).collect()
     }
 
-    /// Each of `nodes` with the same chance, itself drawn.
+    /// Picks a subset of `nodes`. Each has the same chance, which is itself drawn at random.
     fn some(&mut self, nodes: Vec<Node>) -> Vec<Node> {
         let chance = *self.rng.pick(&[0.2, 0.4, 0.6, 0.8]);
         nodes.into_iter().filter(|_| self.rng.chance(chance)).collect()

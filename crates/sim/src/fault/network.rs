@@ -25,9 +25,9 @@ pub async fn cut_some_links(mut strike: Strike<'_>) {
     partition(strike, &[node], &others).await;
 }
 
-/// The holder keeps some replicas and some storage nodes, which may go on believing in it.
-pub async fn strand_holder(mut strike: Strike<'_>) {
-    let mut side = vec![strike.holder(), strike.any(Kind::Database)];
+/// The leader keeps some replicas and some storage nodes, which may go on believing in it.
+pub async fn strand_leader(mut strike: Strike<'_>) {
+    let mut side = vec![strike.leader(), strike.any(Kind::Database)];
     if strike.rng.chance(0.7) {
         side.extend(strike.zone());
     }

@@ -13,7 +13,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub async fn switch_over(mut strike: Strike<'_>) {
     let to = strike.rng.chance(0.5).then(|| strike.any(Kind::Database).name().to_owned());
-    if let Some(writer) = strike.holder().database() {
+    if let Some(writer) = strike.leader().database() {
         strike.announce(&to);
         writer.host.spawn(async move { _ = writer.volume.hand_over(to).await });
     }

@@ -16,8 +16,8 @@ pub async fn cut_power(mut strike: Strike<'_>) {
     strike.take_down(&[node], |node| node.power_off()).await;
 }
 
-pub async fn kill_holder(mut strike: Strike<'_>) {
-    let node = strike.holder();
+pub async fn kill_leader(mut strike: Strike<'_>) {
+    let node = strike.leader();
     strike.take_down(&[node], |node| node.kill()).await;
 }
 
@@ -26,18 +26,18 @@ pub async fn pause(mut strike: Strike<'_>) {
     freeze(strike, &[node]).await;
 }
 
-pub async fn pause_holder(mut strike: Strike<'_>) {
-    let node = strike.holder();
+pub async fn pause_leader(mut strike: Strike<'_>) {
+    let node = strike.leader();
     freeze(strike, &[node]).await;
 }
 
-/// The holder wakes just as a replica decides to replace it, and so is fenced while hard at work.
+/// The leader wakes just as a replica decides to replace it, and so is fenced while hard at work.
 pub async fn raise_false_alarm(mut strike: Strike<'_>) {
-    let (holder, world) = (strike.holder(), strike.world);
-    strike.announce(&holder);
-    holder.pause();
+    let (leader, world) = (strike.leader(), strike.world);
+    strike.announce(&leader);
+    leader.pause();
     let claim = world.sim.timeout(MOMENT_PATIENCE, world.events.next(Moment::Claims)).await;
-    holder.resume();
+    leader.resume();
     let Some(Ok(claimant)) = claim else { return };
     let (claimant, delay) = (world.node(claimant), strike.rng.any_scale(Duration::from_secs(1)));
     claimant.pause();
@@ -47,14 +47,14 @@ pub async fn raise_false_alarm(mut strike: Strike<'_>) {
     claimant.resume();
     if strike.rng.chance(0.5) {
         world.sim.sleep(strike.rng.any_scale(LONGEST_BURST)).await;
-        network::cut_off(strike, vec![holder]).await;
+        network::cut_off(strike, vec![leader]).await;
     }
 }
 
-/// A zone, and perhaps one more node, and perhaps the holder.
+/// A zone, and perhaps one more node, and perhaps the leader.
 pub async fn stop_zone(mut strike: Strike<'_>) {
     let mut nodes = strike.zone();
-    let more = [strike.any(Kind::Storage), strike.holder()];
+    let more = [strike.any(Kind::Storage), strike.leader()];
     nodes.extend(more.into_iter().filter(|_| strike.rng.chance(0.4)));
     stop_somehow(strike, &nodes).await;
 }

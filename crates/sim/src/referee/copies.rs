@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::layout::Segment;
-use ledgerline_protocol::{Layout, NodeId};
+use ledgerline_protocol::{BootNumber, JournalPosition, Layout, NodeId};
 use rustc_hash::FxHashMap;
 
 const SAMPLE_EVERY: u64 = 37;
@@ -17,9 +17,9 @@ pub struct Copies {
     /// live slices before it.
     complete: FxHashMap<Segment, Lsn>,
     /// Each journal position that a disk has acknowledged, and when it first did.
-    positions: FxHashMap<NodeId, Vec<(Duration, u64)>>,
+    positions: FxHashMap<NodeId, Vec<(Duration, JournalPosition)>>,
     /// How often each boot of each disk has claimed more.
-    news: FxHashMap<(NodeId, u64), u64>,
+    news: FxHashMap<(NodeId, BootNumber), u64>,
 }
 
 impl Copies {
@@ -31,14 +31,14 @@ impl Copies {
 
     /// Whether to hold a claim against the disk. That is costly, so it is done for the first claim
     /// of each boot, the first news that it has, and a share of the rest.
-    pub fn take_sample(&mut self, disk: NodeId, boot: u64, news: bool) -> bool {
+    pub fn take_sample(&mut self, disk: NodeId, boot: BootNumber, news: bool) -> bool {
         let first = !self.news.contains_key(&(disk, boot));
         let count = self.news.entry((disk, boot)).or_default();
         *count += u64::from(news);
-        first && boot > 1 || news && *count % SAMPLE_EVERY == 1
+        first && boot > BootNumber(1) || news && *count % SAMPLE_EVERY == 1
     }
 
-    pub fn handle_position(&mut self, now: Duration, disk: NodeId, position: u64) {
+    pub fn handle_position(&mut self, now: Duration, disk: NodeId, position: JournalPosition) {
         let positions = self.positions.entry(disk).or_default();
         if positions.last().is_none_or(|&(_, last)| position > last) {
             positions.push((now, position));
@@ -51,7 +51,7 @@ impl Copies {
 
     /// A position that the disk surely did not yet hold at `time`. The first two acknowledged
     /// after it could have been synced before it.
-    pub fn position_after(&self, disk: NodeId, time: Duration) -> Option<u64> {
+    pub fn position_after(&self, disk: NodeId, time: Duration) -> Option<JournalPosition> {
         let mut later = self.positions.get(&disk)?.iter().filter(|(at, _)| *at > time);
         later.nth(2).map(|&(_, position)| position)
     }
@@ -64,17 +64,17 @@ impl Copies {
     ) -> Option<String> {
         slices.find_map(|(group, lsn)| {
             let voters = layout.groups.get(group.index()).into_iter().flatten();
-            let copies = voters.filter(|seat| self.complete(seat.voter) >= lsn).count();
+            let copies = voters.filter(|member| self.complete(member.voter) >= lsn).count();
             (copies < 4).then(|| format!("{copies} voters of {group:?} have {lsn}"))
         })
     }
 }
 
 pub fn check_zones(layout: &Layout) {
-    for (group, seats) in layout.iter() {
+    for (group, members) in layout.iter() {
         let mut by_zone = BTreeMap::new();
-        for seat in seats {
-            *by_zone.entry(&layout.nodes[&seat.voter.node].zone).or_insert(0) += 1;
+        for member in members {
+            *by_zone.entry(&layout.nodes[&member.voter.node].zone).or_insert(0) += 1;
         }
         ensure!(
             by_zone.values().all(|&voters| voters == 2),
@@ -82,7 +82,11 @@ pub fn check_zones(layout: &Layout) {
             "{group:?} has {by_zone:?}"
         );
         let names: BTreeSet<_> =
-            seats.iter().map(|seat| &layout.nodes[&seat.voter.node].name).collect();
-        ensure!(names.len() == seats.len(), TwoInEachZone, "{group:?} has six voters on {names:?}");
+            members.iter().map(|member| &layout.nodes[&member.voter.node].name).collect();
+        ensure!(
+            names.len() == members.len(),
+            TwoInEachZone,
+            "{group:?} has six voters on {names:?}"
+        );
     }
 }

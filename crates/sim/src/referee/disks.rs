@@ -2,8 +2,8 @@
 //! leave of its disk is opened on another machine, and must have everything that it claims.
 
 use ledgerline_log::Lsn;
-use ledgerline_protocol::SegmentId;
-use ledgerline_protocol::message::{Answer, Reply};
+use ledgerline_protocol::message::{Reply, ReplyBody};
+use ledgerline_protocol::{JournalPosition, SegmentId};
 use ledgerline_simhost::{DiskImage, Sim};
 
 use super::log::LogModel;
@@ -12,7 +12,7 @@ pub fn check_synced(
     log: &LogModel,
     image: &DiskImage,
     reply: &Reply,
-    position: u64,
+    position: JournalPosition,
     points: &[(SegmentId, Lsn)],
 ) {
     let elsewhere = Sim::new(0);
@@ -41,7 +41,7 @@ pub fn check_synced(
     // A relay's own acknowledgment is seen only as it is passed on. By then the node may have been
     // given a later assignment, and rightly deleted a segment that is not in it.
     let later = disk.assignment.as_ref().filter(|stored| match &reply.body {
-        Answer::Ack(ack) => ack.assignment.is_some_and(|then| then < stored.id),
+        ReplyBody::Ack(ack) => ack.assignment.is_some_and(|then| then < stored.id),
         _ => false,
     });
     let released = |id| later.is_some_and(|it| it.segments.iter().all(|kept| kept.segment != id));

@@ -4,13 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_log::clock::{CLOCK_PAGE, time_of};
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, GroupId, Lsn, Page, PageId, Record};
 use ledgerline_protocol::{Geometry, History};
 
 struct Batch {
     previous: Lsn,
-    /// By page.
+    /// The batch's records, sorted by page. No page has two.
     records: Vec<(PageId, Vec<u8>)>,
     groups: Vec<GroupId>,
 }
@@ -33,7 +35,7 @@ pub struct LogModel {
     acknowledged: Vec<(Duration, Lsn)>,
 }
 
-/// Each group that has a slice, with its last one.
+/// The LSN of the last slice of each group that has one.
 pub struct GroupTails(BTreeMap<GroupId, Lsn>);
 
 impl GroupTails {
@@ -49,6 +51,26 @@ impl LogModel {
 
     pub fn settled_batches(&self) -> usize {
         self.settled.len()
+    }
+
+    pub fn settled(&self) -> &[Lsn] {
+        &self.settled
+    }
+
+    /// Returns the last settled batch that has a time, and one no later than this.
+    pub fn last_logged_by(&self, wall_micros: i64) -> Option<Lsn> {
+        let is_in_time = |lsn: &Lsn| {
+            let record = self.batches[lsn].records.iter().find(|(page, _)| *page == CLOCK_PAGE);
+            let mut page = Page::zeroed();
+            record.is_some_and(|(_, change)| page.apply(*lsn, change).is_ok())
+                && time_of(&page).is_some_and(|time| time <= wall_micros)
+        };
+        self.settled.iter().copied().rfind(is_in_time)
+    }
+
+    /// Returns the pages that the batches up to `lsn` have written, in order.
+    pub fn pages_written_by(&self, lsn: Lsn) -> impl Iterator<Item = PageId> {
+        self.pages.iter().filter(move |(_, page)| page.versions[0].0 <= lsn).map(|(&id, _)| id)
     }
 
     pub fn is_settled(&self, lsn: Lsn) -> bool {
@@ -78,7 +100,7 @@ impl LogModel {
         slices[..slices.partition_point(|&slice| slice <= lsn)].last().copied().unwrap_or_default()
     }
 
-    /// For any batch, settled or not.
+    /// Returns each group's last slice as of the batch `lsn`, which need not be settled.
     pub fn tails_at(&self, lsn: Lsn) -> GroupTails {
         let unsettled = self.unsettled_up_to(lsn);
         let base = unsettled.first().map_or(lsn, |(first, _)| self.batches[first].previous);
@@ -168,7 +190,7 @@ impl LogModel {
         self.settle(kept);
     }
 
-    /// For a restore that reaches back across a failover.
+    /// Forgets the newest cut, as a restore that reaches back across a failover does.
     pub fn forget_last_cut(&mut self) {
         let mut cuts = std::mem::take(&mut self.history).cuts().to_vec();
         cuts.pop();
@@ -207,7 +229,36 @@ impl LogModel {
         }
     }
 
+    /// Checks the answer to a probe that was told that the page has no such key.
+    pub fn check_absent(&self, id: PageId, at: Lsn, key: KeyHash) {
+        let Some(PageHistory { latest, versions }) = self.pages.get(&id) else { return };
+        let has_key = |page: &Page| page.key_hashes().any(|held| held == key);
+        let is_there = if latest.lsn() <= at {
+            has_key(latest)
+        } else {
+            let mut page = Page::zeroed();
+            for &(lsn, _) in versions.iter().take_while(|&&(lsn, _)| lsn <= at) {
+                let records = &self.batches[&lsn].records;
+                let (_, change) = &records[records.partition_point(|&(page, _)| page < id)];
+                page.apply(lsn, change).expect("it has been applied before");
+            }
+            has_key(&page)
+        };
+        ensure!(
+            !is_there,
+            PageBytes,
+            "a probe was told that {id:?} at {at} lacks a key that it has"
+        );
+    }
+
     pub fn check_page(&self, id: PageId, at: Lsn, page: &Page) {
+        if let Some(complaint) = self.fault_of_page(id, at, page) {
+            violation!(PageBytes, "{complaint}");
+        }
+    }
+
+    /// Says how a page differs from what the log makes of it, if it does.
+    pub fn fault_of_page(&self, id: PageId, at: Lsn, page: &Page) -> Option<String> {
         let versions = self.pages.get(&id).map_or(&[][..], |history| &history.versions);
         let wanted = versions[..versions.partition_point(|&(lsn, _)| lsn <= at)].last();
         let right = match wanted {
@@ -215,12 +266,8 @@ impl LogModel {
             None => *page == Page::zeroed(),
         };
         let wanted = wanted.map(|(lsn, _)| lsn);
-        ensure!(
-            right,
-            PageBytes,
-            "{id:?} at {at} should be that of {wanted:?}; it says {}",
-            page.lsn()
-        );
+        (!right)
+            .then(|| format!("{id:?} at {at} should be that of {wanted:?}; it says {}", page.lsn()))
     }
 
     pub(super) fn check_read_point(&self, point: &Tails) {

@@ -52,18 +52,20 @@ impl Referee {
         self.recorded.as_ref().map(|(_, state)| state)
     }
 
-    /// Each layout that a recovery could find.
+    /// Lists each layout that a recovery could find.
     pub fn possible_layouts(&self) -> impl Iterator<Item = &Layout> {
         self.recorded().into_iter().chain(&self.proposed).map(|state| &state.layout)
     }
 
-    /// For a metadata store that has been wiped, and so counts its versions from the start.
+    /// Forgets the recorded metadata, because the store has been wiped, and so counts its versions
+    /// from the start.
     pub fn forget_metadata(&mut self) {
         (self.recorded, self.proposed) = (None, Vec::new());
         self.metadata_is_old = true;
     }
 
-    /// For old copies of the metadata and of enough disks that the next cut will be `kept`.
+    /// Notes that old copies have been put back, of the metadata and of enough disks that the next
+    /// cut will be `kept`.
     pub fn lose_commits_after(&mut self, kept: Lsn) {
         self.forget_metadata();
         self.log.unsettle_after(kept);
@@ -107,10 +109,12 @@ impl Referee {
                 }
             }
             let changed = (next.layout.iter().zip(&before.layout.groups))
-                .filter(|((_, new), old)| new.map(|seat| seat.voter) != old.map(|seat| seat.voter))
+                .filter(|((_, new), old)| {
+                    new.map(|member| member.voter) != old.map(|member| member.voter)
+                })
                 .map(|((group, _), _)| (group, self.log.tail_of(group, Lsn::MAX)));
             if let Some(short) = self.copies.shortfall(&next.layout, changed) {
-                violation!(NewcomerCaughtUp, "in the new set of voters, {short}");
+                violation!(LearnerCaughtUp, "in the new set of voters, {short}");
             }
         }
         if !self.proposed.iter().any(|known| **known == next) {

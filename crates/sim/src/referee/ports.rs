@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::port::{Compute, Log, PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use ledgerline_simhost::{Machine, Process};
@@ -13,7 +14,7 @@ use super::Lease;
 use crate::cluster::World;
 use crate::events::Moment;
 
-/// For rounding in the conversion of a clock's readings to true time.
+/// The allowance for rounding in the conversion of a clock's readings to true time.
 const ROUNDING: Duration = Duration::from_nanos(10);
 
 pub struct WatchedPages {
@@ -28,6 +29,24 @@ impl Pages for WatchedPages {
         Box::pin(async move {
             let outcome = read.await;
             watch.check(&outcome);
+            outcome
+        })
+    }
+
+    fn may_hold(
+        &self,
+        id: PageId,
+        key: KeyHash,
+        at: ReadPoint,
+    ) -> BoxFuture<'static, Result<bool, ReadError>> {
+        let WatchedRead { world, lsn, .. } = WatchedRead::begin(&self.world, id, at.lsn());
+        let probe = self.inner.may_hold(id, key, at);
+        Box::pin(async move {
+            let outcome = probe.await;
+            if outcome == Ok(false) {
+                world.referee().log.check_absent(id, lsn, key);
+                world.events.count("checked: keys that storage proved absent");
+            }
             outcome
         })
     }
@@ -64,6 +83,7 @@ impl WatchedRead {
             Err(ReadError::TooOld) => "page read: too old",
             Err(ReadError::Unavailable(_)) => "page read: unavailable",
             Err(ReadError::Abandoned) => "page read: abandoned",
+            Err(ReadError::BadArchive(_)) => unreachable!("a volume reads from its storage nodes"),
         });
     }
 }

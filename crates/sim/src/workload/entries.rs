@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_engine::{Foresight, Result, RowLock, Transaction, TreeId, Wait};
+use ledgerline_engine::{KeyPrefetch, Result, RowLock, Transaction, TreeId, Wait};
 use ledgerline_host::BoxFuture;
 use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ struct Record {
     clock: u64,
     /// Every entry that a client has tried to post or to void.
     entries: BTreeMap<Name, Entry>,
+    /// Names that a client has looked for and is about to post. The next client posts them too.
+    contested: Vec<Name>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -139,19 +141,33 @@ impl Entries {
         let count = *rng.pick(&[1, 3, 3, 10, 30]);
         let draw = |_| if rng.chance(0.3) { self.old_name(rng) } else { self.new_name(rng) };
         let mut names: Vec<_> = (0..count).map(draw).collect();
+        let contested = std::mem::take(&mut self.record.lock().contested);
+        let looks_first = contested.is_empty() && session.rng.chance(0.5);
+        if !contested.is_empty() {
+            names = contested;
+        }
         names.sort_unstable();
         names.dedup();
         if session.rng.chance(0.5) {
-            let mut foresight = Box::<Foresight>::default();
+            let mut key_prefetch = Box::<KeyPrefetch>::default();
             for key in names.iter().map(|&name| key(name)) {
-                foresight.add_new(trees[0], &key);
-                foresight.add_unchecked(trees[1], &key);
+                key_prefetch.add_new(trees[0], &key);
+                key_prefetch.add_unchecked(trees[1], &key);
             }
-            transaction.expect(foresight);
+            transaction.prefetch_keys(key_prefetch);
         }
 
         let mut inserted = Vec::new();
         for name in names {
+            // A client that looks before it inserts has its key probed before it is locked.
+            if looks_first {
+                let snapshot = transaction.statement()?;
+                transaction.get(&snapshot, trees[0], &key(name)).await?;
+                if !transaction.has_writes() {
+                    self.record.lock().contested.push(name);
+                    session.world.sim.sleep(Duration::from_millis(session.rng.range(0..300))).await;
+                }
+            }
             session.dawdle().await;
             if !self.record.lock().entries.entry(name).or_default().voiding
                 && self.insert(&mut transaction, trees, name, &mut session.rng).await?
@@ -215,6 +231,27 @@ impl Entries {
         Ok(())
     }
 
+    /// Looks for some entries twice in one snapshot, with time between for their leaves to be split and
+    /// evicted. A filter that is made meanwhile must not answer for that snapshot.
+    async fn look_up_twice(&self, session: &mut Session) -> Result<()> {
+        let mut transaction = session.begin();
+        let (snapshot, _) = session.first_snapshot(&mut transaction)?;
+        let Some(tree) = find_tree(&mut transaction, &snapshot, TREES[0]).await? else {
+            return Ok(());
+        };
+        let mut found = Vec::new();
+        for _ in 0..ACCOUNTS {
+            let name = self.old_name(&mut session.rng);
+            found.push((name, transaction.get(&snapshot, tree, &key(name)).await?));
+        }
+        session.world.sim.sleep(Duration::from_millis(session.rng.range(100..1500))).await;
+        for (name, earlier) in found {
+            let later = transaction.get(&snapshot, tree, &key(name)).await?;
+            ensure!(later == earlier, WholeTransactions, "{name:?} changed within one snapshot");
+        }
+        Ok(())
+    }
+
     /// Compares both trees with each other and with the replies, and each summary with its leaf.
     async fn compare(&self, session: &mut Session) -> Result<()> {
         let mut transaction = session.begin();
@@ -252,7 +289,10 @@ impl Entries {
 
 impl Workload for Entries {
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>> {
-        if session.rng.chance(0.8) {
+        // Only the writer has filters, so it is the one to be asked twice.
+        if session.rng.chance(0.05) {
+            Box::pin(self.look_up_twice(session))
+        } else if session.rng.chance(0.8) {
             Box::pin(self.post(session))
         } else {
             Box::pin(self.change(session))

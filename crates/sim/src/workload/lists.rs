@@ -39,7 +39,7 @@ struct Head {
 
 #[derive(Default)]
 struct Attempt {
-    /// Each list appended to, as the transaction found it.
+    /// The head of each list that was appended to, as the transaction found it.
     onto: BTreeMap<usize, Head>,
     padding: usize,
     refused: bool,
@@ -47,9 +47,9 @@ struct Attempt {
 
 #[derive(Default)]
 struct Record {
-    /// By transaction id.
+    /// The attempts, indexed by transaction id.
     attempts: Vec<Attempt>,
-    /// Each list as replies have revealed it, with when each entry first was.
+    /// Each list as replies have revealed it, with the time at which each entry was first revealed.
     revealed: BTreeMap<usize, Vec<(u64, Duration)>>,
     /// Every state shown, as the lists' lengths, by their sum.
     states: BTreeMap<u64, Vec<u64>>,
@@ -192,12 +192,15 @@ impl Lists {
     }
 
     async fn look(&self, session: &mut Session, everything: bool) -> Result<()> {
+        // Sometimes wait for a position that an earlier reader carried away, which this one must
+        // see.
         let mut carried = 0;
         if session.rng.chance(0.2) {
             let position;
             (position, carried) = self.record.lock().carried;
             session.client.engine().wait_for(position, Duration::from_millis(300)).await?;
         }
+        // Read every list's head, and the entries of some lists, in one snapshot.
         let mut transaction = session.begin();
         let (snapshot, owed_before) = session.first_snapshot(&mut transaction)?;
         let tree = find_tree(&mut transaction, &snapshot, NAME).await?;
@@ -216,6 +219,7 @@ impl Lists {
         transaction.ticket().wait().await?;
         drop(transaction);
 
+        // Check what was read against the record.
         let shown = self.record.lock().check_state(session.now(), owed_before, &heads);
         ensure!(
             shown >= carried,
@@ -227,6 +231,7 @@ impl Lists {
             self.check_entries(list, heads[list], &rows);
         }
         session.world.events.count("checked: snapshots of lists");
+        // Sometimes leave this client's position for a later reader.
         if session.rng.chance(0.3) {
             let position = session.client.position().await?;
             self.record.lock().carried = (position, shown);

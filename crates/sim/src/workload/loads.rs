@@ -10,7 +10,7 @@ use ledgerline_simhost::Rng;
 use super::Workload;
 use super::session::{Session, number, padded, scan};
 
-/// Its value in the catalog is the tree, and then the load's id.
+/// The catalog key whose value is the tree, and then the load's id.
 const NAME: &[u8] = b"load";
 
 pub struct Loads {

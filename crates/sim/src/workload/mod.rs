@@ -3,6 +3,8 @@
 //! Clients run inside the database processes, where connections would; what they remember is kept
 //! outside, so it outlives any crash.
 
+mod cards;
+mod chains;
 mod counters;
 mod entries;
 mod lists;
@@ -33,9 +35,10 @@ use crate::cluster::World;
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
 
 trait Workload: Send + Sync {
-    /// One transaction that writes.
+    /// Runs one transaction that writes.
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>>;
-    /// One transaction that only reads. If `everything`, it checks all that the workload stored.
+    /// Runs one transaction that only reads. If `everything`, it checks all that the workload
+    /// stored.
     fn read<'a>(&'a self, session: &'a mut Session, everything: bool) -> BoxFuture<'a, Result<()>>;
 }
 
@@ -62,6 +65,8 @@ impl Workloads {
             (0.3, Box::new(entries::Entries::draw(rng))),
             (0.15, Box::new(runs::Runs::default())),
             (0.3, Box::new(purses::Purses::draw(rng))),
+            (0.3, Box::new(chains::Chains::default())),
+            (0.25, Box::new(cards::Cards::default())),
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
@@ -77,7 +82,7 @@ impl Workloads {
         self.pace_changed.notify_waiters();
     }
 
-    /// No client begins another request.
+    /// Stops the clients from beginning any more requests.
     pub fn stop(&self) {
         self.pace.lock().stopped = true;
     }

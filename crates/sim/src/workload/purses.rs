@@ -29,7 +29,7 @@ pub struct Purses {
     purses: u64,
     padding: usize,
     format: Arc<dyn RowFormat>,
-    /// By request id. No request is sent twice.
+    /// The fate of each request, indexed by its id. No request is sent twice.
     requests: Mutex<Vec<Fate>>,
 }
 
@@ -43,7 +43,7 @@ enum Fate {
 }
 
 /// A purse is its number of coins, and then padding.
-struct Coins;
+pub(super) struct Coins;
 
 impl RowFormat for Coins {
     fn fingerprint(&self) -> u64 {

@@ -14,9 +14,9 @@ use super::Workload;
 use super::session::{Session, find_tree, number, open_tree, padded, scan};
 
 const TREES: [&str; 3] = ["runs 1", "runs 2", "runs 3"];
-/// Its value in the catalog is the id of the present run.
+/// The catalog key whose value is the id of the present run.
 const PRESENT: &[u8] = b"run";
-/// Each costs as much as hundreds of other transactions.
+/// Runs are limited to this many, since each costs as much as hundreds of other transactions.
 const MAX_RUNS: u64 = 12;
 
 #[derive(Default)]

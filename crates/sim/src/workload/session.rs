@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_engine::{
-    Client, Direction, Engine, Error, Isolation, Result, Role, Snapshot, Transaction, TreeId,
+    Client, Direction, Engine, Error, Isolation, Result, Role, Snapshot, Ticket, Transaction,
+    TreeId,
 };
 use ledgerline_host::BoxFuture;
 use ledgerline_simhost::Rng;
@@ -112,13 +113,22 @@ impl Session {
     }
 
     pub async fn commit(&mut self, transaction: Transaction) -> Verdict {
+        match self.order(transaction).await {
+            Ok(ticket) => self.acknowledge(ticket).await,
+            Err(error) => Verdict::Refused(error),
+        }
+    }
+
+    /// The first half of [`Session::commit`], after which a client may send its next request.
+    pub async fn order(&mut self, transaction: Transaction) -> Result<Ticket> {
         self.committing.store(true, Relaxed);
-        let verdict = match transaction.commit().await {
-            Ok(ticket) => match ticket.wait().await {
-                Ok(()) => Verdict::Committed,
-                Err(Error::OutcomeUnknown) => Verdict::Unknown,
-                Err(error) => Verdict::Refused(error),
-            },
+        transaction.commit().await
+    }
+
+    pub async fn acknowledge(&mut self, ticket: Ticket) -> Verdict {
+        let verdict = match ticket.wait().await {
+            Ok(()) => Verdict::Committed,
+            Err(Error::OutcomeUnknown) => Verdict::Unknown,
             Err(error) => Verdict::Refused(error),
         };
         if verdict == Verdict::Committed {
@@ -150,7 +160,7 @@ pub(super) async fn find_tree(
         .map(|id| TreeId(number(&id))))
 }
 
-/// The same for a transaction that writes, which makes the tree if there is none.
+/// Finds the tree called `name` for a transaction that writes, and makes it if there is none.
 pub(super) async fn open_tree(transaction: &mut Transaction, name: &str) -> Result<TreeId> {
     transaction.check_writable()?;
     let snapshot = transaction.statement()?;
@@ -205,11 +215,11 @@ pub(super) fn padded(id: u64, padding: usize) -> Vec<u8> {
 }
 
 /// Announces keys, as a routine does when it is called.
-pub fn expect<K: AsRef<[u8]>>(
+pub fn prefetch_keys<K: AsRef<[u8]>>(
     transaction: &mut Transaction,
     keys: impl IntoIterator<Item = (TreeId, K)>,
 ) {
-    let mut foresight = Box::<ledgerline_engine::Foresight>::default();
-    keys.into_iter().for_each(|(tree, key)| foresight.add(tree, key.as_ref()));
-    transaction.expect(foresight);
+    let mut key_prefetch = Box::<ledgerline_engine::KeyPrefetch>::default();
+    keys.into_iter().for_each(|(tree, key)| key_prefetch.add(tree, key.as_ref()));
+    transaction.prefetch_keys(key_prefetch);
 }

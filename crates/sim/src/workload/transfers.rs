@@ -10,11 +10,11 @@ use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
 
 use super::Workload;
-use super::session::{Session, Verdict, expect, find_tree, number, open_tree, padded, scan};
+use super::session::{Session, Verdict, find_tree, number, open_tree, padded, prefetch_keys, scan};
 
 const ACCOUNTS: &str = "accounts";
 const PAYMENTS: &str = "payments";
-/// Its balance counts the payments. It is locked last, and so held briefly.
+/// The account whose balance counts the payments. It is locked last, and so held briefly.
 const FEE_ACCOUNT: u64 = 1 << 40;
 
 pub struct Transfers {
@@ -25,7 +25,7 @@ pub struct Transfers {
 
 #[derive(Default)]
 struct Record {
-    /// By request id.
+    /// The requests, indexed by their ids.
     requests: Vec<Request>,
     /// Requests that have been sent, and may be sent again.
     unanswered: BTreeSet<u64>,
@@ -85,7 +85,7 @@ impl Transfers {
         if id.is_multiple_of(2) {
             let rows = self.postings(id).map(|(account, _)| (accounts, account));
             let rows = rows.into_iter().chain([(payments, id)]);
-            expect(&mut transaction, rows.map(|(tree, key)| (tree, key.to_be_bytes())));
+            prefetch_keys(&mut transaction, rows.map(|(tree, key)| (tree, key.to_be_bytes())));
         }
         if transaction
             .insert(payments, &id.to_be_bytes(), &padded(id, self.padding))
@@ -119,6 +119,7 @@ impl Transfers {
 
     /// A report on one snapshot, which may take seconds.
     async fn report(&self, session: &mut Session, everything: bool) -> Result<()> {
+        // Read the balances, and the payments too if `everything`, in one snapshot.
         let mut transaction = session.begin();
         let (snapshot, owed_before) = session.first_snapshot(&mut transaction)?;
         let accounts = find_tree(&mut transaction, &snapshot, ACCOUNTS).await?;
@@ -128,6 +129,7 @@ impl Transfers {
         let payments = scan(session, &mut transaction, &snapshot, payments, &[]).await?;
         transaction.ticket().wait().await?;
 
+        // Transfers make no money, so the balances must add up to zero.
         let mut balances: std::collections::BTreeMap<u64, i64> =
             accounts.iter().map(|(key, row)| (number(key), number(row) as i64)).collect();
         let sum: i64 = balances.values().sum();
@@ -135,6 +137,7 @@ impl Transfers {
         let paid = balances.get(&FEE_ACCOUNT).map_or(0, |&fees| fees as usize);
         session.note_shown(PAYMENTS, paid as u64);
 
+        // The snapshot must count every payment that was acknowledged early enough.
         let mut record = self.record.lock();
         let requests = (0..).zip(&record.requests);
         let owed: Vec<u64> = requests
@@ -151,6 +154,7 @@ impl Transfers {
         if !everything {
             return Ok(());
         }
+        // Each of those payments must be there, and the payments must explain every balance.
         let ids: BTreeSet<u64> = payments.iter().map(|(key, _)| number(key)).collect();
         for id in owed {
             ensure!(

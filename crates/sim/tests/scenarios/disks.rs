@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_sim::cluster::{Above, Kind};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
@@ -186,10 +186,10 @@ fn a_late_page_read_is_hedged_to_another_copy() {
         };
         let mut first = None;
         stage.lose(move |sent| {
-            if let Some(Ask::ReadPage(_)) = sent.ask() {
+            if let Some(RequestBody::ReadPage(_)) = sent.ask() {
                 first.get_or_insert(sent.to);
             }
-            Some(sent.from) == first && matches!(sent.answer(), Some(Answer::Page { .. }))
+            Some(sent.from) == first && matches!(sent.answer(), Some(ReplyBody::Page { .. }))
         });
         let read =
             stage.sim.timeout(20 * MILLISECOND, client.read(0, client.point().unwrap())).await;

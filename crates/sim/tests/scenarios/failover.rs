@@ -100,6 +100,23 @@ fn a_switchover_goes_to_the_named_replica_without_waiting_out_the_lease() {
 }
 
 #[test]
+fn a_switchover_to_a_replica_that_has_just_restarted_goes_to_its_new_process() {
+    play(six_nodes, async |stage| {
+        // The two processes rank alike, so which is listed first is a matter of chance.
+        for _ in 0..8 {
+            stage.wait(2 * SECOND).await;
+            let (old, chosen) = (stage.writer().unwrap(), stage.replicas().remove(0));
+            stage.restart(std::slice::from_ref(&chosen));
+            stage.until("it follows again", || stage.serves(&chosen)).await;
+            let start = stage.sim.now();
+            old.database().unwrap().volume.hand_over(Some(chosen.name().into())).await.unwrap();
+            assert_eq!(successor_of(stage, &old).await, chosen);
+            assert!(stage.sim.now() - start < 500 * MILLISECOND);
+        }
+    });
+}
+
+#[test]
 fn a_healthy_writer_is_not_deposed_by_a_replica_that_cannot_see_it() {
     play(six_nodes, async |stage| {
         let (writer, blind) = (stage.writer().unwrap(), stage.replicas().remove(0));
@@ -245,7 +262,7 @@ fn a_writer_steps_down_for_a_claimant_that_died_before_fencing_it() {
         old.resume();
         stage.until("it steps down", || old.status().unwrap().role != Role::Writer).await;
         stage.stop_steering();
-        // Repair needs a holder that can record.
+        // Repair needs a leader that can record.
         stage.wipe(&stage.nodes("a1"));
         stage.heal_and_audit().await;
     });
@@ -309,18 +326,18 @@ fn a_deposed_writer_does_not_acknowledge_a_commit_that_changes_none_of_its_pages
 fn a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address() {
     play_times(1, six_nodes, async |stage| {
         // To this writer, such a replica is one that expects another claim.
-        let holder = stage.recorded().unwrap().holder.clone();
-        for (claim, is_fed) in [(holder.nonce, true), (!holder.nonce, false)] {
+        let leader = stage.recorded().unwrap().leader.clone();
+        for (claim, is_fed) in [(leader.nonce, true), (!leader.nonce, false)] {
             let (sender, mut notices) = tokio::sync::mpsc::unbounded_channel();
             let inbox = move |_: &Link, frame: Bytes| _ = sender.send(frame);
-            let link = stage.bystander_host.network.dial(&holder.address, Arc::new(inbox));
+            let link = stage.bystander_host.network.dial(&leader.address, Arc::new(inbox));
             link.send(codec::encode(&Call::Probe(Probe {
                 claim,
                 reader: claim,
                 ..Probe::default()
             })));
             let first: Notice = codec::decode(&notices.recv().await.unwrap()).unwrap();
-            assert_eq!(first != Notice::NotHolder, is_fed);
+            assert_eq!(first != Notice::NotLeader, is_fed);
         }
     });
 }

@@ -3,6 +3,7 @@
 //! Time here is simulated and work takes none, so a bound on it tests the protocol's waits and
 //! timeouts, and says nothing of any machine's speed.
 
+mod archive;
 mod bulk;
 mod client;
 mod disks;
@@ -12,6 +13,7 @@ mod membership;
 mod overload;
 mod planted;
 mod recovery;
+mod restore;
 mod rollback;
 mod seeds;
 mod stage;

@@ -14,21 +14,21 @@ fn twelve_groups(plan: &mut Plan) {
     (plan.groups, plan.nodes_by_zone) = (12, [3; 3]);
 }
 
-/// Drains a voter while peers cannot talk, and returns its newcomer, which therefore stays empty.
-async fn empty_newcomer_for(stage: &Stage, voter: &Node) -> Node {
+/// Drains a voter while peers cannot talk, and returns its learner, which therefore stays empty.
+async fn empty_learner_for(stage: &Stage, voter: &Node) -> Node {
     stage.commit().await;
     stage.lose(|sent| sent.is_between_peers());
     admin::drain(&*stage.bystander, voter.name()).await.unwrap();
-    stage.until("there is a newcomer", || !stage.newcomers().is_empty()).await;
+    stage.until("there is a learner", || !stage.learners().is_empty()).await;
     stage.wait(2 * SECOND).await;
-    stage.newcomers().remove(0)
+    stage.learners().remove(0)
 }
 
 #[test]
-fn an_empty_newcomer_has_no_vote_in_recovery() {
+fn an_empty_learner_has_no_vote_in_recovery() {
     play(spare_nodes, async |stage| {
         let voters = stage.voters(0);
-        empty_newcomer_for(stage, &voters[0]).await;
+        empty_learner_for(stage, &voters[0]).await;
         let acknowledged = stage.commit_without(&voters[4..]).await;
         // One that has the commit answers just long enough for a replica to claim.
         stage.writer().unwrap().kill();
@@ -47,13 +47,13 @@ fn an_empty_newcomer_has_no_vote_in_recovery() {
 }
 
 #[test]
-fn an_unrecorded_newcomer_does_not_help_confirm_a_deposed_writer() {
+fn an_unrecorded_learner_does_not_help_confirm_a_deposed_writer() {
     play(spare_nodes, async |stage| {
         let voters = stage.voters(0);
-        let newcomer = empty_newcomer_for(stage, &voters[5]).await;
+        let learner = empty_learner_for(stage, &voters[5]).await;
         let (old, stranded) = (stage.writer().unwrap(), stage.replicas().remove(0));
         stage.set_partition(
-            &[&voters[..3], &[newcomer, old.clone(), stranded.clone()]].concat(),
+            &[&voters[..3], &[learner, old.clone(), stranded.clone()]].concat(),
             true,
         );
         stage.stop_steering();
@@ -77,7 +77,7 @@ fn a_metadata_write_that_arrives_after_later_ones_does_not_bring_back_its_voters
             writes += u32::from(key == VOLUME_KEY);
             (key == VOLUME_KEY && writes % 2 == 1).then_some(Unsure::ArrivesAfter(3 * SECOND))
         }));
-        let leaving = [0, 2, 4].map(|seat| stage.voters(0).remove(seat));
+        let leaving = [0, 2, 4].map(|index| stage.voters(0).remove(index));
         for node in &leaving {
             admin::drain(&*stage.bystander, node.name()).await.unwrap();
             stage.until("it is drained", || stage.segments_on(node) == 0).await;
@@ -101,7 +101,7 @@ fn a_lost_zone_is_not_rebuilt_in_the_other_two() {
     play_times(2, impatient, async |stage| {
         stage.wipe(&stage.storage_in(2));
         stage.longest_commit(10 * SECOND).await;
-        assert!(stage.newcomers().is_empty());
+        assert!(stage.learners().is_empty());
         stage.heal_and_audit().await;
     });
 }
@@ -140,10 +140,10 @@ fn a_node_is_added_and_another_drained_while_commits_go_on() {
 fn repair_resumes_after_a_failover() {
     play(spare_nodes, async |stage| {
         let leaving = stage.voters(0).remove(0);
-        let newcomer = empty_newcomer_for(stage, &leaving).await;
+        let learner = empty_learner_for(stage, &leaving).await;
         stage.writer().unwrap().kill();
         stage.stop_steering();
-        stage.until("the newcomer votes", || stage.voters(0).contains(&newcomer)).await;
+        stage.until("the learner votes", || stage.voters(0).contains(&learner)).await;
         stage.heal_and_audit().await;
     });
 }
@@ -180,7 +180,7 @@ fn a_node_that_stays_slow_is_drained() {
 }
 
 #[test]
-fn a_machines_new_disk_is_not_seated_beside_its_old_one() {
+fn a_machines_new_disk_is_not_placed_beside_its_old_one() {
     play(
         |plan| plan.group_bytes = 2 * PAGE_SIZE as u64,
         async |stage| {

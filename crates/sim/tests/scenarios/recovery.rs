@@ -1,7 +1,7 @@
 //! Finding the cut (P1, P3, P5), and the traps of `journal/recovery-protocol.md` that lie in it.
 
 use ledgerline_log::Epoch;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::events::Moment;
@@ -71,7 +71,7 @@ fn recovery_can_die_at_every_step() {
             let actor = stage.node(actor.expect("recovery takes that step").unwrap());
             // From just before the step takes effect to just after.
             stage.wait(MILLISECOND * stage.plan.seed as u32).await;
-            if step == Claims { actor } else { stage.holder().unwrap() }.power_off();
+            if step == Claims { actor } else { stage.leader().unwrap() }.power_off();
             stage.heal_and_audit().await;
             assert!(stage.last_cut() >= acknowledged);
         });
@@ -126,8 +126,8 @@ fn a_node_fenced_before_the_cut_exists_does_not_fold_what_the_cut_annuls() {
         // It is fenced, and sent the new epoch's durable points, but never the history.
         let id = node.id();
         stage.lose(move |sent| match (sent.ask(), sent.answer()) {
-            (Some(Ask::Learn(_) | Ask::Assign(_)), _) => sent.to == id,
-            (_, Some(Answer::Report(_))) => sent.from == id,
+            (Some(RequestBody::Learn(_) | RequestBody::Assign(_)), _) => sent.to == id,
+            (_, Some(ReplyBody::Report(_))) => sent.from == id,
             _ => sent.is_between_peers(),
         });
         stage.longest_commit(15 * SECOND).await;
@@ -171,7 +171,7 @@ async fn strand_the_cut_on_one_copy(stage: &Stage) {
     let late: Vec<_> = stage.nodes("b2 c1 c2").iter().map(|node| node.id()).collect();
     stage.lose(move |sent| {
         sent.is_between_peers()
-            || late.contains(&sent.from) && matches!(sent.answer(), Some(Answer::Report(_)))
+            || late.contains(&sent.from) && matches!(sent.answer(), Some(ReplyBody::Report(_)))
     });
     let copying = || stage.blockage().is_some_and(|it| it.reason == Reason::CutShortOfCopies);
     stage.until("recovery is copying", copying).await;
@@ -183,7 +183,7 @@ fn a_cut_that_was_never_recorded_is_not_trusted_by_the_next_recovery() {
         let acknowledged = stage.commit().await;
         strand_the_cut_on_one_copy(stage).await;
         stage.wait(SECOND).await;
-        stage.power_off(&[stage.holder().unwrap(), stage.named("a1")]);
+        stage.power_off(&[stage.leader().unwrap(), stage.named("a1")]);
         stage.stop_steering();
         stage.await_writer().await;
         assert_eq!(stage.last_cut(), acknowledged);
@@ -308,15 +308,15 @@ fn lost_metadata_is_rebuilt_without_the_disks_of_a_zone_and_a_node() {
 }
 
 #[test]
-fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_the_voters() {
+fn metadata_lost_during_a_repair_is_rebuilt_unless_a_learner_holds_more_than_the_voters() {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         admin::drain(&*stage.bystander, stage.voters(0)[0].name()).await.unwrap();
-        let has_newcomer = || {
+        let has_learner = || {
             let layout = stage.recorded().unwrap().layout.clone();
-            layout.groups.iter().flatten().any(|seat| seat.newcomer.is_some())
+            layout.groups.iter().flatten().any(|member| member.learner.is_some())
         };
-        stage.until("a newcomer is recorded", has_newcomer).await;
+        stage.until("a learner is recorded", has_learner).await;
         stage.wait(10 * MILLISECOND).await;
         stage.power_off(&stage.nodes("meta"));
         stage.wait(SECOND).await;
@@ -351,7 +351,7 @@ fn metadata_restored_from_before_a_change_of_membership_is_not_recovered_from() 
         play(spare_nodes, async |stage| {
             stage.commit().await;
             let (meta, voters) = (stage.named("meta"), stage.voters(0));
-            let (backup, moved) = (meta.drive().image(), [0, 2].map(|seat| voters[seat].clone()));
+            let (backup, moved) = (meta.drive().image(), [0, 2].map(|index| voters[index].clone()));
             for node in &moved {
                 admin::drain(&*stage.bystander, node.name()).await.unwrap();
                 stage.until("it is drained", || stage.segments_on(node) == 0).await;
@@ -361,7 +361,7 @@ fn metadata_restored_from_before_a_change_of_membership_is_not_recovered_from() 
             stage.commit_without(&voters[4..5]).await;
 
             // The old layout has three voters left: two that gave their copies up, and one behind.
-            let absent = [1, 3, 5].map(|seat| voters[seat].clone());
+            let absent = [1, 3, 5].map(|index| voters[index].clone());
             stage.power_off(&[&absent[..], &stage.of_kind(Kind::Database)].concat());
             stage.stop_steering();
             meta.power_off();

@@ -24,7 +24,7 @@ async fn stored_volume(stage: &Stage) -> VolumeState {
 
 /// Zone c misses some commits, and zone b, with `bystanders`, is cut off. Then the metadata and zone
 /// a go back to before those commits, and the volume opens. Gives the cut, and the last lost batch.
-async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
+pub async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
     let kept = stage.commit().await;
     stage.wait(2 * SECOND).await;
     let restored = stage.nodes("meta a1 a2");

@@ -2,6 +2,7 @@
 
 use std::thread::Builder;
 
+use ledgerline_sim::plan::FIRST_ARCHIVE_SEED;
 use ledgerline_sim::run_seed;
 use parking_lot::Mutex;
 
@@ -29,6 +30,11 @@ fn every_seed_that_once_failed_passes() {
 #[test]
 fn the_first_two_hundred_seeds_pass() {
     run_side_by_side(0..200);
+}
+
+#[test]
+fn the_first_forty_seeds_with_an_archive_pass() {
+    run_side_by_side(FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 40);
 }
 
 /// A seed that fails is named by its thread.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_sim::cluster::{Above, Cluster, Kind, Node, World};
 use ledgerline_sim::healing::PATIENCE;
 use ledgerline_sim::plan::Plan;
@@ -97,14 +97,14 @@ impl Stage {
     /// Zone by zone.
     pub fn voters(&self, group: u32) -> Vec<Node> {
         let layout = &self.recorded().unwrap().layout;
-        let seats = layout.groups[GroupId(group).index()];
-        seats.iter().map(|seat| self.named(&layout.nodes[&seat.voter.node].name)).collect()
+        let members = layout.groups[GroupId(group).index()];
+        members.iter().map(|member| self.named(&layout.nodes[&member.voter.node].name)).collect()
     }
 
-    pub fn newcomers(&self) -> Vec<Node> {
+    pub fn learners(&self) -> Vec<Node> {
         let layout = &self.recorded().unwrap().layout;
-        let newcomers = layout.groups.iter().flatten().filter_map(|seat| seat.newcomer);
-        newcomers.map(|segment| self.named(&layout.nodes[&segment.node].name)).collect()
+        let learners = layout.groups.iter().flatten().filter_map(|member| member.learner);
+        learners.map(|segment| self.named(&layout.nodes[&segment.node].name)).collect()
     }
 
     pub fn segments_on(&self, node: &Node) -> usize {
@@ -117,10 +117,10 @@ impl Stage {
     }
 
     pub fn replicas(&self) -> Vec<Node> {
-        let holder = self.holder();
+        let leader = self.leader();
         self.of_kind(Kind::Database)
             .into_iter()
-            .filter(|node| Some(node) != holder.as_ref())
+            .filter(|node| Some(node) != leader.as_ref())
             .collect()
     }
 
@@ -140,7 +140,7 @@ impl Stage {
         node.status().is_some_and(|status| status.serving)
     }
 
-    /// What the holder, or else a replica that would take over, says that it waits for.
+    /// What the leader, or else a replica that would take over, says that it waits for.
     pub fn blockage(&self) -> Option<Blockage> {
         let statuses = self.of_kind(Kind::Database).into_iter().filter_map(|node| node.status());
         statuses
@@ -204,7 +204,7 @@ impl Stage {
                 let strays = |lsn| reach.get(&lsn).is_some_and(|nodes| !nodes.contains(&sent.to));
                 carried(sent).any(strays)
                     || sent.is_between_peers()
-                    || matches!(sent.answer(), Some(Answer::Ack(_)))
+                    || matches!(sent.answer(), Some(ReplyBody::Ack(_)))
             });
             self.wait(5 * MILLISECOND).await;
         }
@@ -263,7 +263,7 @@ impl Stage {
 /// The batches that a message has slices of.
 pub fn carried(sent: &Sent) -> impl Iterator<Item = Lsn> {
     let batches = match sent.ask() {
-        Some(Ask::Append(append)) => &append.batches[..],
+        Some(RequestBody::Append(append)) => &append.batches[..],
         _ => &[],
     };
     batches.iter().map(|batch| batch.header.lsn)

@@ -54,6 +54,23 @@ fn a_writer_that_is_cut_off_from_the_metadata_store_hands_over_so_that_repair_go
 }
 
 #[test]
+fn a_failover_does_not_make_sound_copies_look_lost() {
+    play(six_nodes, async |stage| {
+        let (old, replicas) = (stage.writer().unwrap(), stage.replicas());
+        old.kill();
+        let has_taken_over = || {
+            let fleets = replicas.iter().filter_map(|node| node.status()?.fleet);
+            for fleet in fleets {
+                assert!(fleet.copies.iter().all(|&copies| copies == 6), "{:?}", fleet.copies);
+                assert_eq!(fleet.blockage, None);
+            }
+            stage.writer().is_some()
+        };
+        stage.until("a replica has taken over", has_taken_over).await;
+    });
+}
+
+#[test]
 fn nobody_hands_over_when_the_metadata_store_fails_and_returns_for_all() {
     play(six_nodes, async |stage| {
         let (meta, epoch) = (stage.named("meta"), stage.epoch());

@@ -17,12 +17,12 @@ use crate::executor::{Executor, TaskSet};
 
 #[derive(Clone, Debug)]
 pub struct DiskConditions {
-    /// Of everything but a sync.
+    /// The time that any operation but a sync takes.
     pub latency: Range<Duration>,
     pub sync_latency: Range<Duration>,
     /// Files can neither be made nor grow.
     pub full: bool,
-    /// As on Btrfs and ZFS, an overwrite needs room too.
+    /// Whether an overwrite needs free room too, as on Btrfs and ZFS.
     pub copy_on_write: bool,
     /// While this is set, every sync of a file fails.
     pub failed_sync: Option<FailedSync>,

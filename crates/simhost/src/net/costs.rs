@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ledgerline_host::{DialFailure, HANDSHAKE_LIMIT, Redials};
+use ledgerline_host::{DialFailure, HANDSHAKE_LIMIT, Instant, Redials};
 use rustc_hash::FxHashMap;
 
 use super::{Net, Port};
@@ -15,7 +15,7 @@ use crate::{MachineId, Processor};
 /// Processor time, at each end.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetCosts {
-    /// One attempt to connect, whether or not anything listens.
+    /// The cost of one attempt to connect, whether or not anything listens.
     pub dial: Duration,
     pub handshake: Duration,
     pub message: Duration,
@@ -78,6 +78,7 @@ impl Net {
             let random = self.0.state.lock().rng.next_u64();
             let outage = outage.get_or_insert_with(|| redials.begin_outage());
             executor.sleep(outage.pause(failure, down_for, random)).await;
+            executor.sleep(redials.take_turn(Instant::from_nanos(executor.now()))).await;
         }
     }
 

@@ -23,11 +23,11 @@ use crate::{MachineId, Rng};
 
 #[derive(Clone, Debug)]
 pub struct NetConditions {
-    /// One way. By itself this keeps each link's messages in order.
+    /// The time that a message takes one way. By itself this keeps each link's messages in order.
     pub latency: Range<Duration>,
     pub loss_chance: f64,
     pub repeat_chance: f64,
-    /// That a message is held up while later ones pass it.
+    /// The chance that a message is held up while later ones pass it.
     pub late_chance: f64,
     /// Bounds the delay of late messages and of repeats.
     pub longest_delay: Duration,
@@ -63,7 +63,7 @@ pub enum Fate {
     Lose,
     /// Later messages pass it.
     Delay(Duration),
-    /// Until [`Net::release`].
+    /// The message is held until [`Net::release`].
     Hold,
 }
 
@@ -87,9 +87,10 @@ struct State {
     listeners: FxHashMap<Arc<str>, (MachineId, Weak<Port>)>,
     unpowered: FxHashSet<MachineId>,
     extra_latency: FxHashMap<MachineId, Duration>,
-    /// By direction, how many cuts overlap there.
+    /// The number of cuts that overlap between two machines, in each direction.
     cuts: FxHashMap<(MachineId, MachineId), u32>,
-    /// As with TCP, much that is sent across a cut arrives after it has healed.
+    /// The packets that wait for a cut to heal. As with TCP, much that is sent across a cut arrives
+    /// afterwards.
     stuck: BTreeMap<(MachineId, MachineId), Vec<Packet>>,
     held: Vec<Packet>,
 }

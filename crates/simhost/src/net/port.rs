@@ -71,9 +71,10 @@ struct Dialled {
 }
 
 enum Handshake {
-    /// With the process that answered. Once that has ended, the next message has the link redialled.
+    /// The link is connected to this process. Once that has ended, the next message has the link
+    /// redialled.
     Done(Weak<Port>),
-    /// With the messages that wait for it.
+    /// The link is being dialled, and these messages wait for it.
     UnderWay(Vec<Bytes>),
     Refused,
 }
@@ -356,7 +357,8 @@ impl Packet {
         Envelope { from: self.from, to: self.to, dialled: self.dialled, message: &self.message }
     }
 
-    /// No sooner than `earliest`, nor than the link's last message.
+    /// Assigns a message its time of arrival, which is no sooner than `earliest`, nor than that of
+    /// the link's last message.
     pub fn arrival_in_order(&self, earliest: u64) -> u64 {
         self.flow.last_arrival.fetch_max(earliest, Relaxed).max(earliest)
     }

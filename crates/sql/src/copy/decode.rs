@@ -21,12 +21,23 @@ pub struct Decoder {
     /// The last row's fields, unescaped, end to end.
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
+    /// The last row had nothing to unescape, so `fields` are places in `input` and not in `bytes`.
+    is_in_place: bool,
+    /// Says of each byte whether it ends a field or may need unescaping.
+    is_special: Box<[bool; 256]>,
 }
 
 impl Decoder {
     pub fn new(options: Options) -> Decoder {
+        let mut is_special = Box::new([false; 256]);
+        for byte in [options.delimiter, b'\\', b'\r', b'\n'] {
+            is_special[usize::from(byte)] = true;
+        }
+        is_special[usize::from(options.quote)] |= options.format == Format::Csv;
         Decoder {
             options,
+            is_in_place: false,
+            is_special,
             input: Vec::new(),
             start: 0,
             scanned: 0,
@@ -38,8 +49,18 @@ impl Decoder {
         }
     }
 
+    /// Returns a decoder for the first rows that this one has yet to read.
+    pub fn ahead(&self) -> Decoder {
+        const MOST_BYTES: usize = 32 << 10;
+        let input = &self.input[self.start..];
+        let input = input[..input.len().min(MOST_BYTES)].to_vec();
+        let Decoder { past_signature, ended, .. } = *self;
+        Decoder { input, past_signature, ended, ..Decoder::new(self.options.clone()) }
+    }
+
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
-        self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
+        let bytes = if self.is_in_place { &self.input } else { &self.bytes };
+        self.fields.iter().map(|field| field.clone().map(|range| &bytes[range]))
     }
 
     /// Reads a row into [`Decoder::fields`]; false if that takes more input. `last` if none will come.
@@ -54,7 +75,8 @@ impl Decoder {
         if !found {
             let used = if self.ended { self.input.len() } else { self.start };
             self.input.drain(..used);
-            (self.start, self.scanned) = (0, self.scanned.saturating_sub(used));
+            self.start = 0;
+            self.scanned = self.scanned.saturating_sub(used);
             if self.input.len() > MAX_VALUE_BYTES {
                 bail!(
                     PROGRAM_LIMIT_EXCEEDED,
@@ -71,6 +93,12 @@ impl Decoder {
     }
 
     fn text_row(&mut self, last: bool) -> Result<bool> {
+        // A line that has been searched before is not searched from its start again.
+        self.is_in_place = self.scanned == self.start && self.split_plain_line();
+        if self.is_in_place {
+            return Ok(true);
+        }
+        self.fields.clear();
         let end = match self.find_line_end() {
             Some(end) => end,
             None if last && self.in_quotes && self.scanned >= self.input.len() => {
@@ -92,6 +120,35 @@ impl Decoder {
         };
         self.input = input;
         split.map(|()| !self.ended)
+    }
+
+    /// Finds the fields of the next line in one pass, if all of it has come and it has no special
+    /// byte but delimiters. Most lines are like that.
+    fn split_plain_line(&mut self) -> bool {
+        let Options { delimiter, quote, null, force_not_null, .. } = &self.options;
+        let mut start = self.start;
+        loop {
+            let rest = &self.input[start..];
+            let Some(length) = rest.iter().position(|&byte| self.is_special[usize::from(byte)])
+            else {
+                return false;
+            };
+            let is_last = match rest[length] {
+                // CSV allows a backslash as its delimiter, and a newline as its quote.
+                byte if byte == b'\\' || byte == *quote => return false,
+                b'\n' => true,
+                byte if byte == *delimiter => false,
+                _ => return false,
+            };
+            let is_null = rest[..length] == *null.as_bytes()
+                && force_not_null.get(self.fields.len()) != Some(&true);
+            self.fields.push((!is_null).then_some(start..start + length));
+            start += length + 1;
+            if is_last {
+                (self.start, self.scanned) = (start, start);
+                return true;
+            }
+        }
     }
 
     fn find_line_end(&mut self) -> Option<usize> {
@@ -117,7 +174,8 @@ impl Decoder {
 
     fn split_text(&mut self, mut rest: &[u8]) -> Result<()> {
         loop {
-            let (raw, start) = (rest, self.bytes.len());
+            let raw = rest;
+            let start = self.bytes.len();
             while let Some((&byte, after)) =
                 rest.split_first().filter(|(byte, _)| **byte != self.options.delimiter)
             {
@@ -138,7 +196,9 @@ impl Decoder {
     fn split_csv(&mut self, mut rest: &[u8]) -> Result<()> {
         let Options { delimiter, quote, escape, .. } = self.options;
         loop {
-            let (start, mut in_quotes, mut was_quoted) = (self.bytes.len(), false, false);
+            let start = self.bytes.len();
+            let mut in_quotes = false;
+            let mut was_quoted = false;
             while let Some((&byte, after)) =
                 rest.split_first().filter(|(byte, _)| in_quotes || **byte != delimiter)
             {
@@ -187,10 +247,12 @@ impl Decoder {
             } else if rest.split_off(..extension as usize).is_none() {
                 return Ok(false);
             }
-            (self.past_signature, self.start) = (true, self.input.len() - rest.len());
+            self.past_signature = true;
+            self.start = self.input.len() - rest.len();
         }
         let Some(&[high, low]) = rest.split_off(..2) else { return Ok(false) };
-        let (count, row) = (i16::from_be_bytes([high, low]), rest);
+        let count = i16::from_be_bytes([high, low]);
+        let row = rest;
         self.ended = count == -1;
         for _ in 0..count {
             let field = match take_i32(&mut rest) {
@@ -216,8 +278,8 @@ fn take_i32(rest: &mut &[u8]) -> Option<i32> {
 
 /// Reads what follows a backslash.
 fn unescape(rest: &mut &[u8]) -> Result<Option<u8>> {
-    let (first, hex_follows) =
-        (rest.first().copied(), rest.get(1).is_some_and(u8::is_ascii_hexdigit));
+    let first = rest.first().copied();
+    let hex_follows = rest.get(1).is_some_and(u8::is_ascii_hexdigit);
     let mut number = |skip: usize, radix: u32, most: usize| {
         let digits =
             rest[skip..].iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
@@ -250,12 +312,13 @@ mod tests {
 
     use super::super::encode::Encoder;
     use super::*;
-    use crate::ResultColumn;
+    use ledgerline_planner::ResultColumn;
 
     type Row = Vec<Option<Vec<u8>>>;
 
     fn decode(format: Format, data: &[u8], piece: usize) -> Result<Vec<Row>> {
-        let (mut decoder, mut rows) = (Decoder::new(Options::new(format, 2)), Vec::new());
+        let mut decoder = Decoder::new(Options::new(format, 2));
+        let mut rows = Vec::new();
         for piece in data.chunks(piece).chain([&[][..]]) {
             decoder.input.extend(piece);
             while decoder.next_row(piece.is_empty())? {
@@ -277,7 +340,8 @@ mod tests {
             piece in 1..9usize,
         ) {
             let column = ResultColumn { name: String::new(), ty: Type::Text, typmod: -1, origin: (0, 0) };
-            let (mut encoder, mut data) = (Encoder::new(Options::new(format, 2)), Vec::new());
+            let mut encoder = Encoder::new(Options::new(format, 2));
+            let mut data = Vec::new();
             if format == Format::Binary {
                 data = [BINARY_SIGNATURE, &[0; 8]].concat();
             }

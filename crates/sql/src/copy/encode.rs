@@ -1,12 +1,13 @@
 //! Rows into the three formats of `COPY`.
 
+use ledgerline_planner::ResultColumn;
 use ledgerline_value::{self as value, Result, Value, bail, wire};
 
 use super::options::{Format, Options};
-use crate::ResultColumn;
 
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
-/// As in PostgreSQL. Columns may share one large value, so a row can be far larger written out.
+/// The longest line that is written, as in PostgreSQL. Columns may share one large value, so a row
+/// can be far larger written out than it is in memory.
 const MAX_LINE_BYTES: usize = 1 << 30;
 
 pub struct Encoder {
@@ -43,7 +44,7 @@ impl Encoder {
                 line.extend(self.options.null.as_bytes());
             } else {
                 self.field.clear();
-                wire::write_text(env, value, &mut self.field);
+                crate::write_text(env, value, &mut self.field)?;
                 self.escape(&self.field, self.options.force_quote[index], row.len(), line);
                 check_length(line)?;
             }

@@ -6,6 +6,8 @@ mod options;
 
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{ColumnId, EngineResult, Privileges, Relation};
 use ledgerline_engine::{LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, Value, bail, error, wire};
 use pg_query::NodeEnum;
@@ -14,11 +16,11 @@ use pg_query::protobuf::{CopyStmt, RangeVar};
 use self::decode::Decoder;
 use self::encode::{BINARY_SIGNATURE, Encoder};
 use self::options::{Format, Header, Options};
-use crate::catalog::{ColumnId, Privileges, Relation};
-use crate::ddl::large_load;
-use crate::parse::parse;
+use crate::Context;
+use crate::exec::ROWS_AHEAD;
+use crate::exec::modify::TableWriter;
 use crate::session::{Output, Session, Stream, Tag, node_text};
-use crate::{Context, EngineResult, Plan, TableWriter, compile};
+use crate::statement::{Plan, compile};
 
 pub(crate) async fn run(
     session: &mut Session,
@@ -38,14 +40,14 @@ pub(crate) async fn run(
     Ok(Tag::Counted("COPY", count))
 }
 
-/// The table, and the columns that are copied.
+/// Finds the table, and the columns that are copied.
 fn resolve(
     cx: &Context,
     copy: &CopyStmt,
     name: &RangeVar,
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
     let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
-    cx.refuse_foreign_temporary(table.schema)?;
+    cx.path.refuse_foreign_temporary(table.schema)?;
     if table.definition().is_some()
         || table.sequence().is_some()
         || (copy.is_from && table.table().is_none())
@@ -115,9 +117,11 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
             break (plan, options);
         }
     };
-    let (columns, is_binary) =
-        (plan.columns.as_deref().unwrap_or_default(), options.format == Format::Binary);
-    let (mut encoder, mut line, mut count) = (Encoder::new(options), Vec::new(), 0);
+    let columns = plan.columns.as_deref().unwrap_or_default();
+    let is_binary = options.format == Format::Binary;
+    let mut encoder = Encoder::new(options);
+    let mut line = Vec::new();
+    let mut count = 0;
     out.start_copy(false, is_binary, columns.len());
     if is_binary {
         line = [BINARY_SIGNATURE, &[0; 8]].concat();
@@ -170,41 +174,49 @@ async fn from_client(
     name: &RangeVar,
     out: &mut impl Output,
 ) -> Result<u64> {
+    // Prepare to write to the table, and then tell the client to send its data.
     let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
-    let mut may_move = true;
     let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
     let options = Options::parse(copy, &names)?;
-    let (format, header) = (options.format, options.header);
+    let format = options.format;
+    let header = options.header;
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 
     let cx = &mut session.cx;
-    let (mut decoder, mut values) = (Decoder::new(options), Vec::new());
-    let (mut line, mut count, mut more) = (0u64, 0, true);
+    let mut decoder = Decoder::new(options);
+    let mut values = Vec::new();
+    let mut line = 0u64;
+    let mut count = 0;
+    let mut more = true;
+    // Take the data as it arrives, and insert each row once the whole of it has come.
     while more {
         more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
         let place = |line| format!("COPY {}, line {line}", table.name);
         while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
             line += 1;
+            if line.is_multiple_of(ROWS_AHEAD as u64) && cx.txn.expects_misses() {
+                let mut ahead = decoder.ahead();
+                for _ in 0..ROWS_AHEAD {
+                    if !matches!(ahead.next_row(false), Ok(true))
+                        || parse_row(cx, &ahead, format, &table, &ids, &mut values).is_err()
+                    {
+                        break;
+                    }
+                    writer.foresee(cx, &values);
+                }
+            }
             let stored = if line == 1 && header != Header::None {
                 check_header(&decoder, &names, header).map(|()| false)
             } else {
                 match parse_row(cx, &decoder, format, &table, &ids, &mut values) {
-                    Ok(()) => writer.insert(cx, &values).await,
+                    Ok(()) => writer.insert(cx, &mut values).await,
                     Err(error) => Err(error),
                 }
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
-            cx.breathe().await?;
-            if large_load::is_due(cx)
-                && std::mem::take(&mut may_move)
-                && large_load::prepare(cx, &table).await?
-            {
-                writer.finish(cx).await?;
-                let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
-                writer = TableWriter::new(cx, &moved, &ids).await?;
-            }
+            cx.maybe_yield().await?;
         }
     }
     writer.finish(cx).await.map(|()| count)

@@ -29,7 +29,8 @@ pub struct Options {
     pub header: Header,
     pub quote: u8,
     pub escape: u8,
-    /// These three have a flag for each column.
+    /// This field and the next two have a flag for each column, which says whether the option names
+    /// it.
     pub force_quote: Vec<bool>,
     pub force_not_null: Vec<bool>,
     pub force_null: Vec<bool>,
@@ -78,7 +79,8 @@ impl Options {
     }
 
     fn apply(&mut self, option: &DefElem, is_from: bool, columns: &[&str]) -> Result<()> {
-        let (name, text) = (option.defname.as_str(), option_text(option));
+        let name = option.defname.as_str();
+        let text = option_text(option);
         let one_byte = || match text.as_deref().map(str::as_bytes) {
             Some(&[byte]) => Ok(byte),
             _ => bail!(FEATURE_NOT_SUPPORTED, "COPY {name} must be a single one-byte character"),
@@ -155,7 +157,8 @@ impl Options {
     }
 }
 
-/// A list of columns, or `*`.
+/// Returns, for each column, whether the option chooses it. The option is a list of columns, or
+/// `*`.
 fn chosen(option: &DefElem, columns: &[&str]) -> Result<Vec<bool>> {
     let names: Vec<String> = match option.arg.as_ref().and_then(|arg| arg.node.as_ref()) {
         Some(NodeEnum::AStar(_)) => return Ok(vec![true; columns.len()]),

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{
+    AMEND, Claim, ColumnId, EngineResult, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid,
+    PG_CATALOG, PUBLIC, Privileges, REFER, RESHAPE, Relation, Schema, Secured, TEMPORARY_PREFIX,
+    Table, is_temporary,
+};
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, bail, error, state};
 use pg_query::protobuf::{RoleSpec, RoleSpecType};
 
 use super::syntax::{Name, refuse, required};
-use crate::catalog::{
-    AMEND, Claim, ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC,
-    Privileges, REFER, RESHAPE, Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
-};
+use crate::Context;
 use crate::session::Severity;
-use crate::{Context, EngineResult};
 
 /// PostgreSQL's limit on a name, in bytes.
 pub(super) const MAX_NAME_BYTES: usize = 63;
@@ -26,6 +27,7 @@ impl Context {
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
+        self.admit_object(&object).await?;
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object).await;
@@ -52,7 +54,8 @@ impl Context {
             LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
             _ => AMEND,
         };
-        let (claim, rows) = (Claim::on(oid, claim), LockName::Object(oid.into()));
+        let claim = Claim::on(oid, claim);
+        let rows = LockName::Object(oid.into());
         let mut must_wait = !self.try_lock(claim.name, claim.mode).await?;
         self.take_claim(claim).await?;
         must_wait |= !self.try_lock(rows, mode).await?;
@@ -63,7 +66,7 @@ impl Context {
         Ok(())
     }
 
-    /// False if the lock is not free.
+    /// Takes a lock without waiting, and returns false if it is not free.
     pub(super) async fn try_lock(&mut self, name: LockName, mode: LockMode) -> Result<bool> {
         match self.txn.lock(name, mode, Wait::No).await {
             Err(Error::LockNotAvailable) => Ok(false),
@@ -75,7 +78,7 @@ impl Context {
         self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
     }
 
-    /// A copy to change, and then to [`Context::save`].
+    /// Returns a copy of the relation, to change and then to [`Context::save`].
     pub(super) fn draft(&self, oid: Oid) -> Result<Relation> {
         let relation = self.catalog.relation(oid).map(|relation| Relation::clone(relation));
         relation.ok_or_else(|| error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist"))
@@ -89,8 +92,8 @@ impl Context {
         self.session.notice(Severity::Warning, SqlError::new(state::WARNING, message));
     }
 
-    /// `IF EXISTS` and `IF NOT EXISTS`: if `lenient`, an error that says that the object is missing,
-    /// or is there already, becomes a notice.
+    /// Implements `IF EXISTS` and `IF NOT EXISTS`: if `lenient`, an error that says that the object
+    /// is missing, or is there already, becomes a notice.
     pub(super) fn or_skip<T>(&mut self, lenient: bool, result: Result<T>) -> Result<Option<T>> {
         match result {
             Ok(found) => Ok(Some(found)),
@@ -105,13 +108,14 @@ impl Context {
     }
 
     pub(super) fn find_schema(&self, name: &str) -> Result<&Arc<Schema>> {
+        self.catalog.refuse_foreign_temporary(&self.path, name)?;
         let own = self.path.temporary.filter(|_| name == "pg_temp");
         let schema =
             own.and_then(|oid| self.catalog.schema(oid)).or(self.catalog.schema_named(name));
         schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
     }
 
-    /// The schema for a new object, in which the current role may create it.
+    /// Returns the schema for a new object, in which the current role may create it.
     pub(super) fn creation_schema(&self, qualifier: &str) -> Result<Oid> {
         refuse(qualifier == "pg_temp", NOT_A_RELATION)?;
         let schema = match (qualifier, self.path.schemas.first()) {
@@ -119,7 +123,7 @@ impl Context {
             ("", Some(first)) => self.find_schema(self.catalog.schema_name(*first))?,
             (name, _) => self.find_schema(name)?,
         };
-        refuse(self.catalog.is_temporary(schema.oid), NOT_A_RELATION)?;
+        refuse(is_temporary(schema.oid), NOT_A_RELATION)?;
         refuse_system_schema(schema)?;
         self.catalog.require(self.path.role, &**schema, Privileges::CREATE)?;
         Ok(schema.oid)
@@ -136,7 +140,7 @@ impl Context {
             self.find_schema(name.schema)?;
         }
         let relation = self.catalog.resolve_relation(&self.path, name.schema, name.name)?;
-        self.refuse_foreign_temporary(relation.schema).map(|()| relation.clone())
+        self.path.refuse_foreign_temporary(relation.schema).map(|()| relation.clone())
     }
 
     pub(super) fn require_owner(&self, object: &dyn Secured) -> Result<()> {
@@ -147,7 +151,7 @@ impl Context {
     pub(super) async fn claim(&mut self, relation: &Relation, mode: LockMode) -> Result<()> {
         refuse_system_relation(relation)?;
         self.require_owner(relation)?;
-        self.refuse_foreign_temporary(relation.schema)?;
+        self.path.refuse_foreign_temporary(relation.schema)?;
         self.lock_object(relation.oid, mode).await
     }
 
@@ -156,7 +160,7 @@ impl Context {
         role.ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
     }
 
-    /// May be [`PUBLIC`].
+    /// Returns the role that a grant names, which may be [`PUBLIC`].
     pub(super) fn grantee(&self, spec: &RoleSpec) -> Result<Oid> {
         match spec.roletype() {
             RoleSpecType::RolespecPublic => Ok(PUBLIC),
@@ -188,11 +192,13 @@ impl Context {
         Ok(())
     }
 
-    /// The name that PostgreSQL would make up, such as `payments_rider_fkey`.
+    /// Returns the name that PostgreSQL would make up, such as `payments_rider_fkey`.
     pub(super) fn choose_name(&self, table: &Relation, columns: &[&str], label: &str) -> String {
-        let in_schema = |other: &&Arc<Relation>| other.schema == table.schema;
         let taken = |name: &str| {
-            let others = self.catalog.relations().filter(in_schema).filter_map(|r| r.table());
+            let others = self.catalog.objects_near(table.schema).filter_map(|other| match other {
+                Object::Relation(other) if other.schema == table.schema => other.table(),
+                _ => None,
+            });
             let mut constraints = others.chain(table.table()).flat_map(Table::constraint_names);
             self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
         };
@@ -250,7 +256,7 @@ pub(super) fn table_of(relation: &Relation) -> Result<&Table> {
     relation.table().ok_or_else(|| not_a_table(&relation.name))
 }
 
-/// The same, but not for a materialized view.
+/// Returns the relation's table, like `table_of`, but fails for a materialized view too.
 pub(super) fn plain_table_of(relation: &Relation) -> Result<&Table> {
     let table = relation.table().filter(|table| table.materialized.is_none());
     table.ok_or_else(|| not_a_table(&relation.name))

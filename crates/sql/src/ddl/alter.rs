@@ -1,5 +1,6 @@
 //! `ALTER TABLE`.
 
+use ledgerline_catalog::{Oid, Relation, RelationKind};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
@@ -12,12 +13,12 @@ use super::constraint::{self, Contents};
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
-use super::{column, drop, owner, stored, target, view};
+use super::{column, drop, owner, stored_sql, target, view};
 use crate::Context;
-use crate::catalog::{Oid, Relation, RelationKind};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
-    let found = target::class(cx, Name::of(required(&statement.relation)?)?, statement.objtype());
+    let name = Name::of(required(&statement.relation)?)?;
+    let found = cx.look_up(|cx| target::class(cx, name, statement.objtype()));
     let Some(item) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     let mut commands: Vec<&AlterTableCmd> =
         each!(statement.cmds, AlterTableCmd).map(|command| &**command).collect();
@@ -36,7 +37,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     for command in commands {
         Box::pin(apply(cx, oid, command)).await?;
     }
-    stored::follow_changes(cx, &before).await
+    stored_sql::follow_changes(cx, &before).await
 }
 
 fn constraint_of(command: &AlterTableCmd) -> Option<&Constraint> {
@@ -69,7 +70,8 @@ fn lock_mode(command: &AlterTableCmd) -> LockMode {
     }
 }
 
-/// PostgreSQL runs one statement's commands in this order, and not as they are written.
+/// Returns the pass in which a command runs. PostgreSQL runs one statement's commands in this
+/// order, and not as they are written.
 fn pass(command: &AlterTableCmd) -> u8 {
     use AlterTableType::*;
     match command.subtype() {
@@ -172,7 +174,7 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
     cx.save(table).await
 }
 
-/// `ALTER CONSTRAINT … DEFERRABLE`.
+/// Runs `ALTER CONSTRAINT … DEFERRABLE`.
 fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let Some(NodeEnum::AtalterConstraint(change)) = &required(&command.def)?.node else {
         return Err(error!(INTERNAL_ERROR, "ALTER CONSTRAINT without a constraint"));
@@ -183,6 +185,7 @@ fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let Some(key) = table_mut(table)?.foreign_keys.iter_mut().find(|key| key.name == *name) else {
         bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint");
     };
-    (key.deferrable, key.initially_deferred) = (change.deferrable, change.initdeferred);
+    key.deferrable = change.deferrable;
+    key.initially_deferred = change.initdeferred;
     Ok(())
 }

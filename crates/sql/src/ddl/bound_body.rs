@@ -5,15 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_value::{NO_TYPMOD, Result, SqlError};
+use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::{BoundBody, Catalog, ColumnId, Function, Namer, Oid};
+use ledgerline_planner::{Variable, Variables};
+use ledgerline_value::{NO_TYPMOD, Result, SqlError, bail};
 use pg_query::{Node, NodeEnum};
 
-use super::stored::{deparse, deparse_expression, fix_literals, freeze};
+use super::stored_sql::{deparse, deparse_expression, fix_literals, freeze};
 use super::syntax::{refuse, required};
-use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid};
-use crate::parse::{Mode, parse};
-use crate::statement::compile_stored;
-use crate::{Context, Plan, Variable, Variables};
+use crate::Context;
+use crate::statement::{Plan, compile_stored};
 
 struct Parameters<'a>(&'a Function);
 
@@ -48,7 +49,8 @@ fn statements(body: &Node, texts: &mut Vec<String>) -> Result<()> {
 }
 
 pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result<()> {
-    let (mut texts, mut uses) = (Vec::new(), BTreeSet::new());
+    let mut texts = Vec::new();
+    let mut uses = BTreeSet::new();
     statements(body, &mut texts)?;
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     for text in &mut texts {
@@ -69,6 +71,30 @@ pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result
     Ok(())
 }
 
+/// Lists the columns that a body names. The catalog does not keep them, so it is bound again.
+pub(crate) fn columns_read(cx: &Context, function: &Function) -> Result<BTreeSet<(Oid, ColumnId)>> {
+    let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
+    let mut read = BTreeSet::new();
+    for statement in parse(&function.body)? {
+        // The binder notes no columns that are written, and the current role may lack its author's rights.
+        let plan = compile_stored(cx, &statement.node, &types, &Parameters(function)).ok();
+        let Some(references) = plan.filter(|it| it.modifies.is_none()).and_then(|it| it.references)
+        else {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "listing the columns that {} uses is not supported",
+                function.name
+            );
+        };
+        let uses = function.bound.iter().flat_map(|body| &body.uses);
+        for table in uses.filter_map(|oid| cx.catalog.relation(*oid)) {
+            let columns = table.live_columns().map(|(id, _)| (table.oid, id));
+            read.extend(columns.filter(|&(table, id)| references.contains(table, id)));
+        }
+    }
+    Ok(read)
+}
+
 /// Fails if the step from one catalog to the other may have changed what a body means.
 pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) -> Result<()> {
     let columns = |catalog: &Catalog, oid: Oid| -> BTreeSet<_> {
@@ -79,7 +105,8 @@ pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) 
     let body = function.body.to_lowercase().replace("count(*)", "");
     let reads_all = body.contains('*') || body.contains("natural ");
     for &oid in function.bound.iter().flat_map(|bound| &bound.uses) {
-        let (old, new) = (columns(&from.catalog, oid), columns(&to.catalog, oid));
+        let old = columns(&from.catalog, oid);
+        let new = columns(&to.catalog, oid);
         let mut changed = old.symmetric_difference(&new);
         let by_position = body.contains("insert ") && !old.is_subset(&new);
         if from.object(oid) != to.object(oid)

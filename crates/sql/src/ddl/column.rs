@@ -1,6 +1,11 @@
 //! The forms of `ALTER TABLE` that add or change one column.
 
+use ledgerline_catalog::parse::{Mode, parse_expression};
+use ledgerline_catalog::{
+    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql, View,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::{bind_default, deparse};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Coercion, Result, SqlError, Type, Value, Volatility, bail, error, row};
 use pg_query::NodeEnum;
@@ -12,13 +17,10 @@ use super::dependency::{Item, dependents};
 use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, refuse, required, text_option};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
-use super::{drop, index, sequence, stored};
-use crate::bind::{bind_default, spell};
-use crate::catalog::{
-    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql, View,
-};
-use crate::parse::{Mode, parse_expression};
-use crate::{Context, Scalar, validate_foreign_key};
+use super::{drop, index, sequence, stored_sql};
+use crate::Context;
+use crate::exec::modify::validate_foreign_key;
+use crate::scalar::Scalar;
 
 fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
     match &required(&command.def)?.node {
@@ -62,7 +64,7 @@ async fn fill_new_column(
     if table.columns[id].generated {
         return rewrite::rewrite(cx, old, table, None).await;
     }
-    let default = Scalar::new(cx, &bind_default(cx, table, id)?, Vec::new());
+    let default = Scalar::new(cx, &bind_default(cx.plan_env(), table, id)?, Vec::new());
     if default.volatility == Volatility::Volatile {
         return rewrite::rewrite(cx, old, table, Some((id, &default))).await;
     }
@@ -92,7 +94,7 @@ pub(super) fn set_default(
         let kind = if column.generated { "a generated" } else { "an identity" };
         bail!(SYNTAX_ERROR, "{} is {kind} column", described(table, name));
     }
-    let default = default.map(|node| stored::default(cx, node, column)).transpose()?;
+    let default = default.map(|node| stored_sql::default(cx, node, column)).transpose()?;
     table.columns[id].default = default.flatten();
     Ok(())
 }
@@ -106,7 +108,8 @@ pub(super) async fn set_not_null(cx: &mut Context, table: &mut Relation, name: &
     Ok(())
 }
 
-/// The planner keeps no statistics, so the target is only kept for dumps.
+/// Sets a column's statistics target. The planner keeps no statistics, so the target is only kept
+/// for dumps.
 pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     /// PostgreSQL's limit.
     const MAX_TARGET: i32 = 10_000;
@@ -121,7 +124,7 @@ pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> R
     Ok(())
 }
 
-/// `SET (commutative = …)` and `RESET (commutative)`.
+/// Runs `SET (commutative = …)` and `RESET (commutative)`.
 pub(super) fn set_options(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let id = column_of(table, &command.name)?;
     for option in options(super::alter::list_of(command))? {
@@ -170,8 +173,8 @@ pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// In PostgreSQL each `USING` of a statement sees the row as it was. Here they run one by one, so
-/// none may read what an earlier command has changed.
+/// Checks that no `USING` of a statement reads what an earlier command has changed. In PostgreSQL
+/// each one sees the row as it was, but here they run one by one.
 pub(super) fn confirm_independent(
     cx: &Context,
     table: &Relation,
@@ -197,7 +200,8 @@ pub(super) async fn set_type(
     table: &mut Relation,
     command: &AlterTableCmd,
 ) -> Result<()> {
-    let (name, definition) = (&command.name, definition_of(command)?);
+    let name = &command.name;
+    let definition = definition_of(command)?;
     let id = column_of(table, name)?;
     let (ty, typmod, serial) = column_type(cx, name, required(&definition.type_name)?)?;
     if serial {
@@ -209,6 +213,7 @@ pub(super) async fn set_type(
             "cannot specify USING when altering type of generated column"
         );
     }
+    // Refuse the change if a view, a trigger or a generated column uses the column.
     for (dependent, _) in dependents(&cx.catalog, Item::Column(table.oid, id)) {
         let user = match dependent {
             Item::Relation(oid) if cx.draft(oid)?.definition().is_some() => "a view or rule",
@@ -219,6 +224,7 @@ pub(super) async fn set_type(
         bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by {user}");
     }
 
+    // Compile the conversion of old values, which is the column itself if there is no `USING`.
     let itself = parse_expression(&quote_ident(name))?;
     let using = definition.raw_default.as_deref().unwrap_or(&itself);
     let conversion = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
@@ -229,6 +235,7 @@ pub(super) async fn set_type(
         );
         return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
     };
+    // Change the column's definition, and the expressions and the sequence that depend on it.
     pin_meanings(cx, table, id, &ty)?;
     let old = table.clone();
     let collation = collation_of(definition, &ty)?;
@@ -239,6 +246,7 @@ pub(super) async fn set_type(
         let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
         sequence::change(cx, owned, Some(ty), &[]).await?;
     }
+    // Rewrite the table, unless its rows and index entries would stay as they are.
     let rewrites = definition.raw_default.is_some()
         || !keeps_its_bytes(&old.columns[id], &table.columns[id])
         || old.indexes().flat_map(|index| index.expressions()).any(|e| e.columns.contains(&id));
@@ -249,8 +257,9 @@ pub(super) async fn set_type(
     recheck_foreign_keys(cx, table, id, rewrites).await
 }
 
-/// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
-/// stored as written, and could come to mean something else, so those casts are now written in.
+/// Keeps checks and indexes meaning the same when a column's type changes. PostgreSQL keeps the
+/// casts that a check or an index was given for the column's old type. Ours are stored as written,
+/// and could come to mean something else, so those casts are now written in.
 fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> Result<()> {
     let old = table.clone();
     let is_alike = match (&old.columns[id].ty, ty) {
@@ -258,11 +267,12 @@ fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> 
         (from, to) => from == to,
     };
     for expression in table.expressions_mut().into_iter().filter(|it| it.columns.contains(&id)) {
-        match spell(cx, &old, &expression.sql, false) {
+        match deparse(cx.plan_env(), &old, &expression.sql, false) {
             Some(sql) => {
                 let StoredSql { sql, uses, .. } =
-                    stored::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
-                (expression.sql, expression.uses) = (sql, uses);
+                    stored_sql::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
+                expression.sql = sql;
+                expression.uses = uses;
             }
             None if is_alike => {}
             None => {
@@ -305,7 +315,7 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Resul
     let predicates = table.all_indexes().filter_map(|index| index.predicate.as_ref());
     for condition in table.checks.iter().map(|check| &check.expression).chain(predicates) {
         let node = parse_expression(&condition.sql)?;
-        stored::condition(cx, &node, &retyped, "check constraint", "CHECK")?;
+        stored_sql::condition(cx, &node, &retyped, "check constraint", "CHECK")?;
     }
     for index in table.all_indexes_mut() {
         for key in &mut index.keys {
@@ -345,7 +355,8 @@ async fn recheck_foreign_keys(
         }
         cx.lock_object(key.child, LockMode::ShareRowExclusive).await?;
         cx.lock_object(key.parent, LockMode::ShareRowExclusive).await?;
-        let (child, parent) = (cx.draft(key.child)?, cx.draft(key.parent)?);
+        let child = cx.draft(key.child)?;
+        let parent = cx.draft(key.parent)?;
         constraint::check_key_types(&key, &child, &parent)?;
         if values_changed && key.validated {
             validate_foreign_key(cx, &child, &parent, &key).await?;

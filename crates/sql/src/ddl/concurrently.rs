@@ -7,24 +7,25 @@
 
 use std::time::Duration;
 
+use ledgerline_catalog::{EngineResult, Index, Oid, Relation};
 use ledgerline_engine::{Isolation, LockMode, TreeId, Wait};
 use ledgerline_value::{Result, bail, state};
 
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::dependency::Item;
-use super::index;
 use super::syntax::required;
-use crate::catalog::{Index, Oid, Relation};
-use crate::table::backfill_index;
-use crate::{Context, EngineResult};
+use super::{attempt, index};
+use crate::Context;
+use crate::exec::modify::backfill_index;
 
 /// New writers queue behind the wait for old ones, so it is given up and tried again, each time for
 /// twice as long, between these bounds.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// The current transaction has added the index. The one left open has made it valid.
+/// Fills an index while writes go on. The current transaction must have added the index, and the
+/// one that is left open has made it valid.
 pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
     let tree = start_empty(cx, table, oid).await?;
     let mut after = Vec::new();
@@ -38,7 +39,8 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         else {
             break;
         };
-        let (start, before) = (cx.savepoint(), after.clone());
+        let start = cx.savepoint();
+        let before = after.clone();
         let batch = async |cx: &mut Context| backfill_index(cx, table, index, &mut after).await;
         match cx.as_owner(table.owner, batch).await {
             Ok(true) => {}
@@ -57,7 +59,9 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
     let mut table = Relation::clone(table);
-    table_mut(&mut table)?.indexes.iter_mut().for_each(|index| index.valid |= index.oid == oid);
+    for index in table_mut(&mut table)?.indexes.iter_mut() {
+        index.valid |= index.oid == oid;
+    }
     cx.save(table).await
 }
 
@@ -79,7 +83,8 @@ async fn start_empty(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<Tr
     }
     let unfilled = cx.catalog.index(oid).filter(|(_, index)| Some(index.tree) == first_tree);
     let Some((table, _)) = unfilled else { return Ok(None) };
-    let (mut table, tree) = (Relation::clone(table), cx.txn.create_tree().await.sql()?);
+    let mut table = Relation::clone(table);
+    let tree = cx.txn.create_tree().await.sql()?;
     for index in table_mut(&mut table)?.indexes.iter_mut().filter(|index| index.oid == oid) {
         cx.txn.drop_tree(std::mem::replace(&mut index.tree, tree)).await.sql()?;
     }
@@ -87,34 +92,54 @@ async fn start_empty(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<Tr
     Ok(Some(tree))
 }
 
-/// `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it. The
-/// primary key is the rows themselves, so it has nothing to be rebuilt from.
+/// Runs `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it.
+/// The primary key is the rows themselves, so it has nothing to be rebuilt from.
+///
+/// Other DDL may commit between the transactions, so only oids are carried from one to the next.
+/// The steps before and after a build are attempts of their own, which are made again if they wait
+/// for such DDL, as the whole statement cannot be.
 pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
     let table = *required(&item.relation())?;
     let mut indexes = table_of(&cx.draft(table)?)?.indexes.clone();
     indexes.retain(|it| {
         item == Item::Index(table, it.oid) || item == Item::Relation(table) && it.valid
     });
-    for old in indexes {
-        let mut draft = cx.draft(table)?;
-        let name =
-            cx.choose_name(&Relation { name: old.name.clone(), ..draft.clone() }, &[], "ccnew");
-        let twin = Index { name, valid: false, constraint: None, ..old.clone() };
-        index::add(cx, &mut draft, twin, false, Contents::Empty).await?;
-        let twin = required(&table_of(&draft)?.indexes.last())?.oid;
+    for original in indexes.into_iter().map(|index| index.oid) {
+        let twin = attempt::run(cx, &original, |cx, &oid| Box::pin(add_twin(cx, oid))).await?;
+        let Some(twin) = twin else { continue };
         build(cx, table, twin).await?;
-
-        cx.lock_object(table, LockMode::AccessExclusive).await?;
-        let mut draft = cx.draft(table)?;
-        let indexes = &mut table_mut(&mut draft)?.indexes;
-        let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
-        if let Some(index) = indexes.iter_mut().find(|it| it.oid == old.oid) {
-            (spare, index.valid) = (std::mem::replace(&mut index.tree, spare), true);
-        }
-        cx.txn.drop_tree(spare).await.sql()?;
-        cx.save(draft).await?;
+        attempt::run(cx, &(table, original, twin), |cx, &(table, original, twin)| {
+            Box::pin(take_over_tree(cx, table, original, twin))
+        })
+        .await?;
     }
     Ok(())
+}
+
+/// Adds an empty index with the definition that `original` has now. `None` if that has been dropped.
+async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
+    let catalog = cx.catalog.clone();
+    let Some((table, original)) = catalog.index(original) else { return Ok(None) };
+    let mut table = Relation::clone(table);
+    let name =
+        cx.choose_name(&Relation { name: original.name.clone(), ..table.clone() }, &[], "ccnew");
+    let twin = Index { name, valid: false, constraint: None, ..original.clone() };
+    index::add(cx, &mut table, twin, false, Contents::Empty).await?;
+    Ok(Some(required(&table_of(&table)?.indexes.last())?.oid))
+}
+
+/// Drops the twin, and gives its tree to `original` if that still exists.
+async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) -> Result<()> {
+    cx.lock_object(table, LockMode::AccessExclusive).await?;
+    let mut draft = cx.draft(table)?;
+    let indexes = &mut table_mut(&mut draft)?.indexes;
+    let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
+    if let Some(index) = indexes.iter_mut().find(|it| it.oid == original) {
+        spare = std::mem::replace(&mut index.tree, spare);
+        index.valid = true;
+    }
+    cx.txn.drop_tree(spare).await.sql()?;
+    cx.save(draft).await
 }
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.

@@ -1,16 +1,20 @@
 //! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
 
+use ledgerline_catalog::{
+    Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation, is_temporary,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::bind_stored;
 use ledgerline_value::{Category, Result, SqlError, Type, bail, error};
 use pg_query::protobuf::{ConstrType, Constraint, Node};
 
 use super::access::{refuse_system_relation, table_mut, table_of};
 use super::rewrite::{self, Rule};
 use super::syntax::{Name, refuse, required, strings};
-use super::{index, stored};
-use crate::bind::bind_stored;
-use crate::catalog::{Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation};
-use crate::{Context, Scalar, validate_foreign_key};
+use super::{index, stored_sql};
+use crate::Context;
+use crate::exec::modify::validate_foreign_key;
+use crate::scalar::Scalar;
 
 /// Whether a table may have rows that a new constraint must be checked against.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,12 +91,13 @@ async fn add_check(
     refuse(constraint.is_no_inherit, "NO INHERIT")?;
     refuse(!constraint.is_enforced, "NOT ENFORCED")?;
     let node = required(&constraint.raw_expr)?;
-    let (scalar, mut expression) = stored::condition(cx, node, table, "check constraint", "CHECK")?;
+    let (scalar, mut expression) =
+        stored_sql::condition(cx, node, table, "check constraint", "CHECK")?;
     // A check is dropped with any of its columns, but a whole row outlives each of them.
     expression.columns.retain(|id| scalar.names_column(*id));
     let sole_column = if expression.columns.len() == 1 { &expression.columns[..] } else { &[] };
     let check = Check {
-        oid: cx.catalogs.allocate(1)?,
+        oid: cx.allocate_oids(table.schema, 1)?,
         name: name_or(cx, &constraint.conname, table, sole_column, "check"),
         expression,
         validated: contents == Contents::Empty || !constraint.skip_validation,
@@ -108,7 +113,8 @@ async fn add_check(
 }
 
 async fn validate_check(cx: &mut Context, table: &Relation, check: &Check) -> Result<()> {
-    let scalar = Scalar::new(cx, &bind_stored(cx, table, &check.expression)?, Vec::new());
+    let scalar =
+        Scalar::new(cx, &bind_stored(cx.plan_env(), table, &check.expression)?, Vec::new());
     let violation = error!(
         CHECK_VIOLATION,
         "check constraint \"{}\" of relation \"{}\" is violated by some row",
@@ -151,7 +157,7 @@ async fn add_key(
     index::add(cx, table, index, primary, contents).await
 }
 
-/// `ADD CONSTRAINT … USING INDEX`.
+/// Runs `ADD CONSTRAINT … USING INDEX`.
 async fn adopt_index(
     cx: &mut Context,
     table: &mut Relation,
@@ -175,7 +181,7 @@ async fn adopt_index(
         cx.require_free(table.schema, &constraint.conname)?;
         index.name = constraint.conname.clone();
     }
-    index.constraint = Some(cx.catalogs.allocate(1)?);
+    index.constraint = Some(cx.allocate_oids(table.schema, 1)?);
     if !primary {
         table_mut(table)?.indexes[at] = index;
         return Ok(());
@@ -208,18 +214,20 @@ async fn add_foreign_key(
     refuse(constraint.fk_with_period || constraint.pk_with_period, "PERIOD")?;
     refuse(!constraint.fk_del_set_cols.is_empty(), "ON DELETE SET with a column list")?;
     refuse(!constraint.is_enforced, "NOT ENFORCED")?;
+    // Find the parent table, and check that this table may refer to it.
     let parent = cx.find_relation(Name::of(required(&constraint.pktable)?)?)?;
     refuse_system_relation(&parent)?;
     if parent.table().is_none() || parent.materialized().is_some() {
         bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);
     }
 
-    if cx.catalog.is_temporary(parent.schema) != cx.catalog.is_temporary(table.schema) {
+    if is_temporary(parent.schema) != is_temporary(table.schema) {
         bail!(
             INVALID_TABLE_DEFINITION,
             "a foreign key cannot join a temporary and a permanent table"
         );
     }
+    // Find the columns on both sides, and the parent's index that covers them.
     let role = "referenced in foreign key constraint";
     let columns = column_ids(table, &constraint.fk_attrs, role)?;
     let (parent_index, parent_columns) =
@@ -230,8 +238,9 @@ async fn add_foreign_key(
         let message = "number of referencing and referenced columns for foreign key disagree";
         bail!(INVALID_FOREIGN_KEY, "{message}");
     }
+    // Define the key, and check the existing rows against it unless it is `NOT VALID`.
     let key = ForeignKey {
-        oid: cx.catalogs.allocate(1)?,
+        oid: cx.allocate_oids(table.schema, 1)?,
         name: name_or(cx, &constraint.conname, table, &columns, "fkey"),
         child: table.oid,
         columns,
@@ -255,7 +264,8 @@ async fn add_foreign_key(
     Ok(())
 }
 
-/// An action that assigns to the child's columns could never run if one of them is generated.
+/// Checks a foreign key's actions. An action that assigns to the child's columns could never run if
+/// one of them is generated.
 fn check_actions(key: &ForeignKey, child: &Relation) -> Result<()> {
     use ReferentialAction::*;
     let event = match (key.on_update, key.on_delete) {
@@ -270,7 +280,7 @@ fn check_actions(key: &ForeignKey, child: &Relation) -> Result<()> {
     )
 }
 
-/// The parent's key on `columns`, or its primary key if there are none.
+/// Returns the parent's key on `columns`, or its primary key if there are none.
 fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, Vec<ColumnId>)> {
     let name = &parent.name;
     if columns.is_empty() {
@@ -292,13 +302,15 @@ fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, 
     Ok((index, columns))
 }
 
-/// A child's values are looked up in the parent's index as they are, so the two types must have
-/// the same key encoding.
+/// Checks the types of a foreign key's columns. A child's values are looked up in the parent's
+/// index as they are, so the two types must have the same key encoding.
 pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relation) -> Result<()> {
     let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar | Type::Name);
     for (column, referenced) in key.columns.iter().zip(&key.parent_columns) {
-        let (column, referenced) = (&child.columns[*column], &parent.columns[*referenced]);
-        let (a, b) = (&column.ty, &referenced.ty);
+        let column = &child.columns[*column];
+        let referenced = &parent.columns[*referenced];
+        let a = &column.ty;
+        let b = &referenced.ty;
         if a == b || a.is_integer() && b.is_integer() || is_text(a) && is_text(b) {
             continue;
         }
@@ -332,7 +344,7 @@ pub(super) fn undefined(table: &Relation, name: &str) -> SqlError {
     error!(UNDEFINED_OBJECT, "constraint \"{name}\" of relation \"{}\" does not exist", table.name)
 }
 
-/// `VALIDATE CONSTRAINT`. Writes may go on meanwhile, since they are checked already.
+/// Runs `VALIDATE CONSTRAINT`. Writes may go on meanwhile, since they are checked already.
 pub(super) async fn validate(cx: &mut Context, relation: &mut Relation, name: &str) -> Result<()> {
     let before = relation.clone();
     let table = table_mut(relation)?;

@@ -1,11 +1,11 @@
 //! What depends on what. Nothing is stored for this: it is read off the objects themselves, so it
 //! cannot fall out of step with them.
 
-use ledgerline_value::Type;
-
-use crate::catalog::{
+use ledgerline_catalog::{
     Catalog, ColumnId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
+    is_temporary,
 };
+use ledgerline_value::Type;
 
 /// Anything that DDL can name. A part of a table comes with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,7 +18,7 @@ pub(crate) enum Item {
     Relation(Oid),
     Column(Oid, ColumnId),
     Default(Oid, ColumnId),
-    /// With the key constraint that it enforces, if any.
+    /// An index, together with the key constraint that it enforces, if any.
     Index(Oid, Oid),
     Check(Oid, Oid),
     ForeignKey(Oid, Oid),
@@ -42,7 +42,7 @@ pub(crate) struct Edge {
 }
 
 impl Item {
-    /// The relation that it is, or is a part of.
+    /// Returns the relation that the item is, or is a part of.
     pub fn relation(self) -> Option<Oid> {
         use Item::*;
         match self {
@@ -52,7 +52,14 @@ impl Item {
         }
     }
 
-    /// As in PostgreSQL's messages: "constraint c on table t".
+    fn is_temporary(self) -> bool {
+        match self {
+            Item::Schema(oid) | Item::Enum(oid) | Item::Function(oid) => is_temporary(oid),
+            other => other.relation().is_some_and(is_temporary),
+        }
+    }
+
+    /// Names the item as PostgreSQL's messages do: "constraint c on table t".
     pub fn describe(self, namer: &Namer) -> String {
         self.try_describe(namer).unwrap_or_else(|| format!("{self:?}"))
     }
@@ -101,20 +108,45 @@ impl Item {
     }
 }
 
-/// What depends directly on `item`.
+/// Returns what depends directly on `item`.
 pub(super) fn dependents(catalog: &Catalog, item: Item) -> Vec<(Item, Link)> {
-    let edges = edges(catalog).into_iter().filter(|edge| edge.on == item);
+    let edges = edges_towards(catalog, &[item]).into_iter().filter(|edge| edge.on == item);
     edges.map(|edge| (edge.dependent, edge.link)).collect()
 }
 
-/// Every dependency among users' objects, but for that of a table's parts on the table itself.
+/// Returns every dependency among users' objects, but for that of a table's parts on the table
+/// itself.
 pub(crate) fn edges(catalog: &Catalog) -> Vec<Edge> {
     let mut graph = Graph { catalog, edges: Vec::new() };
     for ty in catalog.enum_types() {
         graph.add(Item::Enum(ty.oid), Item::Schema(ty.schema), Link::Normal);
     }
-    catalog.functions().for_each(|function| graph.function(function));
-    catalog.user_relations().for_each(|relation| graph.relation(relation));
+    for function in catalog.functions() {
+        graph.function(function);
+    }
+    for relation in catalog.user_relations() {
+        graph.relation(relation);
+    }
+    graph.edges
+}
+
+/// Returns at least the dependencies that lead to `items`. Only temporary objects depend on
+/// temporary ones, so fewer need be listed if all of `items` are temporary.
+pub(super) fn edges_towards(catalog: &Catalog, items: &[Item]) -> Vec<Edge> {
+    if !items.iter().all(|item| item.is_temporary()) {
+        return edges(catalog);
+    }
+    let mut graph = Graph { catalog, edges: Vec::new() };
+    for object in catalog.temporary_objects() {
+        match object {
+            Object::Enum(ty) => {
+                graph.add(Item::Enum(ty.oid), Item::Schema(ty.schema), Link::Normal)
+            }
+            Object::Function(function) => graph.function(function),
+            Object::Relation(relation) => graph.relation(relation),
+            _ => {}
+        }
+    }
     graph.edges
 }
 
@@ -148,11 +180,15 @@ impl Graph<'_> {
     }
 
     fn sql(&mut self, dependent: Item, sql: &StoredSql) {
-        sql.uses.iter().for_each(|oid| self.object(dependent, *oid));
+        for oid in &sql.uses {
+            self.object(dependent, *oid);
+        }
     }
 
     fn columns(&mut self, dependent: Item, table: Oid, columns: &[ColumnId], link: Link) {
-        columns.iter().for_each(|id| self.add(dependent, Item::Column(table, *id), link));
+        for id in columns.iter() {
+            self.add(dependent, Item::Column(table, *id), link);
+        }
     }
 
     fn function(&mut self, function: &Function) {
@@ -162,26 +198,35 @@ impl Graph<'_> {
         function.bound.iter().flat_map(|body| &body.uses).for_each(|oid| self.object(item, *oid));
         for parameter in &function.parameters {
             self.ty(item, &parameter.ty);
-            parameter.default.iter().for_each(|default| self.sql(item, default));
+            if let Some(default) = &parameter.default {
+                self.sql(item, default);
+            }
         }
     }
 
     fn relation(&mut self, relation: &Relation) {
-        let (oid, item) = (relation.oid, Item::Relation(relation.oid));
+        // Add the dependencies of the relation as a whole, and those of a composite type or a view.
+        let oid = relation.oid;
+        let item = Item::Relation(relation.oid);
         self.add(item, Item::Schema(relation.schema), Link::Normal);
         if let Some((table, id)) = relation.sequence().and_then(|sequence| sequence.owned_by) {
             self.add(item, Item::Column(table, id), Link::Automatic);
         }
         if relation.kind == RelationKind::Composite {
-            relation.live_columns().for_each(|(id, it)| self.ty(Item::Column(oid, id), &it.ty));
+            for (id, it) in relation.live_columns() {
+                self.ty(Item::Column(oid, id), &it.ty);
+            }
         }
         if let Some(view) = relation.definition() {
             self.sql(item, &view.query);
-            relation.columns.iter().for_each(|column| self.ty(item, &column.ty));
+            for column in &relation.columns {
+                self.ty(item, &column.ty);
+            }
             for source in view.sources.iter().chain(&view.row_sources) {
                 self.columns(item, source.relation, &source.read, Link::Normal);
             }
         }
+        // Each column, index, constraint and trigger of a table has dependencies of its own.
         let Some(table) = relation.table() else { return };
         for (id, column) in relation.live_columns() {
             self.ty(Item::Column(oid, id), &column.ty);
@@ -196,7 +241,9 @@ impl Graph<'_> {
             let item = Item::Index(oid, index.oid);
             let read: Vec<_> = (0..relation.columns.len()).filter(|id| index.reads(*id)).collect();
             self.columns(item, oid, &read, Link::Automatic);
-            index.expressions().for_each(|expression| self.sql(item, expression));
+            for expression in index.expressions() {
+                self.sql(item, expression);
+            }
         }
         for check in &table.checks {
             let item = Item::Check(oid, check.oid);

@@ -2,34 +2,37 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_catalog::{Column, EngineResult, Oid, Privileges, Relation};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::Command;
 use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
-use super::dependency::{Edge, Item, Link, edges};
+use super::dependency::{Edge, Item, Link, edges_towards};
 use super::syntax::{Name, each, parts, required};
 use super::{extension, rewrite, sequence, target, view_rows};
-use crate::catalog::{Column, Oid, Privileges, Relation};
 use crate::session::Severity;
-use crate::{Command, Context, EngineResult, routine};
+use crate::{Context, routine};
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
     let kind = statement.remove_type();
     let mut targets = Vec::new();
     for object in &statement.objects {
         if kind == ObjectType::ObjectExtension {
-            let members = extension::members(cx, &parts(object).concat());
+            let members = cx.look_up(|cx| extension::members(cx, &parts(object).concat()));
             targets.extend(cx.or_skip(statement.missing_ok, members)?.into_iter().flatten());
             continue;
         }
-        let mut found = target::find_or_miss(cx, kind, object, statement.missing_ok);
+        let mut found =
+            cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
             && kind != ObjectType::ObjectTrigger
         {
-            let (noun, name) = (target::keywords(kind).to_lowercase(), parts(object).pop());
+            let noun = target::keywords(kind).to_lowercase();
+            let name = parts(object).pop();
             error.message = format!("{noun} \"{}\" does not exist", name.unwrap_or_default());
             if kind == ObjectType::ObjectIndex {
                 error.state = state::UNDEFINED_OBJECT;
@@ -86,7 +89,8 @@ fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
     Ok(())
 }
 
-/// A schema's owner may drop what others have put there.
+/// Returns whether the current role owns the item's schema. A schema's owner may drop what others
+/// have put there.
 fn owns_schema_of(cx: &Context, item: Item) -> bool {
     let catalog = &cx.catalog;
     let schema = match item {
@@ -99,7 +103,7 @@ fn owns_schema_of(cx: &Context, item: Item) -> bool {
     schema.is_some_and(|schema| catalog.acts_as(cx.path.role, schema.owner))
 }
 
-/// The item, and then whatever it is a part of. It goes if any of them does.
+/// Lists the item, and then whatever it is a part of. It goes if any of them does.
 fn wholes_of(item: Item) -> impl Iterator<Item = Item> {
     let table = item.relation().map(Item::Relation).filter(|table| *table != item);
     let column = match item {
@@ -119,7 +123,9 @@ fn goes(doomed: &FxHashSet<Item>, item: Item) -> bool {
 fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
     let mut broken_by: FxHashMap<Item, Vec<usize>> = FxHashMap::default();
     for (index, edge) in edges.iter().enumerate() {
-        wholes_of(edge.on).for_each(|whole| broken_by.entry(whole).or_default().push(index));
+        for whole in wholes_of(edge.on) {
+            broken_by.entry(whole).or_default().push(index);
+        }
     }
     // The links whose object goes, in the order in which they are followed.
     let mut broken = BTreeSet::new();
@@ -128,7 +134,9 @@ fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
         links.map(|index| (edges[index].link == Link::Normal, index))
     };
     let mut gone: FxHashSet<Item> = doomed.iter().copied().collect();
-    doomed.iter().for_each(|item| broken.extend(links_on(*item)));
+    for item in doomed.iter() {
+        broken.extend(links_on(*item));
+    }
 
     let mut cascaded = Vec::new();
     while let Some((needs_cascade, index)) = broken.pop_first() {
@@ -146,7 +154,7 @@ fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
 /// Drops items that the current role has the right to drop, with what depends on them.
 pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -> Result<()> {
     let mut doomed = targets.clone();
-    let cascaded = add_dependents(&edges(&cx.catalog), &mut doomed);
+    let cascaded = add_dependents(&edges_towards(&cx.catalog, &doomed), &mut doomed);
     for edge in &cascaded {
         if let (Item::Relation(view), Item::Column(table, _)) = (edge.dependent, edge.on)
             && !doomed.contains(&Item::Relation(table))
@@ -160,35 +168,20 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
     remove_all(cx, doomed).await
 }
 
-/// The same with `CASCADE`, for what no client asked to drop.
+/// Drops items with all that depends on them, and sends no notice. It is for what no client asked
+/// to drop.
 pub(super) async fn quietly(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     if doomed.is_empty() {
         return Ok(());
     }
-    add_dependents(&edges(&cx.catalog), &mut doomed);
+    add_dependents(&edges_towards(&cx.catalog, &doomed), &mut doomed);
     remove_all(cx, doomed).await
-}
-
-/// Whether dropping these with `CASCADE` would take the primary key of a table that stays.
-pub(super) fn rewrites_a_table(cx: &Context, targets: &[Item]) -> bool {
-    if targets.is_empty() {
-        return false;
-    }
-    let mut doomed = targets.to_vec();
-    add_dependents(&edges(&cx.catalog), &mut doomed);
-    doomed.iter().any(|item| match *item {
-        Item::Index(table, index) => {
-            let key = cx.catalog.relation(table).and_then(|it| it.table()?.primary_key.as_ref());
-            key.is_some_and(|key| key.oid == index) && !doomed.contains(&Item::Relation(table))
-        }
-        _ => false,
-    })
 }
 
 async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     let gone: FxHashSet<Item> = doomed.iter().copied().collect();
     for item in &doomed {
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
         let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()
         else {
             continue;
@@ -219,7 +212,7 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     for item in &doomed {
         let whole = item.relation().map(Item::Relation);
         if whole.is_none_or(|whole| whole == *item || !gone.contains(&whole)) {
-            cx.breathe().await?;
+            cx.maybe_yield().await?;
             remove(cx, *item).await?;
         }
     }
@@ -307,7 +300,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
 pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
     let mut tables: Vec<Oid> = Vec::new();
     for name in each!(statement.relations, RangeVar) {
-        let oid = cx.find_relation(Name::of(name)?)?.oid;
+        let oid = cx.look_up_relation(Name::of(name)?)?.oid;
         tables.extend((!tables.contains(&oid)).then_some(oid));
     }
     let mut next = 0;
@@ -367,7 +360,8 @@ fn add_child(
     child: &Relation,
     how: DropBehavior,
 ) -> Result<()> {
-    let (parent, child) = (&parent.name, &child.name);
+    let parent = &parent.name;
+    let child = &child.name;
     if how == DropBehavior::DropCascade {
         cx.tell(format!("truncate cascades to table \"{child}\""));
         return Ok(());

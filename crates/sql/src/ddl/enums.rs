@@ -1,5 +1,6 @@
 //! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
 
+use ledgerline_catalog::{EnumLabel, EnumType, Oid, Relation};
 use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::{Result, bail, error};
@@ -10,7 +11,6 @@ use super::dependency::{Item, dependents};
 use super::syntax::{Name, refuse, required, strings};
 use super::target;
 use crate::Context;
-use crate::catalog::{EnumLabel, EnumType, Oid, Relation};
 
 pub(super) fn check_new_name(cx: &Context, schema: Oid, name: &str) -> Result<()> {
     if cx.require_free(schema, name).is_err() {
@@ -31,9 +31,9 @@ fn check_new_label(ty: &EnumType, label: &str) -> Result<()> {
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Result<()> {
     let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
-    let schema = cx.creation_schema(schema)?;
-    check_new_name(cx, schema, name)?;
-    let oid = cx.catalogs.allocate(2)?;
+    let schema = cx.relation_schema(schema, false).await?;
+    cx.look_up(|cx| check_new_name(cx, schema, name))?;
+    let oid = cx.allocate_oids(schema, 2)?;
     let mut ty = EnumType {
         oid,
         array_oid: oid + 1,
@@ -55,12 +55,13 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
 fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result<()> {
     let below = at.checked_sub(1).map_or(&[][..], |below| &ty.labels[below].rank);
     let rank = rank_between(below, ty.labels.get(at).map(|above| &above.rank[..]));
-    ty.labels.insert(at, EnumLabel { oid: cx.catalogs.allocate(1)?, name: label.to_owned(), rank });
+    let oid = cx.allocate_oids(ty.schema, 1)?;
+    ty.labels.insert(at, EnumLabel { oid, name: label.to_owned(), rank });
     Ok(())
 }
 
-/// A rank that sorts after `below` and before `above`. Ranks are read as fractions in base 256, so a
-/// digit is added whenever the neighbours leave no room in the digits so far.
+/// Returns a rank that sorts after `below` and before `above`. Ranks are read as fractions in base
+/// 256, so a digit is added whenever the neighbours leave no room in the digits so far.
 fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
     let mut rank = Vec::new();
     loop {
@@ -85,7 +86,7 @@ fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
     let name = Name::from_parts(&strings(&statement.type_name))?;
-    let item = target::enum_type(cx, name, ObjectType::ObjectType)?;
+    let item = cx.look_up(|cx| target::enum_type(cx, name, ObjectType::ObjectType))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;
     let mut ty = EnumType::clone(required(&found)?);
@@ -99,7 +100,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     };
     let renamed =
         (!statement.old_val.is_empty()).then(|| position(&statement.old_val)).transpose()?;
-    if cx.or_skip(statement.skip_if_new_val_exists, check_new_label(&ty, label))?.is_none() {
+    let check_free =
+        |cx: &Context| check_new_label(required(&cx.catalog.enum_type(ty.oid))?, label);
+    if !cx.should_create(statement.skip_if_new_val_exists, check_free)? {
         return Ok(());
     }
     if let Some(at) = renamed {
@@ -127,8 +130,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     cx.save(ty).await
 }
 
-/// Stored SQL holds labels as strings, and only the binder could tell which strings are labels.
-/// So this looks for the string wherever the type could be in play.
+/// Returns whether stored SQL may use the label. Stored SQL holds labels as strings, and only the
+/// binder could tell which strings are labels. So this looks for the string wherever the type could
+/// be in play.
 fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     let literal = quote_literal(label);
     let users = dependents(&cx.catalog, ty);

@@ -1,6 +1,8 @@
 //! The extensions that most schemas begin with. Each is a script of functions, and exists for as
 //! long as they do.
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{Catalog, Oid, PG_CATALOG, Privileges};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::CreateExtensionStmt;
 use pg_query::{Node, NodeEnum};
@@ -9,8 +11,6 @@ use super::dependency::Item;
 use super::function;
 use super::syntax::{options, refuse, text_option};
 use crate::Context;
-use crate::catalog::{Catalog, Oid, PG_CATALOG, Privileges};
-use crate::parse::parse;
 
 pub(crate) struct Extension {
     pub name: &'static str,
@@ -43,7 +43,8 @@ pub(crate) const AVAILABLE: [Extension; 3] = [
 ];
 
 impl Extension {
-    /// Its oid, which is that of its first function, and its schema.
+    /// Returns the extension's oid and schema, if it is installed. The oid is that of its first
+    /// function.
     pub fn installed(&self, catalog: &Catalog) -> Option<(Oid, Oid)> {
         /// Below those of users' objects, which tells `pg_dump` to leave it out.
         const PLPGSQL: Oid = 13564;
@@ -59,9 +60,12 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateExtensionStmt) ->
     let Some(extension) = AVAILABLE.iter().find(|it| it.name == name) else {
         return Err(SqlError::unsupported(format_args!("extension \"{name}\"")));
     };
-    if extension.installed(&cx.catalog).is_some() {
-        let exists = error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists");
-        return cx.or_skip::<()>(statement.if_not_exists, Err(exists)).map(|_| ());
+    let check_free = |cx: &Context| match extension.installed(&cx.catalog) {
+        Some(_) => Err(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists")),
+        None => Ok(()),
+    };
+    if !cx.should_create(statement.if_not_exists, check_free)? {
+        return Ok(());
     }
     // Both are what PostgreSQL calls trusted extensions, which need no superuser.
     cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)?;
@@ -93,7 +97,7 @@ fn find(cx: &Context, name: &str) -> Result<&'static Extension> {
     }
 }
 
-/// What `DROP EXTENSION` drops.
+/// Returns what `DROP EXTENSION` drops.
 pub(super) fn members(cx: &Context, name: &str) -> Result<Vec<Item>> {
     refuse(find(cx, name)?.script.is_empty(), "dropping PL/pgSQL")?;
     let functions = cx.catalog.functions().filter(|it| it.extension.as_deref() == Some(name));

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{
+    Advice, Column, Function, Language, Object, ObjectClass, Parallel, Parameter, ParameterMode,
+};
 use ledgerline_value::{Category, Result, SqlError, Type, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -13,11 +16,8 @@ use super::syntax::{
     Name, apply_setting, argument, each, flag_option, options, refuse, required, strings,
     text_option,
 };
-use super::{bound_body, stored, target};
+use super::{bound_body, stored_sql, target};
 use crate::Context;
-use crate::catalog::{
-    Advice, Column, Function, Language, ObjectClass, Parallel, Parameter, ParameterMode,
-};
 
 /// PostgreSQL's limit.
 const MAX_PARAMETERS: usize = 100;
@@ -63,10 +63,14 @@ pub(super) async fn create(
     if let Some(body) = &statement.sql_body {
         bound_body::bind(cx, &mut function, body)?;
     }
+    cx.look_up(|cx| Ok(namesake(cx, &function).map(|old| old.oid)))?;
     match namesake(cx, &function) {
         None => {
+            for overload in Vec::from_iter(cx.catalog.functions_in(schema, name).map(|it| it.oid)) {
+                cx.require_temporary_dependents(overload)?;
+            }
             refuse_capture(cx, &function)?;
-            function.oid = cx.catalogs.allocate(1)?;
+            function.oid = cx.allocate_oids(schema, 1)?;
         }
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {
@@ -82,19 +86,22 @@ pub(super) async fn create(
     crate::routine::validate(cx, &function)
 }
 
-/// These two kinds of stored SQL choose among all overloads, so a new one could take their calls.
+/// Refuses a new overload of a function that a materialized view or an unquoted body calls. These
+/// two kinds of stored SQL choose among all overloads, so the new one could take their calls.
 fn refuse_capture(cx: &Context, new: &Function) -> Result<()> {
-    let bodies = cx.catalog.functions().flat_map(|it| &it.bound).map(|body| &body.uses);
-    let queries =
-        cx.catalog.relations().filter_map(|it| it.materialized()).map(|it| &it.view.query.uses);
-    let mut used = bodies.chain(queries).flatten().filter_map(|oid| cx.catalog.function(*oid));
+    let uses = cx.catalog.objects_near(new.schema).filter_map(|object| match object {
+        Object::Function(it) => Some(&it.bound.as_ref()?.uses),
+        Object::Relation(it) => Some(&it.materialized()?.view.query.uses),
+        _ => None,
+    });
+    let mut used = uses.flatten().filter_map(|oid| cx.catalog.function(*oid));
     refuse(
         used.any(|it| (it.schema, &it.name) == (new.schema, &new.name)),
         "overloading a function that a materialized view or an unquoted body calls",
     )
 }
 
-/// The function in the catalog that has the same schema, name and input types.
+/// Returns the function in the catalog that has the same schema, name and input types.
 pub(super) fn namesake(cx: &Context, function: &Function) -> Option<Arc<Function>> {
     let mut overloads = cx.catalog.functions_in(function.schema, &function.name);
     overloads.find(|other| other.input_types() == function.input_types()).cloned()
@@ -145,8 +152,8 @@ fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
     }
     let as_column = Column::new(&given.name, ty.clone(), -1);
     let default = |node: &Node| -> Result<_> {
-        let null = || crate::catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
-        Ok(stored::default(cx, node, &as_column)?.unwrap_or_else(null))
+        let null = || ledgerline_catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
+        Ok(stored_sql::default(cx, node, &as_column)?.unwrap_or_else(null))
     };
     let default = given.defexpr.as_deref().map(default).transpose()?;
     Ok(Parameter { name: given.name.clone(), ty, mode, default })
@@ -180,7 +187,8 @@ fn is_variadic(statement: &CreateFunctionStmt, function: &Function) -> Result<bo
     let Some(at) = modes.position(|mode| mode == FunctionParameterMode::FuncParamVariadic) else {
         return Ok(false);
     };
-    let (parameter, later) = (&function.parameters[at], &function.parameters[at + 1..]);
+    let parameter = &function.parameters[at];
+    let later = &function.parameters[at + 1..];
     refuse(function.is_procedure, "VARIADIC in a procedure")?;
     refuse(parameter.default.is_some(), "a default for a VARIADIC parameter")?;
     if !matches!(parameter.ty, Type::Array(_)) {
@@ -301,8 +309,8 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Result<()> {
-    let Item::Function(oid) = target::routine(cx, statement.objtype(), required(&statement.func)?)?
-    else {
+    let (kind, routine) = (statement.objtype(), required(&statement.func)?);
+    let Item::Function(oid) = cx.look_up(|cx| target::routine(cx, kind, routine))? else {
         return Err(SqlError::internal("a routine that is not a function"));
     };
     let mut function = Function::clone(required(&cx.catalog.function(oid))?);

@@ -1,5 +1,8 @@
 //! `GRANT` and `REVOKE` on objects, and `ALTER DEFAULT PRIVILEGES`.
 
+use ledgerline_catalog::{
+    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind, denied,
+};
 use ledgerline_value::{Result, SqlError, SqlState, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType};
@@ -9,9 +12,6 @@ use super::owner::object_of;
 use super::syntax::{argument, each, options, refuse, required, strings};
 use super::target;
 use crate::Context;
-use crate::catalog::{
-    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind, denied,
-};
 use crate::session::Severity;
 
 /// What a statement does to each access list.
@@ -61,12 +61,12 @@ impl Change {
     }
 }
 
-/// 0LP01, `invalid_grant_operation`.
+/// Makes the error 0LP01, `invalid_grant_operation`.
 pub(super) fn invalid_grant(message: String) -> SqlError {
     SqlError::new(SqlState::parse("0LP01").expect("a well-formed code"), message)
 }
 
-/// The warning for a role that has some privilege on an object, but does not own it.
+/// Returns the warning for a role that has some privilege on an object, but does not own it.
 fn left_unchanged(name: &str, is_grant: bool) -> SqlError {
     match is_grant {
         true => error!(PRIVILEGE_NOT_GRANTED, "no privileges were granted for \"{name}\""),
@@ -76,7 +76,7 @@ fn left_unchanged(name: &str, is_grant: bool) -> SqlError {
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()> {
     let change = Change::of(cx, statement)?;
-    for mut object in objects(cx, statement)? {
+    for mut object in cx.look_up_objects(|cx| objects(cx, statement))? {
         match &object {
             Object::Relation(relation) => {
                 refuse(relation.kind == RelationKind::Composite, "a privilege on a type")?;
@@ -137,16 +137,17 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
 /// Takes these roles off every access list that the current role may change.
 pub(super) async fn revoke_everything(cx: &mut Context, roles: &[Oid]) -> Result<()> {
     let listed = |grant: &Grant| roles.contains(&grant.grantee);
-    for object in cx.catalog.clone().objects() {
-        let Some(secured) = object.secured() else { continue };
-        if !secured.acl().iter().flatten().any(listed) {
-            continue;
-        } else if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
+    let grants_to_them = |object: &&Object| {
+        object.secured().is_some_and(|secured| secured.acl().iter().flatten().any(listed))
+    };
+    let find = |cx: &Context| Ok(cx.catalog.objects().filter(grants_to_them).cloned().collect());
+    for mut object in cx.look_up_objects(find)? {
+        let secured = *required(&object.secured())?;
+        if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
             let (_, name) = secured.noun_and_name();
             cx.session.notice(Severity::Warning, left_unchanged(name, false));
             continue;
         }
-        let mut object = object.clone();
         if let Some((_, Some(grants))) = object.owner_and_acl_mut() {
             grants.retain(|grant| !listed(grant));
         }
@@ -185,7 +186,9 @@ pub(super) async fn alter_defaults(
         ObjectType::ObjectFunction | ObjectType::ObjectRoutine => ObjectClass::Function,
         _ => return Err(SqlError::unsupported("default privileges on this kind of object")),
     };
-    let (mut roles, mut schemas) = (vec![cx.path.role], vec![None]);
+    // Unless the statement says otherwise, it applies to the current role, in every schema.
+    let mut roles = vec![cx.path.role];
+    let mut schemas = vec![None];
     for option in options(&statement.options)? {
         let Some(NodeEnum::List(list)) = argument(option) else { continue };
         if option.defname == "schemas" {
@@ -196,6 +199,7 @@ pub(super) async fn alter_defaults(
             roles = each!(list.items, RoleSpec).map(role).collect::<Result<_>>()?;
         }
     }
+    // Change the entry for each role and schema, and keep only entries that have an effect.
     let mut database = Database::clone(cx.catalog.database());
     for role in roles {
         if !cx.catalog.is_member_of(cx.path.role, role) {

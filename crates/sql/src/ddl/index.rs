@@ -1,6 +1,9 @@
 //! `CREATE INDEX`, and the indexes behind keys.
 
+use ledgerline_catalog::parse::parse_expression;
+use ledgerline_catalog::{Collation, ColumnId, EngineResult, Index, IndexKey, KeySource, Relation};
 use ledgerline_engine::{LockMode, TreeId};
+use ledgerline_planner::bind::output_name;
 use ledgerline_value::{Result, SqlError, Type, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
@@ -8,16 +11,16 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{concurrently, rewrite, stored};
-use crate::bind::output_name;
-use crate::catalog::{Collation, ColumnId, Index, IndexKey, KeySource, Relation};
-use crate::parse::parse_expression;
-use crate::{Context, EngineResult, Scalar, build_index};
+use super::{concurrently, rewrite, stored_sql};
+use crate::Context;
+use crate::exec::modify::build_index;
+use crate::scalar::Scalar;
 
 /// PostgreSQL's limit.
 const MAX_KEYS: usize = 32;
 
-/// An index that has no oid or tree until [`add`] gives it them, and no name if `name` is empty.
+/// Returns an index that has no oid or tree until [`add`] gives it them, and no name if `name` is
+/// empty.
 pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
     Index {
         oid: 0,
@@ -51,12 +54,14 @@ fn plain_key(source: KeySource, ty: Type) -> IndexKey {
     }
 }
 
-/// `fillfactor` and `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
+/// Checks an index's storage options, and returns those to be stored. `fillfactor` and
+/// `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
 pub(super) fn storage_options(tablespace: &str, storage: &[Node]) -> Result<Vec<String>> {
     refuse(!matches!(tablespace, "" | "pg_default"), "TABLESPACE")?;
     let mut kept = Vec::new();
     for option in options(storage)? {
-        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        let name = &option.defname;
+        let value = text_option(option).unwrap_or("true".into());
         match name.as_str() {
             "fillfactor" => check_fillfactor(&value)?,
             "deduplicate_items" => refuse(
@@ -85,7 +90,8 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
         )));
     }
     let options = storage_options(&statement.table_space, &statement.options)?;
-    let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
+    // Find and lock the table, and check that it may be indexed.
+    let found = cx.look_up_relation(Name::of(required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
     cx.claim(&found, mode).await?;
     cx.require_idle(&found, "CREATE INDEX")?;
@@ -93,6 +99,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     cx.require_create_in(found.schema)?;
     let mut table = Relation::clone(&found);
 
+    // Define the index. One that is built concurrently is not valid until the build ends.
     let keys = each!(statement.index_params, IndexElem).map(|element| key(cx, &table, element));
     let mut index = unbuilt(&statement.idxname, keys.collect::<Result<_>>()?);
     index.options = options;
@@ -104,14 +111,18 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
         index.include.push(column(&table, &element.name)?);
     }
     if let Some(node) = &statement.where_clause {
-        let (scalar, predicate) = stored::condition(cx, node, &table, "index predicate", "WHERE")?;
+        let (scalar, predicate) =
+            stored_sql::condition(cx, node, &table, "index predicate", "WHERE")?;
         require_immutable(&scalar, "predicate")?;
         index.predicate = Some(predicate);
     }
-    if cx.or_skip(statement.if_not_exists, cx.require_free(table.schema, &index.name))?.is_none() {
+    if !cx
+        .should_create(statement.if_not_exists, |cx| cx.require_free(table.schema, &index.name))?
+    {
         return Ok(());
     }
 
+    // Add the index. A concurrent build adds it empty, and fills it afterwards.
     let contents = if statement.concurrent { Contents::Empty } else { Contents::Unknown };
     add(cx, &mut table, index, false, contents).await?;
     if statement.concurrent {
@@ -173,7 +184,7 @@ pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Res
     if let (Some(NodeEnum::ColumnRef(_)), [id]) = (&node.node, &scalar.columns[..]) {
         return Ok(column_key(table, *id));
     }
-    let expression = stored::expression(cx, node, &scalar)?;
+    let expression = stored_sql::expression(cx, node, &scalar)?;
     Ok(plain_key(KeySource::Expression(expression), scalar.ty))
 }
 
@@ -203,7 +214,7 @@ pub(super) async fn add(
     if index.name.is_empty() {
         index.name = default_name(cx, table, &index, primary);
     }
-    index.oid = cx.catalogs.allocate(2)?;
+    index.oid = cx.allocate_oids(table.schema, 2)?;
     index.constraint = index.constraint.map(|_| index.oid + 1);
     let name = index.name.clone();
     if primary {
@@ -250,7 +261,7 @@ fn default_name(cx: &Context, table: &Relation, index: &Index, primary: bool) ->
     cx.choose_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
 }
 
-/// What PostgreSQL calls the columns of an index.
+/// Returns what PostgreSQL calls the columns of an index.
 pub(crate) fn column_names(table: &Relation, index: &Index) -> Vec<String> {
     let keys = index.keys.iter().map(|key| match &key.source {
         KeySource::Column(id) => table.columns[*id].name.clone(),

@@ -1,5 +1,6 @@
 //! `LOCK`, `VACUUM`, `ANALYZE` and `REINDEX`.
 
+use ledgerline_catalog::{EngineResult, Oid, Privileges, Relation, denied};
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{LockStmt, ObjectType, ReindexObjectType, ReindexStmt, VacuumStmt};
@@ -8,9 +9,8 @@ use super::access::{column_of, table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, each, flag_option, options, refuse, required, strings};
 use super::{concurrently, rewrite, target};
-use crate::catalog::{Oid, Privileges, Relation, denied};
-use crate::table::build_index;
-use crate::{Context, EngineResult};
+use crate::Context;
+use crate::exec::modify::build_index;
 
 pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
     use LockMode::*;
@@ -35,7 +35,7 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
         // The name may come to mean another table during the wait.
         let mut locked = None;
         loop {
-            cx.glance_at_catalog().await?;
+            cx.peek_at_catalog().await?;
             let relation = cx.find_relation(Name::of(name)?)?;
             if !is_lockable(&relation) {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
@@ -66,8 +66,9 @@ fn is_lockable(relation: &Relation) -> bool {
     matches!(target::relation_kind(relation), ObjectType::ObjectTable | ObjectType::ObjectView)
 }
 
-/// A relation, and all that it reads if it is a view. Each is checked for one of the `sufficient`
-/// privileges, and a view's sources are checked for the role whose rights the view reads with.
+/// Lists a relation, and all that it reads if it is a view. Each is checked for one of the
+/// `sufficient` privileges, and a view's sources are checked for the role whose rights the view
+/// reads with.
 fn relations_to_lock(
     cx: &Context,
     relation: &Relation,
@@ -111,7 +112,8 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
     Ok(())
 }
 
-/// The rows are the primary key's index, so for that, or for a table, this copies the whole table.
+/// Runs `REINDEX`. The rows are the primary key's index, so for that, or for a table, this copies
+/// the whole table.
 pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result<()> {
     let options = options(&statement.params)?;
     refuse(
@@ -123,7 +125,8 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         ReindexObjectType::ReindexObjectTable => ObjectType::ObjectTable,
         _ => return refuse(true, "REINDEX of more than a table"),
     };
-    let item: Item = target::class(cx, Name::of(required(&statement.relation)?)?, kind)?;
+    let name = Name::of(required(&statement.relation)?)?;
+    let item = cx.look_up(|cx| target::class(cx, name, kind))?;
     if !options.is_empty() {
         target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
         return concurrently::rebuild(cx, item).await;
@@ -136,10 +139,13 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     let indexes = &mut table_mut(&mut new)?.indexes;
     if let Some(index) = indexes.iter_mut().find(|it| item == Item::Index(old.oid, it.oid)) {
         cx.txn.drop_tree(index.tree).await.sql()?;
-        (index.tree, index.valid) = (cx.txn.create_tree().await.sql()?, true);
+        index.tree = cx.txn.create_tree().await.sql()?;
+        index.valid = true;
         cx.as_owner(old.owner, async |cx| build_index(cx, &old, index).await).await?;
     } else {
-        indexes.iter_mut().for_each(|index| index.valid = true);
+        for index in indexes.iter_mut() {
+            index.valid = true;
+        }
         rewrite::rewrite(cx, &old, &mut new, None).await?;
     }
     cx.save(new).await

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{Materialized, Oid, is_temporary};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::Binder;
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{CreateTableAsStmt, RefreshMatViewStmt};
 
@@ -11,23 +14,21 @@ use super::constraint::is_key;
 use super::syntax::{Name, refuse, required, strings};
 use super::{rewrite, table, view};
 use crate::Context;
-use crate::bind::Binder;
-use crate::catalog::{Materialized, Oid};
-use crate::parse::parse;
 use crate::statement::compile_bound;
 
 /// Returns the number of rows, if any were asked for.
 pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> Result<Option<u64>> {
     let into = required(&statement.into)?;
     table::refuse_placement(&into.table_space_name, &into.access_method)?;
-    let (target, lenient) = (required(&into.rel)?, statement.if_not_exists);
+    let target = required(&into.rel)?;
+    let lenient = statement.if_not_exists;
     let new = table::new_table(cx, target, lenient, &into.options, into.on_commit()).await?;
     let Some(mut relation) = new else { return Ok(None) };
     let view;
     (view, relation.columns) =
         view::define(cx, required(&required(&statement.query)?.node)?, &strings(&into.col_names))?;
     refuse(
-        view::reads_temporary(&view) || cx.catalog.is_temporary(relation.schema),
+        view::reads_temporary(&view) || is_temporary(relation.schema),
         "a temporary object in a materialized view",
     )?;
     relation
@@ -71,7 +72,7 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
     if let Some(view) = old.definition().filter(|_| with_data) {
         let query = required(&parse(&view.query.sql)?.pop())?.node.clone();
         let fill = async |cx: &mut Context| {
-            let binder = Binder::new(cx, &[], None).for_stored_sql(&view.query.uses);
+            let binder = Binder::new(cx.plan_env(), &[], None).for_stored_sql(&view.query.uses);
             let plan = Arc::new(compile_bound(cx, binder, &query)?);
             let types = plan.columns.iter().flatten().map(|column| &column.ty);
             refuse(
@@ -82,7 +83,9 @@ async fn refill(cx: &mut Context, oid: Oid, with_data: bool) -> Result<u64> {
         };
         count = cx.as_owner(old.owner, fill).await?;
     }
-    table_mut(&mut new)?.materialized.iter_mut().for_each(|it| it.populated = with_data);
+    if let Some(materialized) = &mut table_mut(&mut new)?.materialized {
+        materialized.populated = with_data;
+    }
     rewrite::drop_trees(cx, &old).await?;
     cx.save(new).await.map(|()| count)
 }

@@ -7,7 +7,7 @@
 mod access;
 mod alter;
 mod attempt;
-mod bound_body;
+pub(crate) mod bound_body;
 mod column;
 mod concurrently;
 mod constraint;
@@ -18,17 +18,17 @@ pub(crate) mod extension;
 mod function;
 mod grant;
 pub(crate) mod index;
-pub(crate) mod large_load;
 mod maintenance;
 mod materialized;
 pub(crate) mod nested;
+mod old_snapshot;
 mod owner;
 mod rename;
 mod rewrite;
 mod role;
 mod schema;
 mod sequence;
-mod stored;
+mod stored_sql;
 mod syntax;
 mod table;
 mod target;
@@ -38,16 +38,18 @@ mod view;
 mod view_rows;
 
 use futures::future::BoxFuture;
-use ledgerline_value::{Result, SqlError, Type, Value, bail};
+use ledgerline_value::{Result, SqlError, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
 pub(crate) use self::attempt::Attempt;
 use self::syntax::required;
+use crate::Context;
 use crate::session::Tag;
-use crate::{Context, Variables};
+use crate::statement::Arguments;
 
-/// What to call a statement in "… cannot run inside a transaction block", if it is one of those.
+/// Returns what to call a statement in "… cannot run inside a transaction block", if it is one of
+/// those.
 pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
     match statement {
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => Some("VACUUM"),
@@ -56,14 +58,6 @@ pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
         _ => None,
     }
-}
-
-/// What the query of a `CREATE TABLE … AS` can refer to when a routine runs it.
-#[derive(Clone, Copy, Default)]
-pub struct Arguments<'a> {
-    pub types: &'a [Option<Type>],
-    pub values: &'a [Value],
-    pub variables: Option<&'a dyn Variables>,
 }
 
 /// Runs any statement that is not a query or the session's own, and returns its command tag.
@@ -130,8 +124,8 @@ async fn change(
             return Box::pin(materialized::create(cx, create)).await;
         }
         CreateTableAsStmt(create) => {
-            let (into, query) =
-                (required(&create.into)?, required(&required(&create.query)?.node)?);
+            let into = required(&create.into)?;
+            let query = required(&required(&create.query)?.node)?;
             return Box::pin(table::create_as(cx, into, query, arguments, create.if_not_exists))
                 .await;
         }
@@ -230,7 +224,8 @@ fn tag(statement: &NodeEnum) -> String {
     fixed.to_owned()
 }
 
-/// `CreateRoleStmt`, without formatting the rest of the tree.
+/// Returns the name of the node's variant, such as `CreateRoleStmt`, without formatting the rest of
+/// the tree.
 fn variant_name(node: &NodeEnum) -> String {
     struct FirstWord(String);
     impl std::fmt::Write for FirstWord {
@@ -244,7 +239,7 @@ fn variant_name(node: &NodeEnum) -> String {
     first.0
 }
 
-/// `CreateRole` as `CREATE ROLE`.
+/// Spells a name in camel case as keywords: `CreateRole` becomes `CREATE ROLE`.
 fn spell(camel_case: &str) -> String {
     let mut words = String::new();
     for letter in camel_case.chars() {

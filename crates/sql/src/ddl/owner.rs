@@ -1,5 +1,7 @@
 //! `ALTER … OWNER TO`, `REASSIGN OWNED` and `DROP OWNED`.
 
+use ledgerline_catalog::predefined::is_predefined;
+use ledgerline_catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{AlterOwnerStmt, DropBehavior, DropOwnedStmt, Node, ReassignOwnedStmt};
@@ -8,11 +10,10 @@ use super::dependency::Item;
 use super::syntax::{each, refuse, required};
 use super::{drop, grant, target};
 use crate::Context;
-use crate::catalog::predefined::is_predefined;
-use crate::catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
-    let item = target::find(cx, statement.object_type(), required(&statement.object)?)?;
+    let item =
+        cx.look_up(|cx| target::find(cx, statement.object_type(), required(&statement.object)?))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     change(cx, item, cx.specified_role(required(&statement.newowner)?)?).await
 }
@@ -39,7 +40,8 @@ pub(super) async fn change(cx: &mut Context, item: Item, role: Oid) -> Result<()
     set_owner(cx, object, role).await
 }
 
-/// Without this check, a gift could put an object in a schema where its new owner may have none.
+/// Requires that the new owner may create objects in the object's schema, unless a superuser acts.
+/// Otherwise a change of owner could give a role an object in a schema where it may have none.
 fn require_right_to_hold(cx: &Context, object: &Object, new_owner: Oid) -> Result<()> {
     match object.schema().and_then(|schema| cx.catalog.schema(schema)) {
         Some(schema) if !cx.catalog.is_superuser(cx.path.role) => {
@@ -66,7 +68,7 @@ fn require_right_to_create(cx: &Context, item: Item) -> Result<()> {
 
 pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
     let oid = match item {
-        Item::Database => crate::catalog::DATABASE,
+        Item::Database => ledgerline_catalog::DATABASE,
         Item::Schema(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Relation(oid) => oid,
         _ => bail!(WRONG_OBJECT_TYPE, "an index has no owner or privileges of its own"),
     };
@@ -91,7 +93,7 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
     cx.save(object).await
 }
 
-/// The new owner takes the old one's place in the access list too.
+/// Makes `role` the owner. The new owner takes the old one's place in the access list too.
 pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     if let Some(grants) = acl {
         for Grant { grantee, privileges } in std::mem::take(grants) {
@@ -102,7 +104,7 @@ pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     *owner = role;
 }
 
-/// The listed roles, which the current role must be able to act as.
+/// Returns the listed roles, which the current role must be able to act as.
 fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
     let role = |spec| match cx.specified_role(spec)? {
         role if !cx.catalog.acts_as(cx.path.role, role) => {
@@ -118,9 +120,9 @@ fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
     each!(list, RoleSpec).map(role).collect()
 }
 
-fn owned_by(catalog: &Catalog, roles: &[Oid]) -> Vec<Object> {
+fn owned_by(cx: &mut Context, roles: &[Oid]) -> Result<Vec<Object>> {
     let owned = |object: &&Object| object.secured().is_some_and(|o| roles.contains(&o.owner()));
-    catalog.objects().filter(owned).cloned().collect()
+    cx.look_up_objects(|cx| Ok(cx.catalog.objects().filter(owned).cloned().collect()))
 }
 
 pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) -> Result<()> {
@@ -128,7 +130,9 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
     if !cx.catalog.acts_as(cx.path.role, role) {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
     }
-    for object in owned_by(&cx.catalog, &controlled_roles(cx, &statement.roles)?) {
+    let roles = controlled_roles(cx, &statement.roles)?;
+    roles.iter().try_for_each(|role| cx.require_temporary_dependents(*role))?;
+    for object in owned_by(cx, &roles)? {
         require_right_to_create(cx, item_of(&object))?;
         if !matches!(object, Object::Relation(_)) {
             require_right_to_hold(cx, &object, role)?;
@@ -140,7 +144,8 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
 
 pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> Result<()> {
     let roles = controlled_roles(cx, &statement.roles)?;
-    let mut items: Vec<Item> = owned_by(&cx.catalog, &roles).iter().map(item_of).collect();
+    roles.iter().try_for_each(|role| cx.require_temporary_dependents(*role))?;
+    let mut items: Vec<Item> = owned_by(cx, &roles)?.iter().map(item_of).collect();
     items.retain(|item| *item != Item::Database);
     drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
     grant::revoke_everything(cx, &roles).await

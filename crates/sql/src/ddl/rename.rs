@@ -1,5 +1,8 @@
 //! `ALTER … RENAME`, `ALTER … SET SCHEMA` and `COMMENT ON`.
 
+use ledgerline_catalog::{
+    Database, EnumType, Function, Index, Oid, Privileges, Relation, Role, Schema,
+};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
 use pg_query::protobuf::{
@@ -10,31 +13,32 @@ use super::access::{table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{extension, function, role, schema, stored, target, view};
+use super::{extension, function, role, schema, stored_sql, target, view};
 use crate::Context;
-use crate::catalog::{
-    Database, EnumType, Function, Index, Oid, Privileges, Relation, Role, Schema,
-};
 
-/// The grammar puts a relation's name in one field, and any other object's in another.
+/// Finds the object that a statement names. The grammar puts a relation's name in one field, and
+/// any other object's in another.
 fn find(
-    cx: &Context,
+    cx: &mut Context,
     kind: ObjectType,
     relation: &Option<RangeVar>,
     object: &Option<Box<Node>>,
 ) -> Result<Item> {
-    match relation {
+    cx.look_up(|cx| match relation {
         Some(relation) => target::class(cx, Name::of(relation)?, kind),
         None => target::find(cx, kind, required(object)?),
-    }
+    })
 }
 
 pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<()> {
     use pg_query::protobuf::ObjectType::*;
-    let (kind, old, new) = (statement.rename_type(), &statement.subname, &statement.newname);
+    let kind = statement.rename_type();
+    let old = &statement.subname;
+    let new = &statement.newname;
+    // Find what is to be renamed.
     let item = match kind {
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
-            let table = cx.find_relation(Name::of(required(&statement.relation)?)?);
+            let table = cx.look_up_relation(Name::of(required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
         }
@@ -52,6 +56,7 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             item
         }
     };
+    // Lock it, and save it under its new name.
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let before = cx.catalog.clone();
     match item {
@@ -82,11 +87,13 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             cx.save(table).await?;
         }
     }
-    stored::follow_changes(cx, &before).await
+    // Stored SQL that mentions the old name must follow.
+    stored_sql::follow_changes(cx, &before).await
 }
 
 fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> Result<()> {
-    let (schema, table_name) = (relation.schema, relation.name.clone());
+    let schema = relation.schema;
+    let table_name = relation.name.clone();
     if let Item::Column(_, id) = part {
         refuse(relation.sequence().is_some(), "renaming a sequence's column")?;
         check_column_name(new)?;
@@ -94,7 +101,7 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
             bail!(DUPLICATE_COLUMN, "column \"{new}\" of relation \"{table_name}\" already exists");
         }
         let old = std::mem::replace(&mut relation.columns[id].name, new.to_owned());
-        stored::rename_column(relation, &old, new)?;
+        stored_sql::rename_column(relation, &old, new)?;
         return view::rename_outputs(relation);
     }
     let (noun, taken) = match part {
@@ -114,7 +121,8 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
     Ok(())
 }
 
-/// An index and its constraint share a name, and each has its own comment.
+/// Finds the name and the comment of a part of a table. An index and its constraint share a name,
+/// and each has its own comment.
 fn name_and_comment(
     relation: &mut Relation,
     part: Item,
@@ -156,13 +164,12 @@ pub(super) async fn set_schema(cx: &mut Context, statement: &AlterObjectSchemaSt
     if let Item::Relation(oid) = item {
         let owned = cx.draft(oid)?.sequence().is_some_and(|sequence| sequence.owned_by.is_some());
         refuse(owned, "moving an owned sequence into another schema")?;
-        refuse(before.is_temporary(cx.draft(oid)?.schema), "moving a temporary object")?;
         for sequence in before.sequences_of(oid) {
             relocate(cx, Item::Relation(sequence.oid), Some(schema), None).await?;
         }
     }
     relocate(cx, item, Some(schema), None).await?;
-    stored::follow_changes(cx, &before).await
+    stored_sql::follow_changes(cx, &before).await
 }
 
 /// Gives an object that lives in a schema another schema or another name.
@@ -173,6 +180,8 @@ async fn relocate(
     name: Option<&str>,
 ) -> Result<()> {
     let catalog = cx.catalog.clone();
+    // This checks the right to create in the destination, and gives the new schema and name, or
+    // `None` if the object stays where it is.
     let place = |old_schema: Oid, old_name: &str| -> Result<Option<(Oid, String)>> {
         let schema = schema.unwrap_or(old_schema);
         catalog.require(
@@ -220,7 +229,8 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
             &statement.comment,
         );
     }
-    let item = target::find(cx, statement.objtype(), required(&statement.object)?)?;
+    let item =
+        cx.look_up(|cx| target::find(cx, statement.objtype(), required(&statement.object)?))?;
     target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());
     let catalog = cx.catalog.clone();

@@ -1,12 +1,15 @@
 //! Passes over all of a table's rows: to check them, or to copy them into new trees.
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{ColumnId, EngineResult, Oid, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError};
 
 use super::access::{table_mut, table_of};
-use crate::catalog::{ColumnId, Oid, Relation};
+use crate::Context;
 use crate::exec::BATCH_ROWS;
-use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
+use crate::exec::modify::{TableReader, TableWriter};
+use crate::scalar::Scalar;
 
 /// What every row must satisfy.
 pub(super) enum Rule<'a> {
@@ -34,7 +37,7 @@ pub(super) async fn verify(
                 return Err(violation.with_table(cx.catalog.schema_name(table.schema), &table.name));
             }
         }
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
     }
     Ok(())
 }
@@ -48,7 +51,9 @@ pub(super) fn trees(table: &Relation) -> Vec<TreeId> {
 pub(super) async fn renew_trees(cx: &mut Context, relation: &mut Relation) -> Result<()> {
     let table = table_mut(relation)?;
     table.tree = cx.txn.create_tree().await.sql()?;
-    table.primary_key.iter_mut().for_each(|key| key.tree = table.tree);
+    if let Some(key) = &mut table.primary_key {
+        key.tree = table.tree;
+    }
     for index in &mut table.indexes {
         index.tree = cx.txn.create_tree().await.sql()?;
     }
@@ -87,19 +92,25 @@ pub(super) async fn rewrite(
     for tree in trees(new) {
         cx.txn.note_copy(source, tree);
     }
-    new.columns.iter_mut().for_each(|column| column.missing = None);
+    for column in &mut new.columns {
+        column.missing = None;
+    }
     let mut checked = new.clone();
-    // Rows that are only copied have passed the old checks, and one that reads the clock might not
-    // pass them again.
-    let passed = if computed.is_none() { &table_of(old)?.checks[..] } else { &[] };
-    table_mut(&mut checked)?.checks.retain(|check| check.validated && !passed.contains(check));
+    // Values that are only copied have passed the old checks, and might not pass one that reads the
+    // clock again.
+    let old_checks = &table_of(old)?.checks;
+    table_mut(&mut checked)?.checks.retain(|check| {
+        let reads_computed = computed.is_some_and(|(id, _)| check.expression.columns.contains(&id));
+        check.validated && (reads_computed || !old_checks.contains(check))
+    });
     let copied = new.live_columns().filter(|(_, column)| !column.generated);
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
 
     let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;
     let mut writer = cx.as_owner(old.owner, open).await?;
     let mut reader = TableReader::new(cx, old)?;
-    let (mut old_rows, mut new_rows) = (Rows::default(), Rows::default());
+    let mut old_rows = Rows::default();
+    let mut new_rows = Rows::default();
     while reader.next(cx, &mut old_rows).await? {
         for row in 0..old_rows.len() {
             let row = old_rows.row_mut(row);
@@ -115,7 +126,7 @@ pub(super) async fn rewrite(
                 insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
             }
         }
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
     }
     insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
     writer.finish(cx).await?;
@@ -131,7 +142,7 @@ async fn insert_as_owner(
 ) -> Result<()> {
     cx.as_owner(owner, async |cx| {
         for row in 0..rows.len() {
-            writer.insert(cx, rows.row(row)).await?;
+            writer.insert(cx, rows.row_mut(row)).await?;
         }
         rows.clear();
         Ok(())

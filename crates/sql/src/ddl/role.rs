@@ -1,5 +1,9 @@
 //! `CREATE ROLE`, `ALTER ROLE`, `DROP ROLE`, and granting one role to another.
 
+use ledgerline_catalog::predefined::is_predefined;
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Database, Membership, Oid, Role, ScramVerifier,
+};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -14,10 +18,6 @@ use super::syntax::{
     text_option,
 };
 use crate::Context;
-use crate::catalog::predefined::is_predefined;
-use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Database, Membership, Oid, Role, ScramVerifier,
-};
 
 fn draft(cx: &Context, oid: Oid) -> Result<Role> {
     refuse_predefined(cx, oid)?;
@@ -37,7 +37,8 @@ fn refuse_predefined(cx: &Context, role: Oid) -> Result<()> {
     Ok(())
 }
 
-/// A member of a superuser role counts as a superuser, since its password is a way to become one.
+/// Requires that the current role may manage `role`. A member of a superuser role counts as a
+/// superuser, since its password is a way to become one.
 pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
     refuse_predefined(cx, role)?;
     if !controls(cx, cx.catalog.leads_to_superuser(role)) {
@@ -64,7 +65,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Resu
     if !controls(cx, false) {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create role");
     }
-    check_new_name(cx, &statement.role)?;
+    cx.look_up(|cx| check_new_name(cx, &statement.role))?;
     let mut role = Role::new(cx.catalogs.allocate(1)?, &statement.role);
     role.login = statement.stmt_type() == RoleStmtType::RolestmtUser;
     configure(cx, role, &options(&statement.options)?, true).await
@@ -88,6 +89,7 @@ async fn configure(
     options: &[&DefElem],
     adding: bool,
 ) -> Result<()> {
+    // Set the attributes. Lists of members are put aside until the role has been saved.
     let mut lists = Vec::new();
     for option in options {
         match option.defname.as_str() {
@@ -115,6 +117,7 @@ async fn configure(
     }
     let oid = role.oid;
     cx.save(role).await?;
+    // Change the memberships that the lists name.
     for option in lists {
         let Some(NodeEnum::List(list)) = argument(option) else { continue };
         for spec in each!(list.items, RoleSpec) {
@@ -129,13 +132,14 @@ async fn configure(
     Ok(())
 }
 
-/// Other roles may only spell out the default, `NOSUPERUSER`, for a role that they are creating.
+/// Returns whether the current role may give this option, as a superuser always may. Other roles
+/// may only spell out the default, `NOSUPERUSER`, for a role that they are creating.
 fn may_set_superuser(cx: &Context, role: &Role, option: &DefElem) -> bool {
     let is_new = cx.catalog.role(role.oid).is_none();
     cx.catalog.is_superuser(cx.path.role) || is_new && !flag_option(option)
 }
 
-/// What to store for `PASSWORD`, which is given either in clear or as a verifier already.
+/// Returns what to store for `PASSWORD`, which is given either in clear or as a verifier already.
 async fn verifier(cx: &mut Context, password: Option<String>) -> Result<Option<ScramVerifier>> {
     /// Testing a verifier takes time in proportion to its iterations, and cannot be cancelled.
     const MAX_ITERATIONS: u32 = 1_000_000;
@@ -278,7 +282,8 @@ fn require_admin(cx: &Context, role: Oid) -> Result<()> {
 async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Result<()> {
     require_admin(cx, role)?;
     refuse(is_predefined(member), "making a predefined role a member of another")?;
-    let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
+    let mut member = draft(cx, member)?;
+    let name = cx.catalog.role_name(role).to_owned();
     if cx.catalog.reaches(role, member.oid, false) {
         return Err(invalid_grant(format!(
             "role \"{name}\" is a member of role \"{}\"",
@@ -297,7 +302,8 @@ async fn add_member(cx: &mut Context, role: Oid, member: Oid, admin: bool) -> Re
 
 async fn remove_member(cx: &mut Context, role: Oid, member: Oid, only_admin: bool) -> Result<()> {
     require_admin(cx, role)?;
-    let (mut member, name) = (draft(cx, member)?, cx.catalog.role_name(role).to_owned());
+    let mut member = draft(cx, member)?;
+    let name = cx.catalog.role_name(role).to_owned();
     match member.member_of.iter().position(|membership| membership.role == role) {
         Some(at) if only_admin => member.member_of[at].admin = false,
         Some(at) => _ = member.member_of.remove(at),

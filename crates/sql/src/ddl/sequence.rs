@@ -1,5 +1,9 @@
 //! `CREATE SEQUENCE` and `ALTER SEQUENCE`, and the sequences behind serial and identity columns.
 
+use ledgerline_catalog::{
+    Column, ColumnId, EngineResult, Identity, Namer, Oid, Relation, RelationKind, Sequence,
+    StoredSql,
+};
 use ledgerline_engine::{Counter, LockMode};
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::{Result, SqlError, Type, bail};
@@ -11,17 +15,15 @@ use super::syntax::{
     Name, argument, flag_option, integer_option, options, parts, refuse, required,
 };
 use super::table::new_relation;
-use crate::catalog::{
-    Column, ColumnId, Identity, Namer, Oid, Relation, RelationKind, Sequence, StoredSql,
-};
-use crate::{Context, EngineResult};
+use crate::Context;
+use crate::sequence::read_position;
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Result<()> {
     let target = required(&statement.sequence)?;
     refuse(target.relpersistence == "u", "an unlogged sequence")?;
     let name = Name::of(target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
-    if cx.or_skip(statement.if_not_exists, cx.require_free(schema, name.name))?.is_none() {
+    if !cx.should_create(statement.if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(());
     }
     let options = options(&statement.options)?;
@@ -158,7 +160,7 @@ fn set_owning_column(cx: &Context, relation: &mut Relation, options: &[&DefElem]
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterSeqStmt) -> Result<()> {
-    let found = cx.find_relation(Name::of(required(&statement.sequence)?)?);
+    let found = cx.look_up_relation(Name::of(required(&statement.sequence)?)?);
     let Some(relation) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     cx.claim(&relation, LockMode::ShareRowExclusive).await?;
     change(cx, relation.oid, None, &options(&statement.options)?).await
@@ -178,7 +180,7 @@ pub(super) async fn change(
     };
     let (mut new, restarts) = configure(cx, Some(&old), ty.unwrap_or(old.ty.clone()), options)?;
     if !restarts {
-        let position = old.position(cx).await?;
+        let position = read_position(&old, cx).await?;
         new.first = position.last;
         check(&new)?;
         if position.called {
@@ -219,7 +221,7 @@ pub(super) async fn attach(
     bind(cx, table, column, identity, name, sequence).await
 }
 
-/// The same, with the options of the sequence of the column `model`.
+/// Gives `column` a sequence of its own, with the options of the sequence of the column `model`.
 pub(super) async fn attach_like(
     cx: &mut Context,
     table: &mut Relation,

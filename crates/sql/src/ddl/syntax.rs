@@ -1,11 +1,11 @@
 //! Taking the parser's nodes apart.
 
+use ledgerline_catalog::DATABASE_NAME;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, RangeVar, a_const};
 
 use crate::Context;
-use crate::catalog::DATABASE_NAME;
 use crate::session::settings;
 
 /// Iterates over the nodes of one kind in a list.
@@ -19,7 +19,7 @@ macro_rules! each {
 }
 pub(super) use each;
 
-/// A part that the grammar always fills in.
+/// Returns a part that the grammar always fills in.
 pub(super) fn required<T>(part: &Option<T>) -> Result<&T> {
     part.as_ref().ok_or_else(|| SqlError::internal("a statement lacks a part that it must have"))
 }
@@ -33,7 +33,7 @@ pub(super) fn strings(list: &[Node]) -> Vec<&str> {
     each!(list, String).map(|string| string.sval.as_str()).collect()
 }
 
-/// The dotted parts of a name, whichever way the grammar wrapped it.
+/// Returns the dotted parts of a name, whichever way the grammar wrapped it.
 pub(super) fn parts(node: &Node) -> Vec<&str> {
     match &node.node {
         Some(NodeEnum::List(list)) => strings(&list.items),
@@ -80,7 +80,7 @@ impl<'a> Name<'a> {
     }
 }
 
-/// The `name = value` options of a statement. Each may be given once.
+/// Returns the `name = value` options of a statement. Each may be given once.
 pub(super) fn options(list: &[Node]) -> Result<Vec<&DefElem>> {
     let mut options: Vec<&DefElem> = Vec::new();
     for option in each!(list, DefElem) {
@@ -101,7 +101,7 @@ pub(super) fn argument(option: &DefElem) -> Option<&NodeEnum> {
     option.arg.as_ref()?.node.as_ref()
 }
 
-/// A constant or a bare word, as text.
+/// Returns a constant or a bare word, as text.
 pub(super) fn literal(node: &NodeEnum) -> Option<String> {
     match node {
         NodeEnum::String(string) => Some(string.sval.clone()),
@@ -124,7 +124,7 @@ pub(super) fn text_option(option: &DefElem) -> Option<String> {
     argument(option).and_then(literal)
 }
 
-/// An option with no value is true.
+/// Reads a Boolean option. An option with no value is true.
 pub(super) fn flag_option(option: &DefElem) -> bool {
     text_option(option).is_none_or(|text| matches!(text.as_str(), "true" | "on" | "1"))
 }
@@ -138,7 +138,8 @@ pub(super) fn integer_option(option: &DefElem) -> Result<Option<i64>> {
     text_option(option).map(parse).transpose()
 }
 
-/// The setting and its value in `SET name = value`; no value for `RESET`, and no name for all.
+/// Returns the setting and its value in `SET name = value`. `RESET` has no value, and `RESET ALL`
+/// no name either.
 fn setting<'s>(
     cx: &Context,
     set: &'s pg_query::protobuf::VariableSetStmt,

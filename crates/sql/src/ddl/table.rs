@@ -2,6 +2,11 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{
+    Check, Collation, Column, ColumnId, EngineResult, Identity, Index, Oid, OnCommit, Privileges,
+    Relation, RelationKind, Table, is_temporary,
+};
 use ledgerline_value::{Category, Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -12,12 +17,10 @@ use pg_query::protobuf::{
 use super::access::table_mut;
 use super::constraint::{self, Contents};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{Arguments, enums, index, sequence, stored};
-use crate::catalog::{
-    Check, Collation, Column, ColumnId, Identity, Index, Oid, OnCommit, Privileges, Relation,
-    RelationKind, Table,
-};
-use crate::{Context, EngineResult, Outcome, Plan, Rows, TableWriter, compile, execute};
+use super::{enums, index, sequence, stored_sql};
+use crate::Context;
+use crate::exec::modify::TableWriter;
+use crate::statement::{Arguments, Outcome, Plan, compile, execute};
 
 /// PostgreSQL's limit, dropped columns included.
 const MAX_COLUMNS: usize = 1600;
@@ -29,13 +32,14 @@ pub(super) fn new_relation(
     columns: Vec<Column>,
     kind: RelationKind,
 ) -> Result<Relation> {
-    let oid = cx.catalogs.allocate(Relation::OIDS)?;
+    let oid = cx.allocate_oids(schema, Relation::OIDS)?;
     let acl = cx.catalog.initial_acl(cx.path.role, schema, kind.object_class());
-    let (name, owner) = (name.to_owned(), cx.path.role);
+    let name = name.to_owned();
+    let owner = cx.path.role;
     Ok(Relation { oid, schema, name, owner, acl, comment: None, columns, kind })
 }
 
-/// An empty table that is not saved yet; `None` if `if_not_exists` applies.
+/// Returns an empty table that is not saved yet, or `None` if `if_not_exists` applies.
 pub(super) async fn new_table(
     cx: &mut Context,
     target: &RangeVar,
@@ -48,14 +52,14 @@ pub(super) async fn new_table(
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     let on_commit = match on_commit {
         OnCommitAction::OncommitNoop => OnCommit::Preserve,
-        _ if !cx.catalog.is_temporary(schema) => {
+        _ if !is_temporary(schema) => {
             bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables")
         }
         OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
         OnCommitAction::OncommitDrop => OnCommit::Drop,
         _ => OnCommit::Preserve,
     };
-    if cx.or_skip(if_not_exists, cx.require_free(schema, name.name))?.is_none() {
+    if !cx.should_create(if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(None);
     }
     let options = storage_options(storage)?;
@@ -66,7 +70,8 @@ pub(super) async fn new_table(
 pub(super) fn storage_options(list: &[Node]) -> Result<Vec<String>> {
     let mut kept = Vec::new();
     for option in options(list)? {
-        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        let name = &option.defname;
+        let value = text_option(option).unwrap_or("true".into());
         match option.defnamespace.as_str() {
             "" => {}
             // There is no TOAST table to tune. PostgreSQL too drops these for a table without one.
@@ -133,11 +138,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
     cx.save(table).await
 }
 
-/// `CREATE TYPE … AS (…)`.
+/// Runs `CREATE TYPE … AS (…)`.
 pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt) -> Result<()> {
     let Name { schema, name } = Name::of(required(&statement.typevar)?)?;
-    let schema = cx.creation_schema(schema)?;
-    enums::check_new_name(cx, schema, name)?;
+    let schema = cx.relation_schema(schema, false).await?;
+    cx.look_up(|cx| enums::check_new_name(cx, schema, name))?;
     let mut ty = Relation {
         acl: None,
         ..new_relation(cx, schema, name, Vec::new(), RelationKind::Composite)?
@@ -150,7 +155,7 @@ pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt)
     cx.save(ty).await
 }
 
-/// The type of a column, and whether it was spelt as a serial.
+/// Returns the type of a column, and whether it was spelt as a serial.
 pub(super) fn column_type(
     cx: &Context,
     column: &str,
@@ -248,6 +253,8 @@ pub(super) async fn complete_column(
     let this_column = vec![Node {
         node: Some(NodeEnum::String(pg_query::protobuf::String { sval: name.clone() })),
     }];
+    // Apply what belongs to the column itself, and collect the constraints that belong to the
+    // table.
     for constraint in each!(definition.constraints, Constraint) {
         let kind = constraint.contype();
         if matches!(kind, ConstrDefault | ConstrIdentity | ConstrGenerated)
@@ -261,12 +268,12 @@ pub(super) async fn complete_column(
             ConstrNotnull => table.columns[id].not_null = true,
             ConstrDefault => {
                 let node = required(&constraint.raw_expr)?;
-                table.columns[id].default = stored::default(cx, node, &table.columns[id])?;
+                table.columns[id].default = stored_sql::default(cx, node, &table.columns[id])?;
             }
             ConstrGenerated => {
                 refuse(constraint.generated_kind != "s", "a virtual generated column")?;
                 let node = required(&constraint.raw_expr)?;
-                let expression = stored::generation(cx, node, table, &table.columns[id])?;
+                let expression = stored_sql::generation(cx, node, table, &table.columns[id])?;
                 table.columns[id].default = Some(expression);
             }
             ConstrIdentity => {
@@ -293,7 +300,8 @@ pub(super) fn identity_kind(constraint: &Constraint) -> Identity {
     if constraint.generated_when == "a" { Identity::Always } else { Identity::ByDefault }
 }
 
-/// On a column, `DEFERRABLE` and its kin are parsed as constraints of their own.
+/// Applies `DEFERRABLE` or one of its kin to the constraint before it. On a column, they are parsed
+/// as constraints of their own.
 fn set_timing(constraint: Option<&mut Constraint>, attribute: ConstrType) -> Result<()> {
     use ConstrType::*;
     let Some(constraint) = constraint.filter(|constraint| constraint.contype() != ConstrCheck)
@@ -354,12 +362,16 @@ async fn copy_constraints(
     what: u32,
 ) -> Result<()> {
     let includes = |part: u32| what & part != 0;
+    // Translate the model's column ids to those of the new table.
     let ids: Vec<ColumnId> =
         model.columns.iter().map(|column| table.column_id(&column.name).unwrap_or(0)).collect();
     let mut model = model.clone();
     for expression in model.expressions_mut() {
-        expression.columns.iter_mut().for_each(|id| *id = ids[*id]);
+        for id in &mut expression.columns {
+            *id = ids[*id];
+        }
     }
+    // Copy the expressions of generated columns, and the identity sequences if they were asked for.
     for (id, column) in model.live_columns() {
         if table.columns[ids[id]].generated {
             table.columns[ids[id]].default = column.default.clone();
@@ -368,17 +380,21 @@ async fn copy_constraints(
             sequence::attach_like(cx, table, ids[id], (model.oid, id), column.identity).await?;
         }
     }
+    // Copy the checks and the indexes that were asked for.
     let Some(source) = model.table() else { return Ok(()) };
     for check in source.checks.iter().filter(|_| includes(including::CONSTRAINTS)) {
-        let check = Check { oid: cx.catalogs.allocate(1)?, validated: true, ..check.clone() };
+        let check =
+            Check { oid: cx.allocate_oids(table.schema, 1)?, validated: true, ..check.clone() };
         table_mut(table)?.checks.push(check);
     }
     for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {
         let mut copy = Index { name: String::new(), valid: true, ..original.clone() };
-        copy.include.iter_mut().for_each(|id| *id = ids[*id]);
+        for id in &mut copy.include {
+            *id = ids[*id];
+        }
         for key in &mut copy.keys {
             if let Some(id) = key.column() {
-                key.source = crate::catalog::KeySource::Column(ids[id]);
+                key.source = ledgerline_catalog::KeySource::Column(ids[id]);
             }
         }
         let primary = source.primary_key.as_ref() == Some(original);
@@ -387,7 +403,7 @@ async fn copy_constraints(
     Ok(())
 }
 
-/// The columns of a view or a table that is made from a query.
+/// Returns the columns of a view or a table that is made from a query.
 pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column>> {
     let outputs = required(&plan.columns)?;
     if names.len() > outputs.len() {
@@ -405,7 +421,7 @@ pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column
     Ok(columns)
 }
 
-/// `CREATE TABLE … AS` and `SELECT … INTO`. Returns the number of rows, if any were asked for.
+/// Runs `CREATE TABLE … AS` and `SELECT … INTO`. Returns the number of rows, if any were asked for.
 pub(super) async fn create_as(
     cx: &mut Context,
     into: &IntoClause,
@@ -421,8 +437,6 @@ pub(super) async fn create_as(
     else {
         return Ok(None);
     };
-    // Saving the oids first keeps the catalog still from the query's planning to its end.
-    cx.save(crate::catalog::Database::clone(cx.catalog.database())).await?;
     let plan = Arc::new(compile(cx, query, arguments.types, arguments.variables)?);
     refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
@@ -451,7 +465,7 @@ pub(super) async fn fill(
     let mut count = 0;
     loop {
         for row in 0..rows.len() {
-            writer.insert(cx, rows.row(row)).await?;
+            writer.insert(cx, rows.row_mut(row)).await?;
         }
         count += rows.len() as u64;
         let Some(open) = &mut portal else { break };

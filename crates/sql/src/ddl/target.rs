@@ -1,5 +1,6 @@
 //! Finding the object that `DROP`, `ALTER`, `COMMENT` or `GRANT` names.
 
+use ledgerline_catalog::{Relation, RelationKind};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
@@ -10,9 +11,8 @@ use super::constraint;
 use super::dependency::Item;
 use super::syntax::{Name, each, parts, required, strings};
 use crate::Context;
-use crate::catalog::{Relation, RelationKind};
 
-/// The keywords for a kind of object: `TABLE`, `FOREIGN TABLE`.
+/// Returns the keywords for a kind of object: `TABLE`, `FOREIGN TABLE`.
 pub(super) fn keywords(kind: ObjectType) -> String {
     match kind {
         ObjectType::ObjectMatview => "MATERIALIZED VIEW".into(),
@@ -24,7 +24,7 @@ pub(super) fn find(cx: &Context, kind: ObjectType, object: &Node) -> Result<Item
     find_or_miss(cx, kind, object, false)
 }
 
-/// `is_lenient` under `IF EXISTS`.
+/// Finds the object that a statement names. `is_lenient` is set under `IF EXISTS`.
 pub(super) fn find_or_miss(
     cx: &Context,
     kind: ObjectType,
@@ -69,7 +69,7 @@ pub(super) fn find_or_miss(
     }
 }
 
-/// A relation or an index. `TABLE` stands for any, as it does in `ALTER TABLE`.
+/// Finds a relation or an index. `TABLE` stands for any, as it does in `ALTER TABLE`.
 pub(super) fn class(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> {
     if !name.schema.is_empty() {
         cx.find_schema(name.schema)?;
@@ -99,7 +99,7 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     }
 }
 
-/// A column, a constraint or a trigger.
+/// Finds a table's column, constraint or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
         ObjectType::ObjectColumn => column(table, name),

@@ -1,46 +1,63 @@
-//! Temporary tables, views, sequences and functions.
+//! Temporary tables, views, sequences, types and functions.
 //!
-//! They are ordinary objects in a schema that only one session searches, so they roll back, spill
-//! and are indexed like any other. A schema whose session has gone is dropped by a task of its own,
-//! which starts as the session ends, and with a writer's first DDL in case it was a crash.
+//! Their definitions are in the session's overlay (the catalog's `overlay.rs`), and DDL treats them like
+//! any other. Their rows are in ordinary trees, which are dropped when the session ends, or by the
+//! next writer if this one ends first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, Catalog, EngineResult, Grant, NextVersion, Object, Oid, OnCommit, PUBLIC,
+    Privileges, Registration, Schema, TemporarySchema, is_pinned, is_temporary,
+};
 use ledgerline_log::Epoch;
-use ledgerline_value::{Result, bail};
-use rustc_hash::FxHashSet;
+use ledgerline_memory::Charge;
+use ledgerline_value::{Result, bail, state};
 
 use super::dependency::Item;
 use super::{attempt, drop, rewrite, syntax::refuse};
-use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
-};
-use crate::session::{Interrupt, Node, Session};
-use crate::{Context, Rows, TableReader};
+use crate::Context;
+use crate::exec::modify::TableReader;
+use crate::session::{Interrupt, Session, SharedState};
+
+/// Between attempts to drop the objects of a session that has ended.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Temporaries {
-    schema: String,
-    /// The writer of a later one knows nothing of this session, and drops its schema.
+    registration: Registration,
+    /// The writer of a later one knows nothing of this session, and frees its trees.
     epoch: Option<Epoch>,
+    /// Covers `committed_bytes`, and all that the open transaction has saved.
+    memory: Charge,
+    committed_bytes: usize,
+    saved_bytes: usize,
 }
 
-/// The state of a node's task that drops abandoned schemas.
-#[derive(Default)]
-pub(crate) struct Tidying {
-    is_running: bool,
-    /// A session has ended since the task last looked.
-    is_wanted: bool,
-    /// The epoch in which earlier writers' schemas have been looked for.
-    epoch: Option<Epoch>,
+/// A transaction's changes to overlays, from just before its commit until just after.
+pub(crate) struct PendingOverlays {
+    catalog: Arc<Catalog>,
+    versions: Vec<NextVersion>,
 }
 
 impl Context {
     pub(crate) fn temporary_schema(&self) -> Option<Oid> {
-        let name = &self.session.temporaries.as_ref()?.schema;
-        self.catalog.schema_named(name).map(|schema| schema.oid)
+        let oid = self.session.temporaries.as_ref()?.registration.schema.oid;
+        self.catalog.schema(oid).map(|schema| schema.oid)
     }
 
-    /// Ends a session that may have lost its tables, whose names could now mean permanent ones.
+    /// Returns the schemas that are laid over this session's catalog.
+    pub(crate) fn overlaid_schemas(&self) -> Vec<Arc<TemporarySchema>> {
+        let own = self.session.temporaries.iter().map(|it| &it.registration.schema);
+        own.chain(&self.session.foreign_schemas).cloned().collect()
+    }
+
+    pub(super) fn is_own_schema(&self, schema: &TemporarySchema) -> bool {
+        self.session.temporaries.as_ref().is_some_and(|it| it.registration.schema.oid == schema.oid)
+    }
+
+    /// Ends a session that may have lost its tables.
     pub(crate) fn confirm_temporaries(&self) -> Result<()> {
         if self.session.temporaries.as_ref().is_some_and(|it| it.epoch != self.txn.epoch()) {
             self.session.backend.interrupt(Interrupt::Terminate);
@@ -49,12 +66,17 @@ impl Context {
         Ok(())
     }
 
-    pub(crate) fn refuse_foreign_temporary(&self, schema: Oid) -> Result<()> {
-        let is_foreign = self.catalog.is_temporary(schema) && self.path.temporary != Some(schema);
-        refuse(is_foreign, "access to the temporary tables of other sessions")
+    /// Takes `count` consecutive oids for an object in `schema`, or for parts of one.
+    pub(super) fn allocate_oids(&mut self, schema: Oid, count: u32) -> Result<Oid> {
+        self.path.refuse_foreign_temporary(schema)?;
+        match self.session.temporaries.as_mut().filter(|_| is_temporary(schema)) {
+            Some(temporaries) => temporaries.registration.allocate(count),
+            None => self.catalogs.allocate(count),
+        }
     }
 
-    /// The schema for a new relation or function, which is made if it is the session's first temporary one.
+    /// Returns the schema for a new relation, type or function, which is made if it is the
+    /// session's first temporary one.
     pub(super) async fn relation_schema(
         &mut self,
         qualifier: &str,
@@ -75,85 +97,155 @@ impl Context {
         }
         self.require_unrestricted("create temporary table")?;
         self.catalog.require(self.path.role, &**self.catalog.database(), Privileges::TEMPORARY)?;
-        if let Some(schema) = self.path.temporary {
-            return Ok(schema);
+        match self.path.temporary {
+            Some(schema) => Ok(schema),
+            None => self.create_temporary_schema().await,
         }
-        let (oid, name) = (self.catalogs.allocate(1)?, self.session.backend.temporary_schema());
-        self.session.temporaries =
-            Some(Temporaries { schema: name.clone(), epoch: self.txn.epoch() });
+    }
+
+    async fn create_temporary_schema(&mut self) -> Result<Oid> {
+        let temporaries = match self.session.temporaries.take() {
+            Some(temporaries) => temporaries,
+            None => Temporaries {
+                registration: Registration::new(&self.catalogs)?,
+                epoch: self.txn.epoch(),
+                memory: self.account().charge(),
+                committed_bytes: 0,
+                saved_bytes: 0,
+            },
+        };
+        let oid = self.session.temporaries.insert(temporaries).registration.schema.oid;
+        let name = self.session.backend.temporary_schema();
         let acl = Some(vec![Grant { grantee: PUBLIC, privileges: Privileges::ALL_ON_SCHEMA }]);
         self.save(Schema { oid, name, owner: BOOTSTRAP_SUPERUSER, acl, comment: None }).await?;
         Ok(oid)
     }
-}
 
-pub(super) fn tidy_after_failover(cx: &Context) {
-    let (node, epoch) = (&cx.session.node, cx.txn.epoch());
-    let is_first = std::mem::replace(&mut node.tidying.lock().epoch, epoch) != epoch;
-    if is_first {
-        tidy_soon(node);
+    /// Call before saving any object. Keeps the shared catalog sound without the overlays, and sees
+    /// to what a temporary object needs in place of a row there.
+    pub(super) async fn admit_object(&mut self, object: &Object) -> Result<()> {
+        let is_temporary_object = is_temporary(object.oid());
+        let is_moved = object.schema().is_some_and(|it| is_temporary(it) != is_temporary_object);
+        refuse(is_moved, "moving a temporary object")?;
+        if !is_temporary_object {
+            self.session.catalog_memory.add(self.catalog.growth_by(object))?;
+            let names_temporary = self.catalog.references(object).into_iter().any(is_temporary);
+            return refuse(names_temporary, "a permanent object that depends on a temporary one");
+        }
+        if let Some(own) = &mut self.session.temporaries {
+            let saved_bytes = own.saved_bytes + object.bytes();
+            own.memory.cover(own.committed_bytes + saved_bytes)?;
+            own.saved_bytes = saved_bytes;
+        }
+        if let Object::Relation(new) = object {
+            let old = self.catalog.relation(new.oid).map(|it| rewrite::trees(it));
+            let old = old.unwrap_or_default();
+            for tree in rewrite::trees(new).into_iter().filter(|tree| !old.contains(tree)) {
+                self.txn.make_temporary(tree).await.sql()?;
+            }
+        }
+        Ok(())
     }
-}
 
-pub(crate) fn tidy_soon(node: &Arc<Node>) {
-    let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-    let mut tidying = node.tidying.lock();
-    tidying.is_wanted = true;
-    if !std::mem::replace(&mut tidying.is_running, true) {
-        runtime.spawn(keep_tidying(node.clone()));
+    /// This is the last thing that a transaction with a changed catalog does before it commits.
+    pub(crate) async fn prepare_catalog_commit(&mut self) -> Result<Box<PendingOverlays>> {
+        let catalog = self.catalog.clone();
+        let mut changed = Vec::new();
+        for schema in self.overlaid_schemas() {
+            let changes = catalog.changes_in(schema.oid);
+            if !changes.is_empty() {
+                changed.push((schema, changes));
+            }
+        }
+        // Another session looks at its overlay again only when the shared catalog has a new version.
+        let changes_foreign = changed.iter().any(|(schema, _)| !self.is_own_schema(schema));
+        let since = match catalog.changes_shared() || changes_foreign {
+            true => Some(self.catalogs.seal(&mut self.txn, &catalog).await?),
+            false => None,
+        };
+        let mut versions = Vec::new();
+        for (schema, changes) in changed {
+            for object in changes.iter().flat_map(|(_, object)| object) {
+                for named in catalog.references(object).into_iter().filter(|it| can_go(*it)) {
+                    self.catalogs.note_reference(&schema, named);
+                }
+            }
+            versions.push(schema.prepare(changes, since).await);
+        }
+        Ok(Box::new(PendingOverlays { catalog, versions }))
     }
-}
 
-async fn keep_tidying(node: Arc<Node>) {
-    let has_work = || {
-        let mut tidying = node.tidying.lock();
-        tidying.is_running = std::mem::take(&mut tidying.is_wanted);
-        tidying.is_running
-    };
-    while has_work() {
-        if tidy(&mut Session::new(&node, None).cx).await.is_err() {
-            // The next DDL then starts this task again.
-            node.tidying.lock().epoch = None;
+    /// Call as soon as the commit has its place in the order.
+    pub(crate) fn publish_overlays(&mut self, pending: PendingOverlays) {
+        let is_alone = pending.versions.len() == 1;
+        for version in pending.versions {
+            let is_own = self.is_own_schema(&version.layer.schema);
+            if let Some(own) = self.session.temporaries.as_mut().filter(|_| is_own) {
+                own.committed_bytes = version.layer.overlay.bytes;
+                if version.layer.overlay.is_bare() {
+                    own.registration.release_spent_oids();
+                }
+                if is_alone && let Some(catalog) = pending.catalog.after_commit_of(&version) {
+                    self.catalog = Arc::new(catalog);
+                    self.resolve_path();
+                }
+            }
+            version.publish(is_own);
+        }
+    }
+
+    /// Call as any transaction ends.
+    #[inline]
+    pub(crate) fn expire_catalog(&mut self) {
+        if self.catalog.is_changed() || !self.session.foreign_schemas.is_empty() {
+            self.session.foreign_schemas.clear();
+            self.catalog.expire();
+        }
+    }
+
+    /// Call once a transaction has committed or rolled back.
+    #[inline]
+    pub(crate) fn settle_temporary_memory(&mut self) {
+        if let Some(own) = &mut self.session.temporaries {
+            own.saved_bytes = 0;
+            own.memory.shrink_to(own.committed_bytes);
         }
     }
 }
 
-async fn tidy(cx: &mut Context) -> Result<()> {
+/// Whether another session's DDL could drop or reshape this object.
+fn can_go(oid: Oid) -> bool {
+    !is_temporary(oid) && !is_pinned(oid)
+}
+
+/// Drops the trees and counters of a session that has ended, in a task of its own.
+pub(crate) fn abandon(node: &Arc<SharedState>, mut temporaries: Temporaries) {
+    temporaries.registration.withdraw_references();
+    let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+    let node = node.clone();
+    runtime.spawn(async move {
+        if !temporaries.registration.schema.newest().await.has_relations() {
+            return;
+        }
+        let mut session = Session::new(&node, None);
+        session.cx.session.temporaries = Some(temporaries);
+        // After any other error, such as a failover, the next writer frees the trees.
+        let is_passing = |state| [state::DEADLOCK_DETECTED, state::OUT_OF_MEMORY].contains(&state);
+        while drop_everything(&mut session.cx).await.is_err_and(|error| is_passing(error.state)) {
+            session.cx.roll_back();
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        session.cx.session.temporaries = None;
+    });
+}
+
+async fn drop_everything(cx: &mut Context) -> Result<()> {
     cx.begin();
-    cx.refresh_catalog().await?;
-    if any_abandoned(cx) {
-        attempt::run(cx, &(), |cx, ()| Box::pin(drop_abandoned(cx))).await?;
-    }
+    discard(cx).await?;
     cx.commit().await
 }
 
-pub(super) fn any_abandoned(cx: &Context) -> bool {
-    !abandoned_schemas(cx).is_empty()
-}
-
-fn abandoned_schemas(cx: &Context) -> Vec<Item> {
-    let schemas: Vec<_> =
-        cx.catalog.schemas().filter(|it| cx.catalog.is_temporary(it.oid)).collect();
-    if schemas.is_empty() {
-        return Vec::new();
-    }
-    let in_use: FxHashSet<_> =
-        cx.session.node.backends().iter().map(|backend| backend.temporary_schema()).collect();
-    let abandoned = schemas.into_iter().filter(|schema| !in_use.contains(&schema.name));
-    abandoned.map(|schema| Item::Schema(schema.oid)).collect()
-}
-
-pub(super) async fn drop_abandoned(cx: &mut Context) -> Result<()> {
-    let mut abandoned = abandoned_schemas(cx);
-    // A rewrite runs its table's functions. If one failed or never returned, it would stop all tidying
-    // for good, so such a schema stays until the key that depends on it has been dropped.
-    if drop::rewrites_a_table(cx, &abandoned) {
-        abandoned.retain(|schema| !drop::rewrites_a_table(cx, &[*schema]));
-    }
-    drop::quietly(cx, abandoned).await
-}
-
-/// `DISCARD TEMP`.
+/// Runs `DISCARD TEMP`.
 pub(crate) async fn discard(cx: &mut Context) -> Result<()> {
     if cx.session.temporaries.is_some() {
         cx.refresh_catalog().await?;
@@ -172,10 +264,15 @@ async fn drop_schema(cx: &mut Context, schema: Oid) -> Result<()> {
 /// Applies `ON COMMIT`.
 pub(crate) async fn before_commit(cx: &mut Context) -> Result<()> {
     cx.refresh_catalog().await?;
-    let (catalog, schema) = (cx.catalog.clone(), cx.path.temporary);
+    let catalog = cx.catalog.clone();
+    let schema = cx.path.temporary;
     let with = |action| {
-        let has = move |it: &Relation| it.table().is_some_and(|table| table.on_commit == action);
-        catalog.user_relations().filter(move |it| Some(it.schema) == schema && has(it))
+        catalog.temporary_objects().filter_map(move |object| match object {
+            Object::Relation(it) if Some(it.schema) == schema => {
+                (it.table()?.on_commit == action).then_some(it)
+            }
+            _ => None,
+        })
     };
     for table in with(OnCommit::DeleteRows) {
         let mut rows = Rows::default();

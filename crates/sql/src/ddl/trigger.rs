@@ -1,18 +1,22 @@
 //! `CREATE TRIGGER`.
 
+use ledgerline_catalog::built_in_oids::{
+    SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME,
+};
+use ledgerline_catalog::mentions::{self, Kind};
+use ledgerline_catalog::parse::Mode;
+use ledgerline_catalog::{Oid, Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::{Variable, Variables};
 use ledgerline_value::{NO_TYPMOD, Result, Type, bail};
 use pg_query::TriggerType;
 use pg_query::protobuf::{CreateTrigStmt, Node};
 
 use super::access::{column_of, plain_table_of, refuse_system_relation, table_mut};
-use super::stored;
+use super::stored_sql;
 use super::syntax::{Name, refuse, required, strings};
-use crate::catalog::mentions::{self, Kind};
-use crate::catalog::{Oid, Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
-use crate::parse::Mode;
-use crate::routine::built_in::{SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME};
-use crate::{Context, Scalar, Variable, Variables};
+use crate::Context;
+use crate::scalar::Scalar;
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Result<()> {
     let has = |bits: i32, kind: TriggerType| bits & kind as i32 != 0;
@@ -23,17 +27,21 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let on_truncate = has(statement.events, TriggerType::Truncate);
     refuse(on_truncate && statement.row, "TRUNCATE FOR EACH ROW")?;
     refuse(on_truncate && statement.when_clause.is_some(), "WHEN in a TRUNCATE trigger")?;
-    let mut table = Relation::clone(&*cx.find_relation(Name::of(required(&statement.relation)?)?)?);
+    // Find and lock the table, and check the right to put a trigger on it.
+    let mut table =
+        Relation::clone(&*cx.look_up_relation(Name::of(required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
     refuse(table.view().is_some(), "a trigger on a view")?;
     plain_table_of(&table)?;
     cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 
+    // Define the trigger. The second oid is for its constraint, if it has one.
     let function = trigger_function(cx, Name::from_parts(&strings(&statement.funcname))?)?;
     let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
-    let oid = cx.catalogs.allocate(2)?;
-    let (deferrable, initially_deferred) = (statement.deferrable, statement.initdeferred);
+    let oid = cx.allocate_oids(table.schema, 2)?;
+    let deferrable = statement.deferrable;
+    let initially_deferred = statement.initdeferred;
     let mut trigger = Trigger {
         oid,
         constraint: statement.isconstraint.then_some(TriggerConstraint {
@@ -59,6 +67,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         trigger.when = Some(condition(cx, node, &table, &trigger)?);
     }
 
+    // Keep the table's triggers in name order. A replacement keeps the old oid and comment.
     let table_name = table.name.clone();
     let triggers = &mut table_mut(&mut table)?.triggers;
     match triggers.binary_search_by(|other| other.name.cmp(&trigger.name)) {
@@ -76,7 +85,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     cx.save(table).await
 }
 
-/// The function that a new trigger names, which the current role must be allowed to call.
+/// Returns the function that a new trigger names, which the current role must be allowed to call.
 fn trigger_function(cx: &Context, Name { schema, name }: Name) -> Result<Oid> {
     if matches!(schema, "" | "pg_catalog") {
         refuse(name.starts_with("tsvector_update_trigger"), "text search")?;
@@ -107,12 +116,13 @@ impl Variables for Versions {
 
 fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> Result<StoredSql> {
     let versions = Versions(table.row_type());
-    let binder = crate::bind::Binder::new(cx, &[], Some(&versions)).storing();
+    let binder =
+        ledgerline_planner::bind::Binder::new(cx.plan_env(), &[], Some(&versions)).storing();
     let Some(scalar) = Scalar::compile_with(cx, binder, node)? else {
         bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in trigger WHEN condition");
     };
-    let mut when = stored::trigger_condition(cx, node, &scalar)?;
-    stored::boolean(cx, scalar, "WHEN")?;
+    let mut when = stored_sql::trigger_condition(cx, node, &scalar)?;
+    stored_sql::boolean(cx, scalar, "WHEN")?;
     for mention in mentions::find(&when.sql, Mode::Expression)? {
         if mention.kind != Kind::Column {
             continue;

@@ -1,22 +1,22 @@
 //! `CREATE VIEW`, and keeping a view's meaning fixed while the tables under it change.
 
+use ledgerline_catalog::mentions::{self, Kind, Mention};
+use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::{
+    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::References;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
-use super::stored::{self, deparse};
+use super::stored_sql::{self, deparse};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
 use super::view_rows;
 use crate::Context;
-use crate::bind::References;
-use crate::catalog::mentions::{self, Kind, Mention};
-use crate::catalog::{
-    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
-};
-use crate::parse::{Mode, parse};
 use crate::statement::compile_view;
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
@@ -34,18 +34,19 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
         Some(oid) => replace(cx, oid, name.name, columns, kind).await,
         None => {
-            cx.require_free(schema, name.name)?;
+            cx.look_up(|cx| cx.require_free(schema, name.name))?;
             let view = new_relation(cx, schema, name.name, columns, kind)?;
             cx.save(view).await
         }
     }
 }
 
-/// `WITH (…)`, or `ALTER VIEW … SET (…)`.
+/// Applies the options of `WITH (…)`, or `ALTER VIEW … SET (…)`.
 pub(super) fn set_options(view: &mut View, list: &[Node]) -> Result<()> {
     reset_options(view, list);
     for option in options(list)? {
-        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        let name = &option.defname;
+        let value = text_option(option).unwrap_or("true".into());
         refuse(name == "check_option", "WITH CHECK OPTION")?;
         let is_known = [View::SECURITY_BARRIER, View::SECURITY_INVOKER].contains(&name.as_str());
         if !is_known || !option.defnamespace.is_empty() {
@@ -84,8 +85,8 @@ pub(super) fn define(
     }
     let columns = columns_of_query(&plan, aliases)?;
     let sql = if aliases.is_empty() { deparse(query)? } else { with_names(query, &columns)? };
-    let sql = stored::fix_literals(sql, &plan.literals)?;
-    let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
+    let sql = stored_sql::fix_literals(sql, &plan.literals)?;
+    let query = stored_sql::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
     let row_sources = view_rows::sources(&cx.catalog, required(&plan.references)?);
     let original = query.sql.clone();
@@ -116,7 +117,8 @@ async fn replace(
         bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
     for (old, new) in old.columns.iter().zip(&mut columns) {
-        let (name, ty) = (&old.name, old.ty.with_typmod(old.typmod));
+        let name = &old.name;
+        let ty = old.ty.with_typmod(old.typmod);
         if old.name != new.name {
             let new = &new.name;
             bail!(
@@ -137,7 +139,7 @@ async fn replace(
     refuse(reads_view(&cx.catalog, &new, oid), "a view that refers to itself")?;
     let before = cx.catalog.clone();
     cx.save(new).await?;
-    stored::follow_changes(cx, &before).await
+    stored_sql::follow_changes(cx, &before).await
 }
 
 fn reads_view(catalog: &Catalog, relation: &Relation, view: Oid) -> bool {
@@ -157,7 +159,8 @@ fn reads_view(catalog: &Catalog, relation: &Relation, view: Oid) -> bool {
     false
 }
 
-/// The query's text, changed so that its outputs have the columns' names. A dump needs that.
+/// Returns the query's text, changed so that its outputs have the columns' names. A dump needs
+/// that.
 fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
     let mut renamed = query.clone();
     if let NodeEnum::SelectStmt(select) = &mut renamed
@@ -190,7 +193,7 @@ pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
     Ok(())
 }
 
-/// What each relation that a qualified query names looks like now.
+/// Returns what each relation that a qualified query names looks like now.
 fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<ViewSource>> {
     let mentions = mentions::find(sql, Mode::Statements)?;
     let mut sources: Vec<ViewSource> = Vec::new();
@@ -232,7 +235,8 @@ pub(super) fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> 
     };
     *renames_columns
         || mentions.iter().filter(|mention| mention.kind == Kind::Column).any(|mention| {
-            let (qualifier, name) = (mention.qualifier(), mention.name());
+            let qualifier = mention.qualifier();
+            let name = mention.name();
             let reaches = qualifier == alias || !is_other_table(qualifier);
             reaches && !mention.is_whole_row && (name == column || name == "*")
         })

@@ -4,6 +4,10 @@
 //! a subquery. A row type has no name in the text to replace. So a change that would give such a
 //! view another meaning is refused.
 
+use ledgerline_catalog::mentions::{self, Kind, Mention};
+use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::{Catalog, Oid, Relation, View, ViewSource};
+use ledgerline_planner::bind::References;
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
@@ -11,12 +15,8 @@ use pg_query::protobuf::Node;
 use super::dependency::Item;
 use super::syntax::required;
 use super::view::may_read;
-use crate::bind::References;
-use crate::catalog::mentions::{self, Kind, Mention};
-use crate::catalog::{Catalog, Oid, Relation, View, ViewSource};
-use crate::parse::{Mode, parse};
 
-/// What each relation looks like now whose row type the query takes fields from.
+/// Returns the present shape of each relation from whose row type the query takes fields.
 pub(super) fn sources(catalog: &Catalog, references: &References) -> Vec<ViewSource> {
     let source = |row_type| {
         let relation = catalog.relation(catalog.type_definition(row_type)?.oid())?;
@@ -33,7 +33,7 @@ pub(super) fn sources(catalog: &Catalog, references: &References) -> Vec<ViewSou
     references.row_types().into_iter().filter_map(source).collect()
 }
 
-/// The references to whole rows of `source`, which the query knows as `name`.
+/// Returns the references to whole rows of `source`, which the query knows as `name`.
 pub(super) fn whole_rows<'m>(
     mentions: &'m [Mention],
     all_sources: &[ViewSource],
@@ -50,9 +50,10 @@ pub(super) fn whole_rows<'m>(
     mentions.iter().filter(|it| reads_all && it.kind == Kind::Column).filter(is_whole_row).collect()
 }
 
-/// A view that takes a table's whole rows, or renames its columns by position, depends on all of them.
-/// In PostgreSQL it depends only on those that it names, and outlives the others. So it may stop
-/// a drop, or go with it, only if it names one of the `doomed` columns.
+/// Checks that a view truly depends on a column that is being dropped. A view that takes a table's
+/// whole rows, or renames its columns by position, depends on all of them. In PostgreSQL it depends
+/// only on those that it names, and outlives the others. So it may stop a drop, or go with it, only
+/// if it names one of the `doomed` columns.
 pub(super) fn confirm_dependent(
     catalog: &Catalog,
     view: Oid,

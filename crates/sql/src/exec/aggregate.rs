@@ -4,16 +4,15 @@
 //! then on the rows of new groups go to a sorter, and are streamed from there at the end. No group
 //! is in both places, so accumulators never have to be merged or written out.
 
-use ledgerline_value::{Accumulator, Body, MAX_VALUE_BYTES, Result, Value};
+use ledgerline_catalog::row_format::{Rows, row_bytes};
+use ledgerline_planner::expr::AggregateCall;
+use ledgerline_planner::plan::{Aggregate, Grouping};
+use ledgerline_value::panics::pure;
+use ledgerline_value::{Accumulator, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
 use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, Source, sort, spill};
-use crate::Rows;
-use crate::expr::AggregateCall;
-use crate::panics::pure;
-use crate::plan::{Aggregate, Grouping};
-use crate::rows::row_bytes;
 
 pub(super) fn open(plan: &Aggregate) -> Source<'_> {
     let input = Reader::open(&plan.input);
@@ -25,23 +24,8 @@ pub(super) fn open(plan: &Aggregate) -> Source<'_> {
     }
 }
 
-impl AggregateCall {
-    pub(super) fn start(&self) -> Accumulator {
-        match self.function.body {
-            Body::Aggregate(aggregate) => aggregate.start(),
-            _ => unreachable!("the binder makes these only of aggregates"),
-        }
-    }
-
-    /// Whether a row counts. `inputs` begins with this call's.
-    #[inline]
-    pub(super) fn takes(&self, inputs: &[Value]) -> bool {
-        (!self.filtered || inputs[self.width() - 1].is_true())
-            && !(self.function.strict && inputs[..self.arguments].iter().any(Value::is_null))
-    }
-}
-
-/// The groups that exist with no input, from `next` on.
+/// Gives the groups that exist even without input, such as the one row of a bare `count(*)`. `next`
+/// counts those that have been given.
 fn emit_empty_groups(
     run: &Run<'_>,
     plan: &Aggregate,
@@ -50,7 +34,9 @@ fn emit_empty_groups(
     want: usize,
 ) -> Result<()> {
     for keys in plan.always.iter().skip(*next).take(want) {
-        keys.iter().for_each(|key| out.push_value(key.clone()));
+        for key in keys.iter() {
+            out.push_value(key.clone());
+        }
         for call in &plan.calls {
             out.push_value(call.start().finish(&run.cx.env)?);
         }
@@ -60,6 +46,7 @@ fn emit_empty_groups(
     Ok(())
 }
 
+/// Aggregates input in which each group's rows come together, one group at a time.
 struct Streaming<'p> {
     plan: &'p Aggregate,
     input: Reader<'p>,
@@ -69,9 +56,12 @@ struct Streaming<'p> {
     states: Vec<State>,
 }
 
+/// One aggregate's state for the current group.
 enum State {
     Running(Accumulator),
-    Sorting(Box<(Sorter, Vec<crate::plan::SlotOrder>)>),
+    /// An aggregate with `DISTINCT` or `ORDER BY` collects its inputs, and runs when the group
+    /// ends.
+    Sorting(Box<(Sorter, Vec<ledgerline_planner::plan::SlotOrder>)>),
 }
 
 impl<'p> Streaming<'p> {
@@ -92,7 +82,8 @@ impl<'p> Streaming<'p> {
         }));
     }
 
-    /// Takes the batch's rows for as long as they are of this group. False if the group has ended.
+    /// Accumulates the batch's rows for as long as they belong to the current group. Returns false
+    /// if it met a row of the next group, and true if the batch ran out.
     fn accumulate(&mut self, run: &Run<'_>) -> Result<bool> {
         // Many aggregates of one large value could fill the memory within a batch.
         let is_large = !self.input.batch.has_room(usize::MAX);
@@ -126,8 +117,10 @@ impl<'p> Streaming<'p> {
 }
 
 async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) -> Result<Value> {
-    let (mut sorted, mut state) = (sorter.finish().await?, call.start());
-    let (mut previous, mut row) = (Vec::new(), Rows::default());
+    let mut sorted = sorter.finish().await?;
+    let mut state = call.start();
+    let mut previous = Vec::new();
+    let mut row = Rows::default();
     while let Some((key, payload)) = sorted.next()? {
         if !(call.distinct && key == previous) {
             key.clone_into(&mut previous);
@@ -155,7 +148,9 @@ impl Operator for Streaming<'_> {
                 }
                 Budget::new(run.cx).require(held)?;
             }
-            self.keys.drain(..).for_each(|key| out.push_value(key));
+            for key in self.keys.drain(..) {
+                out.push_value(key);
+            }
             for (call, state) in self.plan.calls.iter().zip(self.states.drain(..)) {
                 out.push_value(match state {
                     State::Running(state) => pure(|| state.finish(&run.cx.env))?,
@@ -187,19 +182,24 @@ struct Groups<'p> {
     /// One for each call of each group.
     states: Vec<Accumulator>,
     budget: Budget,
-    /// How many have been started and not yet given out.
+    /// How many groups have been started and not yet given out.
     held: usize,
 }
 
 impl<'p> Hashing<'p> {
+    /// Consumes the whole input, and gives a source of the finished groups.
     async fn read_all(&mut self, run: &mut Run<'_>) -> Result<Source<'p>> {
         let plan = self.plan;
         if !self.input.has_row(run, BATCH_ROWS).await? {
             return Ok(Source::of(Streaming::new(plan, Reader::ended())));
         }
-        let (table, budget) = (KeyTable::default(), Budget::new(run.cx));
+        let table = KeyTable::default();
+        let budget = Budget::new(run.cx);
         let mut groups = Groups { plan, table, states: Vec::new(), budget, held: 0 };
-        let (order, mut overflow) = (sort::ascending(0..plan.keys), None::<Sorter>);
+        // Hash the rows. Once memory is full, those of groups that are not in the table go to a
+        // sorter.
+        let order = sort::ascending(0..plan.keys);
+        let mut overflow = None::<Sorter>;
         while self.input.has_row(run, BATCH_ROWS).await? {
             for row in self.input.batch.iter() {
                 let key = row[..plan.keys].iter();
@@ -223,6 +223,8 @@ impl<'p> Hashing<'p> {
             }
         }
 
+        // The result is the hashed groups together with those streamed from the sorter, merged in
+        // order if the plan asks for that.
         let mut hashed = Source::of(groups);
         if self.sort_groups {
             hashed = sort::open(Reader::over(hashed), order, None);
@@ -251,12 +253,14 @@ impl Operator for Hashing<'_> {
 }
 
 impl Groups<'_> {
-    /// False if there is no room for more groups.
+    /// Adds a row to its group, which is started if it is new. Returns false if there is no room
+    /// for further groups.
     #[inline]
     fn accumulate(&mut self, run: &Run<'_>, group: usize, row: &[Value]) -> Result<bool> {
         let calls = &self.plan.calls;
         let (keys, mut inputs) = row.split_at(self.plan.keys);
-        let (is_new, mut grown) = (group == self.held, 0);
+        let is_new = group == self.held;
+        let mut grown = 0;
         if is_new {
             self.held += 1;
             self.states.extend(calls.iter().map(AggregateCall::start));
@@ -291,7 +295,9 @@ impl Operator for Groups<'_> {
         while out.has_room(want) && self.held > 0 {
             let group = self.table.keys.len() - self.held;
             self.held -= 1;
-            self.table.keys.take_row(group).for_each(|key| out.push_value(key));
+            for key in self.table.keys.take_row(group) {
+                out.push_value(key);
+            }
             for state in &self.states[group * calls..][..calls] {
                 out.push_value(pure(|| state.finish(&run.cx.env))?);
             }

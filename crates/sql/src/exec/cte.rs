@@ -7,17 +7,17 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::lock::Mutex;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::expr::{ColId, identical};
+use ledgerline_planner::plan::{StoredQuery, WritePlan};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::spool::{Position, Spool};
 use super::write_parts::WriteRows;
 use super::{BATCH_ROWS, Operator, Run, RunState, Source};
-use crate::Rows;
-use crate::expr::{ColId, identical};
-use crate::plan::{StoredQuery, WritePlan};
 
 enum Body {
-    /// One that has a [`StoredQuery::node`].
+    /// A query, which always has a [`StoredQuery::node`].
     Query(Arc<StoredQuery>),
     Write(Arc<WritePlan>),
 }
@@ -39,17 +39,20 @@ pub(super) struct Started {
     progress: SharedProgress,
 }
 
-/// The lock is never contended: readers take turns in one task, and a query cannot read itself.
+/// A query's progress, as all its readers share it. The lock is never contended: they take turns in
+/// one task, and a query cannot read itself.
 type SharedProgress = Arc<Mutex<Progress>>;
 
 struct Progress {
-    /// `None` once they have given their last row.
+    /// The query's operators, or `None` once they have given their last row.
     operators: Option<Operators>,
+    /// All the rows that the query has given so far.
     rows: Spool,
 }
 
 impl Progress {
-    /// Replaces `out` with rows that no reader has seen; false at the end.
+    /// Runs the query further. Its new rows replace those in `out`, and are kept for the other
+    /// readers. Returns false at the end.
     async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
         let Some(operators) = &mut self.operators else { return Ok(false) };
         let pull = operators.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {

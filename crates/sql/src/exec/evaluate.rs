@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use ledgerline_catalog::row_format::{Rows, row_bytes};
+use ledgerline_catalog::{EngineResult, Function};
+use ledgerline_planner::expr::{ColId, Expr, Kind, Scope, call_scalar, compare_rows};
+use ledgerline_planner::logical::SubqueryTest;
+use ledgerline_planner::plan::Subplan;
 use ledgerline_value::{Array, Builtin, Comparison, Result, Value, Volatility, bail};
 use smallvec::SmallVec;
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
 use super::{BATCH_ROWS, Reader, Run};
-use crate::catalog::Function;
-use crate::expr::{ColId, Expr, Kind, Scope, call_scalar, compare_rows};
-use crate::logical::SubqueryTest;
-use crate::plan::Subplan;
-use crate::rows::row_bytes;
-use crate::{EngineResult, Rows, routine};
+use crate::routine;
 
 pub(super) type Args = SmallVec<[Value; 8]>;
 
+/// The result of an uncorrelated subquery, which is kept for the rest of the statement.
 pub(super) enum Answer {
     Value(Value),
     Set(Box<RowSet>),
@@ -25,7 +26,10 @@ pub(super) enum Answer {
 
 /// The rows of a subquery under `ANY` or `ALL`.
 pub(super) struct RowSet {
+    /// The distinct rows that have no null, and so can be found by their hash.
     whole: KeyTable,
+    /// The other distinct rows. A comparison with one of these may be null, so each has to be
+    /// tested.
     with_nulls: KeyTable,
     budget: Budget,
 }
@@ -33,7 +37,8 @@ pub(super) struct RowSet {
 impl Run<'_> {
     #[inline]
     pub fn scope<'a>(&'a self, row: &'a [Value]) -> Scope<'a> {
-        let (params, outer) = (self.params, &self.state.outer);
+        let params = self.params;
+        let outer = &self.state.outer;
         Scope { row, params, outer, operand: &Value::Null, env: &self.cx.env }
     }
 
@@ -84,6 +89,8 @@ impl Run<'_> {
         expr.eval(&Scope { operand, ..self.scope(row) })
     }
 
+    /// Evaluates an expression that has a subquery or a call which needs the transaction. `operand`
+    /// is the value that an enclosing [`Kind::Let`] has bound.
     pub fn eval_waiting<'a>(
         &'a mut self,
         expr: &'a Expr,
@@ -98,6 +105,7 @@ impl Run<'_> {
         }
     }
 
+    /// Evaluates the kinds of expression that decide for themselves which arguments to evaluate.
     async fn eval_lazily(&mut self, expr: &Expr, row: &[Value], operand: &Value) -> Result<Value> {
         let args = &expr.args[..];
         match expr.kind {
@@ -123,6 +131,8 @@ impl Run<'_> {
                 Ok(Value::Null)
             }
             _ => {
+                // This is `AND` or `OR`. One false or one true decides it, and otherwise any null
+                // makes it null.
                 let decisive = matches!(expr.kind, Kind::Or);
                 let mut result = Some(!decisive);
                 for arg in args {
@@ -137,6 +147,7 @@ impl Run<'_> {
         }
     }
 
+    /// Evaluates all the arguments, and then applies the function, operator or subquery to them.
     async fn eval_eagerly(&mut self, expr: &Expr, row: &[Value], operand: &Value) -> Result<Value> {
         let mut args = Args::new();
         for arg in &expr.args {
@@ -155,14 +166,23 @@ impl Run<'_> {
             Kind::System(function) if function.strict && args.iter().any(Value::is_null) => {
                 Ok(Value::Null)
             }
-            Kind::System(function) => function.call(self.cx, &args).await,
+            Kind::System(function) if function.takes_snapshot => {
+                let own = self.state.snapshot.clone().or_else(|| self.cx.exec.pinned.clone());
+                let caller = std::mem::replace(&mut self.cx.exec.pinned, own);
+                let result = crate::pg_catalog::call(function, self.cx, &args).await;
+                self.cx.exec.pinned = caller;
+                result
+            }
+            Kind::System(function) => crate::pg_catalog::call(function, self.cx, &args).await,
             Kind::Subplan(subplan) => Box::pin(self.eval_subplan(subplan, &args)).await,
             _ => return expr.apply(&args, &self.cx.env),
         };
         self.cx.env.holdings.admit(value?)
     }
 
-    /// Sets the snapshot that a function's statements will read, and gives the one to put back.
+    /// Sets the snapshot that a function's statements will read: the caller's if it is stable or
+    /// immutable, and none if it is volatile, so that each takes its own. Gives the earlier
+    /// setting, which the caller must put back.
     pub(super) fn pin_for(
         &mut self,
         function: &Function,
@@ -175,6 +195,8 @@ impl Run<'_> {
         Ok(std::mem::replace(&mut self.cx.exec.pinned, pinned))
     }
 
+    /// Evaluates a subquery. `args` has the left operands of `ANY` or `ALL`, and then the outer
+    /// columns that it reads. A correlated subquery is run each time, and any other only once.
     async fn eval_subplan(&mut self, subplan: &Subplan, args: &[Value]) -> Result<Value> {
         let (left, outer) = args.split_at(args.len() - subplan.params.len());
         if !outer.is_empty() {
@@ -231,7 +253,8 @@ impl Run<'_> {
                 Ok(value)
             }
             SubqueryTest::Array => {
-                let (mut items, mut budget) = (Vec::new(), Budget::new(self.cx));
+                let mut items = Vec::new();
+                let mut budget = Budget::new(self.cx);
                 while rows.has_row(self, BATCH_ROWS).await? {
                     budget.require(row_bytes(rows.row()))?;
                     items.extend(rows.take());
@@ -242,7 +265,8 @@ impl Run<'_> {
                 Value::array(items).bounded()
             }
             SubqueryTest::Quantified { operator, all } => {
-                let (mut result, mut want) = (Some(*all), 1);
+                let mut result = Some(*all);
+                let mut want = 1;
                 while rows.has_row(self, want).await? {
                     match test_row(operator, left, rows.row(), &self.cx.env)? {
                         Some(truth) if truth != *all => return Ok(truth.into()),
@@ -288,7 +312,8 @@ fn test_row(
 }
 
 impl RowSet {
-    /// The result, and how many rows had to be looked at.
+    /// Evaluates `left operator ANY` or `ALL` over the set. Gives the result, and how many rows had
+    /// to be looked at.
     fn test(
         &self,
         operator: &Builtin,
@@ -296,6 +321,8 @@ impl RowSet {
         left: &[Value],
         env: &ledgerline_value::Context,
     ) -> Result<(Option<bool>, usize)> {
+        // `= ANY` and `<> ALL` are answered from the hash table. Only rows with nulls, on either
+        // side, are then left to compare one by one.
         let membership = if all { Comparison::Ne } else { Comparison::Eq };
         let mut unhashed = &self.whole.keys;
         let none = Rows::default();
@@ -309,7 +336,8 @@ impl RowSet {
                 return Ok((None, 1));
             }
         }
-        let (mut result, mut tested) = (Some(all), 0);
+        let mut result = Some(all);
+        let mut tested = 0;
         for row in unhashed.iter().chain(self.with_nulls.keys.iter()) {
             tested += 1;
             match test_row(operator, left, row, env)? {

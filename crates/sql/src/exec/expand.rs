@@ -1,16 +1,18 @@
 //! Set-returning functions, in `FROM` and in a select list.
 
+use ledgerline_catalog::Function;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::expr::Kind;
+use ledgerline_planner::expr::large::{any_is_large, call_aside};
+use ledgerline_planner::logical::SetCall;
+use ledgerline_planner::plan::PlanNode;
+use ledgerline_value::panics::pure;
 use ledgerline_value::{Body, Result, Type, Value, bail};
 
 use super::evaluate::Args;
 use super::{Operator, Reader, Run};
-use crate::catalog::Function;
-use crate::expr::Kind;
-use crate::logical::SetCall;
-use crate::panics::pure;
-use crate::plan::Node;
+use crate::routine;
 use crate::routine::ReturnedSet;
-use crate::{Rows, routine};
 
 type Items = ledgerline_value::Rows;
 
@@ -31,19 +33,23 @@ pub(super) struct Expand<'p> {
     input: Reader<'p>,
     calls: &'p [SetCall],
     ordinality: bool,
-    /// Each call's set for the current input row; empty between rows.
+    /// Each call's set for the current input row. It is empty between rows.
     sets: Vec<Set>,
+    /// The number of the last row made from the current input row, for `WITH ORDINALITY`.
     number: i64,
 }
 
 impl<'p> Expand<'p> {
-    pub fn new(input: &'p Node, calls: &'p [SetCall], ordinality: bool) -> Self {
+    pub fn new(input: &'p PlanNode, calls: &'p [SetCall], ordinality: bool) -> Self {
         Expand { input: Reader::open(input), calls, ordinality, sets: Vec::new(), number: 0 }
     }
 
-    /// Adds a row of each set's next item. False if all have ended.
+    /// Adds a row made of the input row and each set's next item, with nulls for sets that have
+    /// ended. Returns false, and adds nothing, once all have.
     fn emit(&mut self, out: &mut Rows) -> Result<bool> {
-        self.input.row().iter().for_each(|value| out.push_value(value.clone()));
+        for value in self.input.row().iter() {
+            out.push_value(value.clone());
+        }
         let mut any = false;
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
             let item = set.items.next().transpose()?;
@@ -57,7 +63,9 @@ impl<'p> Expand<'p> {
                     Some(record)
                         if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
                     {
-                        record.values.iter().for_each(|value| out.push_value(value.clone()));
+                        for value in &record.values {
+                            out.push_value(value.clone());
+                        }
                     }
                     _ => bail!(
                         DATATYPE_MISMATCH,
@@ -107,6 +115,7 @@ impl Operator for Expand<'_> {
     }
 }
 
+/// Calls one function for an input row. One that returns no set gives a set of one item.
 async fn start(
     run: &mut Run<'_>,
     SetCall { call, on_demand, .. }: &SetCall,
@@ -123,11 +132,14 @@ async fn start(
     let has_null = args.iter().any(Value::is_null);
     match &call.kind {
         Kind::Call(function) if !(function.strict && has_null) => match function.body {
+            Body::Set(body) if any_is_large(&args) => {
+                call_aside(&run.cx.env, &args, body).map(Set::of)
+            }
             Body::Set(body) => pure(|| body(&run.cx.env, &args)).map(Set::of),
             _ => unreachable!("it returns a set"),
         },
         Kind::System(function) if !(function.strict && has_null) => {
-            let array = function.call(run.cx, &args).await?;
+            let array = crate::pg_catalog::call(function, run.cx, &args).await?;
             Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
         }
         Kind::Routine(function) => {
@@ -149,13 +161,15 @@ async fn call_routine(
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
     run.cx.exec.pinned = caller;
     result?;
-    let (ty, mut rows) = (ty.clone(), std::mem::take(&mut returned.rows));
+    let ty = ty.clone();
+    let mut rows = std::mem::take(&mut returned.rows);
     let items = (0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()));
     let paused = returned.is_paused().then(|| Box::new(returned));
     Ok(Set { paused, ..Set::of(Box::new(items)) })
 }
 
-/// A user's function gives a row of a composite type as its columns.
+/// Makes one value of a row from a user's function, which gives a composite result as separate
+/// columns.
 fn item(ty: &Type, mut columns: Vec<Value>) -> Result<Value> {
     match (ty, &columns[..]) {
         (Type::Composite(_) | Type::Record, [Value::Record(_)]) => Ok(columns.remove(0)),

@@ -6,16 +6,17 @@
 
 use std::ops::RangeInclusive;
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::{CommutativeColumn, integer_range, long_key};
 use ledgerline_engine::{Amount, Increment, Incremented, MAX_UNITS};
+use ledgerline_planner::expr::Expr;
+use ledgerline_planner::plan::{Bound, Change, Increments, Sum};
 use ledgerline_value::{Comparison, Numeric, Result, Value};
 use smallvec::SmallVec;
 
 use super::write::Writer;
 use super::{Run, Scratch};
-use crate::EngineResult;
-use crate::expr::Expr;
-use crate::plan::{Bound, Change, Increments, Sum};
-use crate::table::{CommutativeColumn, integer_range};
+use crate::exec::modify::prepare_row;
 
 impl Writer<'_> {
     /// Tries to increment the row at `scratch.writing.key`. `scratch.old` has room for the row,
@@ -27,7 +28,12 @@ impl Writer<'_> {
         plan: &Increments,
     ) -> Result<bool> {
         let (layout, Scratch { writing, old, .. }) = (&self.plan.target.layout, &mut *self.scratch);
-        let (tree, key) = (layout.tree, &writing.key[..]);
+        let tree = layout.tree;
+        let key = &writing.key[..];
+        // The engine could not find the numbers in a value that begins with a long key.
+        if long_key::is_long(key) {
+            return Ok(false);
+        }
         let mut basis = None;
         if plan.reads_row {
             basis = run.cx.txn.read_to_increment(run.state.snapshot(), tree, key).await.sql()?;
@@ -43,7 +49,8 @@ impl Writer<'_> {
             columns.push(increment);
         }
 
-        let (format, basis) = (&plan.format, basis.as_deref());
+        let format = &plan.format;
+        let basis = basis.as_deref();
         let request = ledgerline_engine::Increments { tree, key, format, columns: &columns, basis };
         match run.cx.txn.increment(run.state.snapshot(), request).await.sql()? {
             Incremented::Reserved => self.wrote(run, false).await.map(|()| true),
@@ -58,7 +65,8 @@ impl Writer<'_> {
     /// does before it waits for a lock. If that version passes, only the newest can tell.
     async fn fail_at_once(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
         let (target, Scratch { writing, old, new, .. }) = (&self.plan.target, &mut *self.scratch);
-        let (layout, key) = (&target.layout, &writing.key);
+        let layout = &target.layout;
+        let key = &writing.key;
         let seen = run.cx.txn.get(run.state.snapshot(), layout.tree, key).await.sql()?;
         let Some(value) = seen else { return Ok(()) };
         layout.decode(key, &value, old)?;
@@ -66,7 +74,7 @@ impl Writer<'_> {
         for (id, expr) in change.assignments.iter().flatten() {
             new[*id] = eval!(run, expr, old)?;
         }
-        target.prepare(run, Some(&old[..layout.width]), new).await.map(|_| ())
+        prepare_row(target, run, Some(&old[..layout.width]), new).await.map(|_| ())
     }
 }
 
@@ -90,8 +98,9 @@ async fn qualifies(
     Ok(true)
 }
 
-/// `None` for an error that has no effects. The ordinary path raises it again, if there is a row and
-/// nothing else goes wrong first.
+/// Evaluates an expression, but gives `None` in place of an error if evaluating it can have had no
+/// effects. The ordinary path will raise that error again, if there is a row and nothing else goes
+/// wrong first.
 #[inline]
 async fn value_of(run: &mut Run<'_>, expr: &Expr, row: &[Value]) -> Result<Option<Value>> {
     match expr.waits {
@@ -108,7 +117,8 @@ fn as_number(value: Value) -> Option<Numeric> {
     }
 }
 
-/// A sum's amount, and the bounds within which adding it is just what the statement would do.
+/// Works out what a sum adds to its column, and the bounds on the new value within which adding
+/// that is exactly what the statement would do. `None` if it cannot be run as an increment.
 async fn evaluate(run: &mut Run<'_>, sum: &Sum, row: &[Value]) -> Result<Option<Increment>> {
     let mut total = Numeric::ZERO;
     // The column's old values for which no partial sum overflows, if some are integers.
@@ -159,7 +169,8 @@ fn in_units(column: &CommutativeColumn, total: &Numeric) -> Option<Increment> {
     Some(Increment { amount: Amount { column: column.position, units, scale }, bounds })
 }
 
-/// The column's values that pass one check. A check passes if it is null.
+/// The range of the column's values, in its units, that pass one `CHECK` bound. A check passes if
+/// it is null. `None` if the bound cannot be put as a range.
 async fn allowed_by(
     run: &mut Run<'_>,
     column: &CommutativeColumn,

@@ -5,21 +5,24 @@
 
 use std::cmp::Ordering;
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::{Rows, row_bytes};
+use ledgerline_planner::logical::JoinKind;
+use ledgerline_planner::plan::{Bulk, Join, Lookup};
 use ledgerline_value::{Result, Value};
 
+use super::foresight::{Foreseen, first_scan, foresee_scan};
 use super::key_table::KeyTable;
 use super::memory::Budget;
 use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, sort};
-use crate::logical::JoinKind;
-use crate::plan::{Bulk, Join, Lookup};
-use crate::rows::row_bytes;
-use crate::{EngineResult, Rows};
 
-/// So many look-ups are quick whatever the tables' sizes, which are not asked for before this.
+/// A join may always make this many look-ups, which is quick whatever the tables' sizes. Only then
+/// does it ask for those sizes.
 const LEAST_LOOKUPS: u64 = 256;
 /// Reading all of the right side costs about as much as looking up one of its rows in this many.
 /// Changing over then costs at most twice what the better way would have.
 const ROWS_PER_LOOKUP: u64 = 64;
+/// Ends a chain of [`Partners`].
 const END: u32 = u32::MAX;
 
 pub(super) struct Joining<'p> {
@@ -27,14 +30,17 @@ pub(super) struct Joining<'p> {
     way: Way<'p>,
 }
 
+/// The join algorithm in use.
 enum Way<'p> {
     Lookup(LookingUp<'p>),
-    /// Between look-ups and the rest.
+    /// No look-ups are to be made, or no more, and the choice between hash and merge is still to
+    /// come.
     Undecided,
     Hash(Box<Hashed>),
     Merge(Box<Merging<'p>>),
 }
 
+/// The join's left side, which every algorithm reads in the same way.
 struct Left<'p> {
     plan: &'p Join,
     rows: Reader<'p>,
@@ -45,12 +51,19 @@ struct Left<'p> {
 impl<'p> Joining<'p> {
     pub fn new(plan: &'p Join) -> Self {
         let way = plan.lookup.as_ref().map_or(Way::Undecided, |plan| {
-            Way::Lookup(LookingUp { plan, right: None, done: 0, allowed: LEAST_LOOKUPS })
+            Way::Lookup(LookingUp {
+                plan,
+                right: None,
+                done: 0,
+                allowed: LEAST_LOOKUPS,
+                foreseen: Foreseen::default(),
+            })
         });
         Joining { left: Left { plan, rows: Reader::open(&plan.left), matched: false }, way }
     }
 
-    /// Reads the right side into a hash table, unless it is in order already or does not fit.
+    /// Chooses a hash join, and builds its table from the right side. If both sides are sorted
+    /// already, or the table outgrows its memory, it prepares a merge join instead.
     async fn choose(&mut self, run: &mut Run<'_>, bulk: &'p Bulk) -> Result<Way<'p>> {
         let mut right = Reader::open(&bulk.right);
         if !(bulk.left_sorted && bulk.right_sorted) {
@@ -58,8 +71,9 @@ impl<'p> Joining<'p> {
             if hashed.fill(run, &mut right, bulk).await? {
                 return Ok(Way::Hash(Box::new(hashed)));
             }
-            let (keys, mut sorter) =
-                (sort::ascending(bulk.right_keys.clone()), Sorter::new(run.cx));
+            // The table did not fit. Sort the rows that it has taken together with the rest.
+            let keys = sort::ascending(bulk.right_keys.clone());
+            let mut sorter = Sorter::new(run.cx);
             for at in 0..hashed.partners.rows.len() {
                 sorter.push_row(hashed.partners.rows.row(at), &keys);
                 sorter.make_room().await?;
@@ -107,7 +121,8 @@ impl Left<'_> {
         !matches!(self.plan.kind, JoinKind::Semi | JoinKind::Anti)
     }
 
-    /// Is done with the current row. Adds at most one row to `out`.
+    /// Moves on from the current left row, once its partners have been tried. A semi-, anti- or
+    /// outer join may give a row for it now, so `out` must have room for one.
     #[inline]
     fn finish_row(&mut self, out: &mut Rows) {
         match (self.plan.kind, std::mem::take(&mut self.matched)) {
@@ -119,7 +134,7 @@ impl Left<'_> {
         }
     }
 
-    /// For a right row that a full join found no partner for.
+    /// Gives a right row for which a full join found no partner, with nulls on the left.
     fn emit_right_alone(&self, right: impl Iterator<Item = Value>, out: &mut Rows) {
         out.push(nulls(self.plan.left.layout.len()).chain(right));
     }
@@ -129,16 +144,20 @@ fn nulls(count: usize) -> impl Iterator<Item = Value> {
     std::iter::repeat_n(Value::Null, count)
 }
 
+/// A nested-loop join, which runs the right side anew for each left row.
 struct LookingUp<'p> {
     plan: &'p Lookup,
-    /// For the current left row.
+    /// The right side's rows for the current left row, while they are being read.
     right: Option<Reader<'p>>,
+    /// How many look-ups have been begun. Beyond `allowed`, the join changes to hash or merge.
     done: u64,
     allowed: u64,
+    foreseen: Foreseen,
 }
 
 impl LookingUp<'_> {
-    /// False if it is time to change over.
+    /// Adds joined rows to `out`. Returns false, between two left rows, once it has made so many
+    /// look-ups that a hash or merge join should take over.
     async fn join(
         &mut self,
         run: &mut Run<'_>,
@@ -149,6 +168,9 @@ impl LookingUp<'_> {
         while out.has_room(want) && left.rows.has_row(run, want - out.len()).await? {
             if self.right.is_none() && !self.may_go_on(run, left.plan).await? {
                 return Ok(false);
+            }
+            if self.right.is_none() {
+                self.foresee(run, &left.rows);
             }
             // Set again on each resumption, since a subquery above may use the same columns.
             for &(at, id) in &self.plan.params {
@@ -175,6 +197,18 @@ impl LookingUp<'_> {
         Ok(true)
     }
 
+    /// Foresees the look-ups for the next left rows.
+    #[inline]
+    fn foresee(&mut self, run: &mut Run<'_>, left: &Reader<'_>) {
+        for ahead in self.foreseen.advance(run, left.remaining()) {
+            let Some(scan) = first_scan(&self.plan.right) else { return };
+            for &(at, id) in &self.plan.params {
+                run.set_outer(id, left.row_ahead(ahead)[at].clone());
+            }
+            foresee_scan(run, scan);
+        }
+    }
+
     async fn may_go_on(&mut self, run: &mut Run<'_>, join: &Join) -> Result<bool> {
         let Some(bulk) = &join.bulk else { return Ok(true) };
         self.done += 1;
@@ -190,14 +224,16 @@ impl LookingUp<'_> {
 /// Right rows in memory, in chains of equal keys.
 struct Partners {
     rows: Rows,
+    /// For each row, the next one with the same key, or [`END`].
     next: Vec<u32>,
+    /// For each row, whether some left row has been joined to it.
     matched: Vec<bool>,
     budget: Budget,
     /// The next one to try with the current left row, once that has found its chain.
     trying: Option<u32>,
-    /// How many have been looked over for having no partner.
+    /// How many of the rows [`Partners::sweep`] has passed.
     swept: usize,
-    /// A semi-join tests pairs here, since they are not what it gives.
+    /// A semi- or anti-join tests its condition on a pair here, since pairs are not what it gives.
     pair: Rows,
 }
 
@@ -296,7 +332,8 @@ impl Hashed {
         Hashed { table: KeyTable::default(), chains: Vec::new(), partners: Partners::new(budget) }
     }
 
-    /// False if memory ran out first.
+    /// Builds the table from the right side. Returns false if it outgrew its memory, with `right`
+    /// at the first row that it has not taken.
     async fn fill(
         &mut self,
         run: &mut Run<'_>,
@@ -311,7 +348,8 @@ impl Hashed {
             } else if !self.partners.budget.admit(bytes) {
                 return Ok(false);
             }
-            let (key, at) = (key(right.row(), &bulk.right_keys), self.partners.rows.len() as u32);
+            let key = key(right.row(), &bulk.right_keys);
+            let at = self.partners.rows.len() as u32;
             // A key with a null is in no chain, so nothing finds it.
             let known = Some(key).filter(|key| !key.clone().any(Value::is_null));
             let after = match known.map(|key| self.table.add(key)) {
@@ -375,6 +413,8 @@ impl Merging<'_> {
                 partners.pair_up(run, left, bulk, out, want).await?;
                 continue;
             }
+            // If right rows of one key are held, they serve every left row with that key, and are
+            // dropped at the first that has another.
             let has_left = left.rows.has_row(run, BATCH_ROWS).await?;
             if !partners.rows.is_empty() {
                 if has_left && order(left.rows.row(), partners.rows.row(0)).is_eq() {
@@ -387,6 +427,8 @@ impl Merging<'_> {
             if !has_left && kind != JoinKind::Full {
                 break;
             }
+            // Otherwise advance the side with the lower key. At equal keys, gather the right rows
+            // that have it. A left key with a null matches nothing.
             let next = match (has_left, right.has_row(run, BATCH_ROWS).await?) {
                 (false, false) => break,
                 (true, false) if matches!(kind, JoinKind::Inner | JoinKind::Semi) => break,

@@ -3,10 +3,9 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use hashbrown::HashTable;
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_value::Value;
 use rustc_hash::FxBuildHasher;
-
-use crate::Rows;
 
 #[derive(Default)]
 pub struct KeyTable {
@@ -17,11 +16,14 @@ pub struct KeyTable {
 
 fn hash<'a>(key: impl Iterator<Item = &'a Value>) -> u32 {
     let mut hasher = FxBuildHasher.build_hasher();
-    key.for_each(|value| value.hash(&mut hasher));
+    for value in key {
+        value.hash(&mut hasher);
+    }
     hasher.finish() as u32
 }
 
-/// The table takes its bucket from the low bits and its tag from the high ones.
+/// Spreads a 32-bit hash over 64 bits, because the table takes its bucket from the low bits and its
+/// tag from the high ones.
 fn widened(hash: u32) -> u64 {
     u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
@@ -48,7 +50,7 @@ impl KeyTable {
         self.slots.find(widened(hash), matches).map(|(number, _)| *number as usize)
     }
 
-    /// The key's number, and whether it is new.
+    /// Adds the key unless it is there already. Gives its number, and whether it is new.
     #[inline]
     pub fn add<'a>(&mut self, key: impl Iterator<Item = &'a Value> + Clone) -> (usize, bool) {
         let hash = hash(key.clone());

@@ -3,15 +3,17 @@
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
 //! in its newest version, if that still satisfies the query's conditions.
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{Error, Followed, Isolation, Wait};
+use ledgerline_planner::expr::{Expr, identical};
+use ledgerline_planner::logical::WhenBusy;
+use ledgerline_planner::plan::{PlanNode, RowLocks};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
-use crate::expr::{Expr, identical};
-use crate::logical::WhenBusy;
-use crate::plan::{Node, RowLocks};
-use crate::{EngineResult, Rows};
 
+/// Locks the table rows from which one row of a query was made.
 pub struct Locker<'p> {
     pub targets: &'p [RowLocks],
     pub recheck: Option<&'p Expr>,
@@ -25,14 +27,17 @@ pub(super) struct Locking<'p> {
 }
 
 impl<'p> Locking<'p> {
-    pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: Option<&'p Expr>) -> Self {
-        let (input, locker) = (Source::open(input), Locker { targets, recheck });
+    pub fn new(input: &'p PlanNode, targets: &'p [RowLocks], recheck: Option<&'p Expr>) -> Self {
+        let input = Source::open(input);
+        let locker = Locker { targets, recheck };
         Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
 }
 
 impl Locker<'_> {
-    /// False if the row is to be left out. `key` and `newest` are buffers.
+    /// Locks each of `row`'s table rows, and brings its columns up to their newest versions.
+    /// Returns false if the row must be left out: it has been deleted, `SKIP LOCKED` skips it, or
+    /// it no longer passes the query's conditions. `key` and `newest` are only buffers.
     pub async fn lock(
         &self,
         run: &mut Run<'_>,
@@ -47,18 +52,20 @@ impl Locker<'_> {
             seen[..].clone_into(key);
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
             let snapshot = run.state.snapshot();
-            let found =
-                match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
-                    Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
-                        return Ok(false);
-                    }
-                    Err(Error::LockNotAvailable) => bail!(
-                        LOCK_NOT_AVAILABLE,
-                        "could not obtain lock on row in relation \"{}\"",
-                        target.table
-                    ),
-                    other => other.sql()?,
-                };
+            let columns = target.columns.iter().map(|&(column, _)| column).collect();
+            let locked =
+                run.cx.txn.follow_to_read(snapshot, (tree, key), columns, target.mode, wait);
+            let found = match locked.await {
+                Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
+                    return Ok(false);
+                }
+                Err(Error::LockNotAvailable) => bail!(
+                    LOCK_NOT_AVAILABLE,
+                    "could not obtain lock on row in relation \"{}\"",
+                    target.table
+                ),
+                other => other.sql()?,
+            };
             let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
@@ -105,7 +112,7 @@ impl Operator for Locking<'_> {
                     out.move_row(at, kept);
                     kept += 1;
                 }
-                run.cx.breathe().await?;
+                run.cx.maybe_yield().await?;
             }
             out.truncate(kept);
         }

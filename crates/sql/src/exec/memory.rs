@@ -5,7 +5,8 @@ use ledgerline_value::{Result, error};
 
 use crate::Context;
 
-/// For one operator that cannot spill, so that the query that asks too much is the one that fails.
+/// The most that one operator may hold, even if it cannot spill. With this bound, the query that
+/// asks too much is the one that fails.
 const OPERATOR_BYTES: usize = 384 << 20;
 /// Every operator has this much without asking, so small queries keep no account and never fail.
 const FREE_BYTES: usize = 64 << 10;
@@ -23,7 +24,8 @@ impl Budget {
         Budget { work_mem, used: 0, charge: cx.account().charge() }
     }
 
-    /// Counts more bytes. False if it is time to spill.
+    /// Counts more bytes for an operator that can spill. Returns false if it should now do so,
+    /// because it is past `work_mem` or memory is short.
     #[inline]
     pub fn admit(&mut self, bytes: usize) -> bool {
         self.used += bytes;
@@ -31,7 +33,7 @@ impl Budget {
             && self.charge.cover_if_plenty(self.used.saturating_sub(FREE_BYTES))
     }
 
-    /// Counts more bytes that cannot be spilled.
+    /// Counts more bytes that cannot be spilled, and fails if there is no memory for them.
     #[inline]
     pub fn require(&mut self, bytes: usize) -> Result<()> {
         self.used += bytes;
@@ -44,7 +46,7 @@ impl Budget {
         Ok(self.charge.cover(self.used.saturating_sub(FREE_BYTES))?)
     }
 
-    /// Forgets what was counted, and keeps the charge for the next lot.
+    /// Sets the count back to zero, but keeps the memory charged, for the operator's next rows.
     pub fn reset(&mut self) {
         self.used = 0;
     }

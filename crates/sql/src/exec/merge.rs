@@ -4,47 +4,50 @@
 //! locked. If it has changed meanwhile the choice is made again, and if it is gone or no longer
 //! matches, its source row counts as not matched.
 
+use ledgerline_catalog::EngineResult;
 use ledgerline_engine::{Followed, Wait};
+use ledgerline_planner::expr::identical;
+use ledgerline_planner::logical::{Merge, MergeStep};
+use ledgerline_planner::plan::Found;
+use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value, error};
 
-use super::write::{Scratch, Writer};
+use super::write::{Attempt, Origin, Scratch, Writer};
 use super::{BATCH_ROWS, Reader, Run};
-use crate::EngineResult;
-use crate::expr::identical;
-use crate::logical::{Merge, MergeStep};
-use crate::plan::Found;
-use crate::table::Target;
+use crate::exec::modify::{insert_row, prepare_row};
 
-impl Merge<Found> {
-    /// What the first clause that applies to `row` does, unless that is nothing.
-    async fn choose(
-        &self,
-        run: &mut Run<'_>,
-        matched: bool,
-        row: &[Value],
-    ) -> Result<Option<(&MergeStep, &Target)>> {
-        for clause in self.clauses.iter().filter(|clause| clause.matched == matched) {
-            if run.passes(clause.condition.as_ref(), row).await? {
-                let target = self.targets.iter().find(|it| Some(it.event) == clause.step.event());
-                return Ok(target.map(|target| (&clause.step, target)));
-            }
+/// Finds the first `WHEN MATCHED` or `WHEN NOT MATCHED` clause whose condition `row` meets, and
+/// gives its action. `None` if there is no such clause, or it says `DO NOTHING`.
+async fn choose_clause<'m>(
+    merge: &'m Merge<Found>,
+    run: &mut Run<'_>,
+    matched: bool,
+    row: &[Value],
+) -> Result<Option<(&'m MergeStep, &'m Target)>> {
+    for clause in merge.clauses.iter().filter(|clause| clause.matched == matched) {
+        if run.passes(clause.condition.as_ref(), row).await? {
+            let target = merge.targets.iter().find(|it| Some(it.event) == clause.step.event());
+            return Ok(target.map(|target| (&clause.step, target)));
         }
-        Ok(None)
     }
+    Ok(None)
 }
 
 impl Writer<'_> {
     pub(super) async fn merge(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
-        let (width, tested) = (self.plan.target.layout.width, &merge.source.tested);
+        let width = self.plan.target.layout.width;
+        let tested = &merge.source.tested;
         let mut source = Reader::open(&merge.source.source);
         while source.has_row(run, BATCH_ROWS).await? {
-            run.cx.breathe().await?;
+            run.cx.maybe_yield().await?;
             let (seen, others) = source.row().split_at(1 + tested.len());
             let old = &mut self.scratch.old;
             old.clear();
             old.resize(width, Value::Null);
             old.extend_from_slice(others);
-            tested.iter().zip(&seen[1..]).for_each(|(&id, value)| old[id] = value.clone());
+            for (&id, value) in tested.iter().zip(&seen[1..]) {
+                old[id] = value.clone();
+            }
             let matched = match &seen[0] {
                 Value::Bytea(key) => self.merge_matched(run, merge, key, &seen[1..]).await?,
                 _ => false,
@@ -57,7 +60,9 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// False if the row does not match after all. `seen` is its tested columns in the snapshot.
+    /// Carries out the `WHEN MATCHED` clauses for the target's row at `key`, whose tested columns
+    /// were `seen` in the snapshot. Returns false if, once locked, the row is gone or no longer
+    /// matches.
     async fn merge_matched(
         &mut self,
         run: &mut Run<'_>,
@@ -65,54 +70,66 @@ impl Writer<'_> {
         key: &[u8],
         seen: &[Value],
     ) -> Result<bool> {
-        let Scratch { writing, old, .. } = self.scratch;
-        let Some((mut step, mut target)) = merge.choose(run, true, old).await? else {
+        let Some(first_choice) = choose_clause(merge, run, true, &self.scratch.old).await? else {
             return Ok(true);
         };
-        let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
-        key.clone_into(&mut writing.key);
-        let (txn, key) = (&mut run.cx.txn, &mut writing.key);
-        let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
-        let value = match found.await.sql()? {
-            Followed::Locked(value) => value,
-            Followed::Gone => return Ok(false),
-            Followed::Rewritten => {
-                return Err(error!(
-                    CARDINALITY_VIOLATION,
-                    "MERGE command cannot affect row a second time"
-                )
-                .with_hint(
-                    "Ensure that not more than one source row matches any one target row.",
-                ));
-            }
-        };
-        layout.decode(&writing.key, &value, old)?;
-        if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
-            for term in &merge.on {
-                if !run.passes(Some(term), old).await? {
-                    return Ok(false);
+        loop {
+            let (mut step, mut target) = first_choice;
+            let Scratch { writing, old, .. } = self.scratch;
+            let snapshot = run.state.snapshot();
+            let layout = &self.plan.target.layout;
+            key.clone_into(&mut writing.key);
+            let origin = Origin { mark: run.cx.txn.lock_mark(), key: Some(key) };
+            let txn = &mut run.cx.txn;
+            let key = &mut writing.key;
+            let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+            let value = match found.await.sql()? {
+                Followed::Locked(value) => value,
+                Followed::Gone => return Ok(false),
+                Followed::Rewritten => {
+                    return Err(error!(
+                        CARDINALITY_VIOLATION,
+                        "MERGE command cannot affect row a second time"
+                    )
+                    .with_hint(
+                        "Ensure that not more than one source row matches any one target row.",
+                    ));
                 }
+            };
+            layout.decode(&writing.key, &value, old)?;
+            // If a tested column has changed since the snapshot, test the join and choose the
+            // clause again.
+            if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
+                for term in &merge.on {
+                    if !run.passes(Some(term), old).await? {
+                        return Ok(false);
+                    }
+                }
+                let Some(chosen) = choose_clause(merge, run, true, old).await? else {
+                    return Ok(true);
+                };
+                (step, target) = chosen;
             }
-            let Some(chosen) = merge.choose(run, true, old).await? else { return Ok(true) };
-            (step, target) = chosen;
+            let MergeStep::Update(assignments) = step else {
+                return self.delete(run, target).await.map(|()| true);
+            };
+            if self.update(run, target, assignments, Some(origin)).await? == Attempt::Done {
+                return Ok(true);
+            }
         }
-        match step {
-            MergeStep::Update(assignments) => self.update(run, target, assignments).await?,
-            _ => self.delete(run, target).await?,
-        }
-        Ok(true)
     }
 
     async fn merge_unmatched(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
         let Scratch { writing, old, new, .. } = self.scratch;
-        let Some((MergeStep::Insert(row), target)) = merge.choose(run, false, old).await? else {
+        let Some((MergeStep::Insert(row), target)) = choose_clause(merge, run, false, old).await?
+        else {
             return Ok(());
         };
         for (value, expr) in new.iter_mut().zip(row) {
             *value = run.eval(expr, old).await?;
         }
-        if target.prepare(run, None, new).await? {
-            target.insert(run, writing, new, &[]).await?;
+        if prepare_row(target, run, None, new).await? {
+            insert_row(target, run, writing, new, &[]).await?;
             self.wrote(run, true).await?;
         }
         Ok(())

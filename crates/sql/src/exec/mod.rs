@@ -3,7 +3,7 @@
 //! Operators are pulled for a batch of rows at a time, and keep no borrow of the [`Context`] between
 //! batches, so a portal is just an operator tree that nobody is pulling. The caller says how many rows
 //! it wants. An operator that locks rows or calls functions gives one at a time whatever was asked, so
-//! that it never works ahead of its consumer ([`Node::has_effects`]).
+//! that it never works ahead of its consumer ([`PlanNode::has_effects`]).
 
 /// [`Run::eval`] with no future unless the expression waits, for the paths of single-row statements.
 macro_rules! eval {
@@ -14,20 +14,23 @@ macro_rules! eval {
         }
     };
 }
-pub(crate) use eval;
 
 mod aggregate;
 mod cte;
 mod evaluate;
 mod expand;
+mod foresight;
 mod increment;
 mod join;
 mod key_table;
 mod lock;
+mod long_keys;
 mod memory;
 mod merge;
+pub mod modify;
 mod pipe;
 mod recursive;
+mod row_file;
 mod scan;
 mod sort;
 mod sorter;
@@ -39,28 +42,32 @@ mod write;
 mod write_parts;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+pub use foresight::ROWS_AHEAD;
 use futures::future::BoxFuture;
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Snapshot;
+use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
 pub use memory::Budget;
+pub(crate) use row_file::{Packer, RowFile, Unpacker};
 use rustc_hash::FxHashMap;
 pub use scan::read_one;
 pub use sorter::Sorter;
 pub use spool::{Spool, SpoolReader};
-pub use write::Scratch;
+pub use write::{Scratch, finish_write, run_write};
+pub use write_parts::run_write_part;
 
-use crate::plan::{Node, Op};
-use crate::table::AfterQueue;
-use crate::{Context, Rows};
+use crate::Context;
+use crate::exec::modify::AfterQueue;
 
 /// Enough to spread the cost of a call thin, and few enough to stay in the processor's cache.
 pub const BATCH_ROWS: usize = 256;
 
 /// How many of a node's rows may be made before its consumer has dealt with the first.
-fn batch_rows(node: &Node) -> usize {
+fn batch_rows(node: &PlanNode) -> usize {
     if node.has_effects() { 1 } else { BATCH_ROWS }
 }
 
@@ -76,7 +83,8 @@ pub struct Run<'r> {
 pub struct RunState {
     /// `None` for an expression that is evaluated outside any statement.
     pub snapshot: Option<Snapshot>,
-    /// By [`crate::expr::ColId`].
+    /// The outer queries' columns that correlated subqueries read, indexed by
+    /// [`ledgerline_planner::expr::ColId`].
     outer: Vec<Value>,
     /// The answers of subqueries that read no outer column.
     answers: Vec<(usize, evaluate::Answer)>,
@@ -87,17 +95,10 @@ pub struct RunState {
     pub after: Option<Box<AfterQueue>>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.
     pub actuals: Option<Box<FxHashMap<usize, Actual>>>,
-    /// Counts it in [`crate::context::ExecState::open_statements`].
+    /// While this is held, the statement counts in [`crate::context::ExecState::open_statements`].
     pub open: Option<Arc<()>>,
     /// Keeps the session's own DDL off the statement's tables.
-    pub in_use: Option<crate::table::InUse>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Actual {
-    pub loops: u64,
-    pub rows: u64,
-    pub time: Duration,
+    pub in_use: Option<crate::exec::modify::InUse>,
 }
 
 impl<'r> Run<'r> {
@@ -118,7 +119,8 @@ impl RunState {
 }
 
 trait Operator: Send {
-    /// Adds between one and `want` rows to `out`, which is empty; or none, from then on, at the end.
+    /// Adds between one and `want` rows to `out`, which is empty. Adding none means that the rows
+    /// have run out, and every later call must add none too.
     fn next(
         &mut self,
         run: &mut Run<'_>,
@@ -159,8 +161,8 @@ pub struct Source<'p> {
 }
 
 impl<'p> Source<'p> {
-    pub fn open(node: &'p Node) -> Source<'p> {
-        let mut source = crate::stack::with_stack(|| match &node.op {
+    pub fn open(node: &'p PlanNode) -> Source<'p> {
+        let mut source = ledgerline_value::stack::with_stack(|| match &node.op {
             Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
@@ -205,7 +207,10 @@ impl<'p> Source<'p> {
         let began = run.state.actuals.is_some().then(Instant::now);
         let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
         // Polls nest as deeply as the plan does.
-        std::future::poll_fn(|task| crate::stack::with_stack(|| next.as_mut().poll(task))).await?;
+        std::future::poll_fn(|task| {
+            ledgerline_value::stack::with_stack(|| next.as_mut().poll(task))
+        })
+        .await?;
         drop(next);
         if let (Some(began), Some(actuals)) = (began, &mut run.state.actuals) {
             let actual = actuals.entry(self.node).or_default();
@@ -225,7 +230,7 @@ struct Reader<'p> {
 }
 
 impl<'p> Reader<'p> {
-    fn open(node: &'p Node) -> Reader<'p> {
+    fn open(node: &'p PlanNode) -> Reader<'p> {
         Reader::over(Source::open(node))
     }
 
@@ -256,6 +261,17 @@ impl<'p> Reader<'p> {
     #[inline]
     fn row(&self) -> &[Value] {
         self.batch.row(self.at)
+    }
+
+    /// How many rows are at hand, with the current one.
+    #[inline]
+    fn remaining(&self) -> usize {
+        self.batch.len() - self.at
+    }
+
+    /// The row that is so far after the current one.
+    fn row_ahead(&self, distance: usize) -> &[Value] {
+        self.batch.row(self.at + distance)
     }
 
     #[inline]

@@ -1,12 +1,14 @@
 //! The operators that hold no more than a batch.
 
+use ledgerline_catalog::Relation;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::expr::Expr;
+use ledgerline_planner::plan::{Bounds, PlanNode};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{BATCH_ROWS, Operator, Reader, Run, Source};
-use crate::catalog::Relation;
-use crate::expr::Expr;
-use crate::plan::{Bounds, Node};
-use crate::{Rows, system};
+use crate::pg_catalog;
 
 pub(super) struct Values<'p>(pub std::slice::Iter<'p, Vec<Expr>>);
 
@@ -24,18 +26,21 @@ impl Operator for Values<'_> {
 pub(super) struct SystemRows<'p> {
     relation: &'p Relation,
     rows: Option<std::vec::IntoIter<Vec<Value>>>,
+    footprint: Footprint,
 }
 
 impl<'p> SystemRows<'p> {
     pub fn new(relation: &'p Relation) -> Self {
-        SystemRows { relation, rows: None }
+        SystemRows { relation, rows: None, footprint: Footprint::default() }
     }
 }
 
 impl Operator for SystemRows<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         if self.rows.is_none() {
-            self.rows = Some(system::rows(run.cx, self.relation).await?.into_iter());
+            let rows;
+            (rows, self.footprint) = pg_catalog::rows(run.cx, self.relation).await?;
+            self.rows = Some(rows.into_iter());
         }
         for mut row in self.rows.iter_mut().flatten().take(want) {
             row.resize(self.relation.columns.len(), Value::Null);
@@ -69,7 +74,7 @@ pub(super) struct Project<'p> {
 }
 
 impl<'p> Project<'p> {
-    pub fn new(input: &'p Node, exprs: &'p [Expr]) -> Self {
+    pub fn new(input: &'p PlanNode, exprs: &'p [Expr]) -> Self {
         Project { input: Reader::open(input), exprs }
     }
 }
@@ -82,7 +87,7 @@ impl Operator for Project<'_> {
         while input.at < input.batch.len() && out.has_room(want) {
             if waits {
                 run.project(exprs, input.row(), out).await?;
-                run.cx.breathe().await?;
+                run.cx.maybe_yield().await?;
             } else {
                 let scope = run.scope(input.row());
                 for expr in *exprs {
@@ -104,6 +109,7 @@ pub(super) fn keys_of(row: &[Value], slots: &[usize]) -> Vec<Value> {
     slots.iter().map(|&at| row[at].clone()).collect()
 }
 
+/// Gives only the first of each run of rows that are equal in `slots`, as `DISTINCT ON` does.
 pub(super) struct FirstOfRun<'p> {
     input: Reader<'p>,
     slots: &'p [usize],
@@ -111,7 +117,7 @@ pub(super) struct FirstOfRun<'p> {
 }
 
 impl<'p> FirstOfRun<'p> {
-    pub fn new(input: &'p Node, slots: &'p [usize]) -> Self {
+    pub fn new(input: &'p PlanNode, slots: &'p [usize]) -> Self {
         FirstOfRun { input: Reader::open(input), slots, last: None }
     }
 }
@@ -131,39 +137,39 @@ impl Operator for FirstOfRun<'_> {
     }
 }
 
-impl Bounds {
-    /// The offset and the count.
-    pub(super) async fn eval(&self, run: &mut Run<'_>) -> Result<(u64, Option<u64>)> {
-        let mut numbers = [None; 2];
-        for (number, expr) in numbers.iter_mut().zip([&self.offset, &self.count]) {
-            if let Some(expr) = expr {
-                *number = run.eval(expr, &[]).await?.as_int();
-            }
+/// Evaluates `OFFSET` and `LIMIT`, in that order. A null means no offset, or no limit.
+pub(super) async fn eval_bounds(bounds: &Bounds, run: &mut Run<'_>) -> Result<(u64, Option<u64>)> {
+    let mut numbers = [None; 2];
+    for (number, expr) in numbers.iter_mut().zip([&bounds.offset, &bounds.count]) {
+        if let Some(expr) = expr {
+            *number = run.eval(expr, &[]).await?.as_int();
         }
-        match numbers {
-            [Some(..0), _] => {
-                bail!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative")
-            }
-            [_, Some(..0)] => {
-                bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative")
-            }
-            [offset, count] => Ok((offset.unwrap_or(0) as u64, count.map(|count| count as u64))),
+    }
+    match numbers {
+        [Some(..0), _] => {
+            bail!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative")
         }
+        [_, Some(..0)] => {
+            bail!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative")
+        }
+        [offset, count] => Ok((offset.unwrap_or(0) as u64, count.map(|count| count as u64))),
     }
 }
 
 pub(super) struct Limit<'p> {
     input: Source<'p>,
-    /// Until it has been evaluated.
+    /// The expressions for `OFFSET` and `LIMIT`, until the first pull evaluates them.
     bounds: Option<&'p Bounds>,
+    /// How many more rows the limit allows.
     left: u64,
+    /// The sort columns that decide `WITH TIES`. It is empty without that clause.
     ties: &'p [usize],
     /// The last row's sort keys, while rows that tie with it may follow.
     last: Option<Vec<Value>>,
 }
 
 impl<'p> Limit<'p> {
-    pub fn new(input: &'p Node, bounds: &'p Bounds, ties: &'p [usize]) -> Self {
+    pub fn new(input: &'p PlanNode, bounds: &'p Bounds, ties: &'p [usize]) -> Self {
         Limit { input: Source::open(input), bounds: Some(bounds), left: 0, ties, last: None }
     }
 }
@@ -172,7 +178,7 @@ impl Operator for Limit<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
         let at_most = |count: u64, limit: usize| count.min(limit as u64) as usize;
         if let Some(bounds) = self.bounds.take() {
-            let (mut offset, count) = bounds.eval(run).await?;
+            let (mut offset, count) = eval_bounds(bounds, run).await?;
             self.left = count.unwrap_or(u64::MAX);
             while offset > 0
                 && self.left > 0
@@ -200,12 +206,12 @@ impl Operator for Limit<'_> {
 }
 
 pub(super) struct Append<'p> {
-    rest: std::slice::Iter<'p, Node>,
+    rest: std::slice::Iter<'p, PlanNode>,
     current: Option<Source<'p>>,
 }
 
 impl<'p> Append<'p> {
-    pub fn new(branches: &'p [Node]) -> Self {
+    pub fn new(branches: &'p [PlanNode]) -> Self {
         let mut rest = branches.iter();
         Append { current: rest.next().map(Source::open), rest }
     }

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::{Rows, row_bytes};
+use ledgerline_planner::plan::PlanNode;
 use ledgerline_value::{Result, SqlError};
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
 use super::{Operator, Run, RunState, Source, Spool, SpoolReader};
-use crate::Rows;
-use crate::plan::Node;
-use crate::rows::row_bytes;
 
 impl RunState {
     fn store(&mut self, id: usize, rows: Arc<Spool>) {
@@ -25,6 +24,7 @@ impl RunState {
     }
 }
 
+/// A recursive query's mention of itself, which reads the rows of the previous round.
 pub(super) struct WorkTableRows {
     id: usize,
     reader: Option<SpoolReader>,
@@ -47,19 +47,23 @@ impl Operator for WorkTableRows {
     }
 }
 
-/// Gives rows as it makes them, so that a `LIMIT` can end an endless recursion.
+/// Runs a `WITH RECURSIVE` query. It gives rows as it makes them, so that a `LIMIT` can end an
+/// endless recursion.
 pub(super) struct Recursive<'p> {
     id: usize,
-    repeated: &'p Node,
+    repeated: &'p PlanNode,
     round: Source<'p>,
+    /// The last round's rows, which are the work table. It is `None` during the first round.
     previous: Option<Arc<Spool>>,
+    /// The rows that this round has made so far.
     current: Option<Spool>,
     distinct: bool,
+    /// Every row given so far, if the query has `UNION` and not `UNION ALL`.
     seen: Option<(KeyTable, Budget)>,
 }
 
 impl<'p> Recursive<'p> {
-    pub fn new(id: usize, first: &'p Node, repeated: &'p Node, distinct: bool) -> Self {
+    pub fn new(id: usize, first: &'p PlanNode, repeated: &'p PlanNode, distinct: bool) -> Self {
         let round = Source::open(first);
         Recursive { id, repeated, round, previous: None, current: None, distinct, seen: None }
     }
@@ -75,7 +79,7 @@ impl Operator for Recursive<'_> {
                 let Some(made) = self.current.take().filter(|made| !made.is_empty()) else { break };
                 self.previous = Some(made.finish()?);
                 self.round = Source::open(self.repeated);
-                run.cx.breathe().await?;
+                run.cx.maybe_yield().await?;
                 continue;
             }
             let current = self.current.get_or_insert_with(|| Spool::new(run.cx));

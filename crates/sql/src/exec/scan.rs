@@ -2,162 +2,183 @@
 
 use std::ops::Bound;
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::row_format::long_key::{self, PREFIX_BYTES};
 use ledgerline_engine::{Cursor, Direction};
+use ledgerline_planner::plan::{KeyBound, KeyRange, KeyTerm, Scan};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{LARGE_BYTES, Result, Value, datetime, error};
 
+use super::foresight::{
+    Foreseen, ROWS_AHEAD, foresee_read, foresee_row_of_entry, foresee_rows_of_keys,
+};
+use super::long_keys::LongKeys;
 use super::{BATCH_ROWS, Operator, Run};
-use crate::plan::{KeyBound, KeyRange, KeyTerm, Scan};
-use crate::{EngineResult, Rows};
 
 /// No key column begins with this, so after a prefix it is above every key with that prefix.
 const AFTER_ALL: u8 = 0xff;
 
-impl KeyRange {
-    /// Encodes the equalities, of which none is over an array. False if no row can match.
-    pub(super) async fn encode(&self, run: &mut Run<'_>, out: &mut Vec<u8>) -> Result<bool> {
-        out.clear();
-        for (term, order) in self.equal.iter().zip(&self.orders) {
-            match term {
-                KeyTerm::Value(expr) | KeyTerm::Any(expr) => match eval!(run, expr, &[])? {
-                    Value::Null => return Ok(false),
-                    value => key::encode(out, &value, *order),
-                },
-                KeyTerm::Null => key::encode(out, &Value::Null, *order),
-            }
+/// Encodes the range's equalities as one stored key in `out`. None of them may be over an array.
+/// Returns false if no row can match, because a value is null.
+pub(super) async fn encode_exact_key(
+    range: &KeyRange,
+    run: &mut Run<'_>,
+    out: &mut Vec<u8>,
+) -> Result<bool> {
+    out.clear();
+    for (term, order) in range.equal.iter().zip(&range.orders) {
+        match term {
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) => match eval!(run, expr, &[])? {
+                Value::Null => return Ok(false),
+                value => key::encode(out, &value, *order),
+            },
+            KeyTerm::Null => key::encode(out, &Value::Null, *order),
         }
-        Ok(true)
     }
-
-    /// Every key prefix that the equalities allow, in the tree's order.
-    async fn prefixes(&self, run: &mut Run<'_>) -> Result<Vec<Vec<u8>>> {
-        let mut prefixes = vec![Vec::new()];
-        for (term, order) in self.equal.iter().zip(&self.orders) {
-            let value = match term {
-                KeyTerm::Value(expr) | KeyTerm::Any(expr) => run.eval(expr, &[]).await?,
-                KeyTerm::Null => Value::Null,
-            };
-            match (term, &value) {
-                (KeyTerm::Value(_) | KeyTerm::Any(_), Value::Null) => return Ok(Vec::new()),
-                (KeyTerm::Any(_), Value::Array(array)) => {
-                    let items = array.items().iter().filter(|item| !item.is_null());
-                    let pairs =
-                        items.flat_map(|item| prefixes.iter().map(move |p| (p.clone(), item)));
-                    let extended = pairs.map(|(mut prefix, item)| {
-                        key::encode(&mut prefix, item, *order);
-                        prefix
-                    });
-                    prefixes = extended.collect();
-                    prefixes.sort_unstable();
-                    prefixes.dedup();
-                }
-                _ => prefixes.iter_mut().for_each(|prefix| key::encode(prefix, &value, *order)),
-            }
-        }
-        Ok(prefixes)
-    }
-
-    /// What follows a prefix in the first key that is in range, and in the first that is past it.
-    /// `None` if no row can match.
-    async fn suffixes(&self, run: &mut Run<'_>) -> Result<Option<[Vec<u8>; 2]>> {
-        let mut ends = [Vec::new(), vec![AFTER_ALL]];
-        if self.low.is_none() && self.high.is_none() {
-            return Ok(Some(ends));
-        }
-        let orders = &self.orders[self.equal.len()..];
-        // No comparison is true of a null.
-        let at_nulls = &mut ends[usize::from(!orders[0].nulls_first)];
-        at_nulls.clear();
-        key::encode(at_nulls, &Value::Null, orders[0]);
-        at_nulls.extend(orders[0].nulls_first.then_some(AFTER_ALL));
-
-        for (bound, is_high) in [(&self.low, false), (&self.high, true)] {
-            let Some(bound) = bound else { continue };
-            let is_end = is_high != orders[0].descending;
-            match bound.encode(run, orders, is_high).await? {
-                Some(bytes) => ends[usize::from(is_end)] = bytes,
-                None => return Ok(None),
-            }
-        }
-        Ok((ends[0] < ends[1]).then_some(ends))
-    }
+    long_key::abbreviate(out);
+    Ok(true)
 }
 
-impl KeyBound {
-    async fn encode(
-        &self,
-        run: &mut Run<'_>,
-        orders: &[Order],
-        is_high: bool,
-    ) -> Result<Option<Vec<u8>>> {
-        let (mut bytes, mut inclusive) = (Vec::new(), self.inclusive);
-        for (expr, order) in self.values.iter().zip(orders) {
-            match run.eval(expr, &[]).await? {
-                Value::Null if bytes.is_empty() => return Ok(None),
-                // A comparison of rows is also tested as a filter, so the range may be too wide.
-                Value::Null => {
-                    inclusive = true;
-                    break;
-                }
-                mut value => {
-                    if let Some(ty) = &self.local {
-                        value = datetime::local_bound(&run.cx.env.time_zone, value, ty, is_high);
-                    }
-                    key::encode(&mut bytes, &value, *order);
-                }
+/// Every key prefix that the equalities allow, in the tree's order.
+async fn key_prefixes(range: &KeyRange, run: &mut Run<'_>) -> Result<Vec<Vec<u8>>> {
+    let mut prefixes = vec![Vec::new()];
+    for (term, order) in range.equal.iter().zip(&range.orders) {
+        let value = match term {
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) => run.eval(expr, &[]).await?,
+            KeyTerm::Null => Value::Null,
+        };
+        match (term, &value) {
+            (KeyTerm::Value(_) | KeyTerm::Any(_), Value::Null) => return Ok(Vec::new()),
+            (KeyTerm::Any(_), Value::Array(array)) => {
+                let items = array.items().iter().filter(|item| !item.is_null());
+                let pairs = items.flat_map(|item| prefixes.iter().map(move |p| (p.clone(), item)));
+                let extended = pairs.map(|(mut prefix, item)| {
+                    key::encode(&mut prefix, item, *order);
+                    prefix
+                });
+                prefixes = extended.collect();
+                prefixes.sort_unstable();
+                prefixes.dedup();
             }
+            _ => prefixes.iter_mut().for_each(|prefix| key::encode(prefix, &value, *order)),
         }
+    }
+    Ok(prefixes)
+}
+
+/// Encodes the range's inequalities as two suffixes. After any prefix from [`key_prefixes`], they
+/// make the scan's inclusive start and its exclusive end. `None` if no row can match.
+async fn key_suffixes(range: &KeyRange, run: &mut Run<'_>) -> Result<Option<[Vec<u8>; 2]>> {
+    let mut ends = [Vec::new(), vec![AFTER_ALL]];
+    if range.low.is_none() && range.high.is_none() {
+        return Ok(Some(ends));
+    }
+    let orders = &range.orders[range.equal.len()..];
+    // No comparison is true of a null, so the end at which nulls sort stops short of them.
+    let at_nulls = &mut ends[usize::from(!orders[0].nulls_first)];
+    at_nulls.clear();
+    key::encode(at_nulls, &Value::Null, orders[0]);
+    at_nulls.extend(orders[0].nulls_first.then_some(AFTER_ALL));
+
+    for (bound, is_high) in [(&range.low, false), (&range.high, true)] {
+        let Some(bound) = bound else { continue };
         let is_end = is_high != orders[0].descending;
-        bytes.extend((inclusive == is_end).then_some(AFTER_ALL));
-        Ok(Some(bytes))
+        match encode_bound(bound, run, orders, is_high).await? {
+            Some(bytes) => ends[usize::from(is_end)] = bytes,
+            None => return Ok(None),
+        }
     }
+    Ok((ends[0] < ends[1]).then_some(ends))
 }
 
-impl Scan {
-    /// Adds the row that a tree's entry stands for, if it passes the filter.
-    #[inline]
-    async fn emit(
-        &self,
-        run: &mut Run<'_>,
-        key: &[u8],
-        value: &[u8],
-        out: &mut Rows,
-    ) -> Result<()> {
-        if !self.decoder.reads_index() {
-            self.decoder.row(key, value, out)?;
-            hold_last(run, value, out)?;
-        } else {
-            let row_key = self.decoder.entry(key, value, out)?;
-            if self.decoder.needs_value() {
-                let found = run.cx.txn.get(run.state.snapshot(), self.decoder.table, row_key);
-                let value = found.await.sql()?.ok_or_else(|| {
-                    let index = self.index.as_deref().unwrap_or_default();
-                    error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
-                })?;
-                self.decoder.row(row_key, &value, out)?;
-                hold_last(run, &value, out)?;
-            } else {
-                self.decoder.row(row_key, &[], out)?;
+/// Encodes one end of a range, as a suffix for [`key_suffixes`]. `None` if its first value is null,
+/// so that no row can match.
+async fn encode_bound(
+    bound: &KeyBound,
+    run: &mut Run<'_>,
+    orders: &[Order],
+    is_high: bool,
+) -> Result<Option<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    let mut inclusive = bound.inclusive;
+    for (expr, order) in bound.values.iter().zip(orders) {
+        match run.eval(expr, &[]).await? {
+            Value::Null if bytes.is_empty() => return Ok(None),
+            // A comparison of rows is also tested as a filter, so the range may be too wide.
+            Value::Null => {
+                inclusive = true;
+                break;
+            }
+            mut value => {
+                if let Some(ty) = &bound.local {
+                    value = datetime::local_bound(&run.cx.env.time_zone, value, ty, is_high);
+                }
+                key::encode(&mut bytes, &value, *order);
             }
         }
-        self.filter_last(run, out)
     }
+    let is_end = is_high != orders[0].descending;
+    bytes.extend((inclusive == is_end).then_some(AFTER_ALL));
+    Ok(Some(bytes))
+}
 
-    #[inline]
-    fn filter_last(&self, run: &Run<'_>, out: &mut Rows) -> Result<()> {
-        if let Some(filter) = &self.filter
-            && filter.truth(&run.scope(out.last()))? != Some(true)
-        {
-            out.pop();
+/// Adds the row that a tree's entry stands for, if it passes the filter.
+#[inline]
+async fn emit_row(
+    scan: &Scan,
+    run: &mut Run<'_>,
+    key: &[u8],
+    value: &[u8],
+    out: &mut Rows,
+) -> Result<()> {
+    if !scan.decoder.reads_index() {
+        scan.decoder.row(key, value, out)?;
+        hold_last(run, value, out)?;
+    } else {
+        // An index entry gives the row's key. The table is read only if the entry will not do.
+        let (whole, value) = long_key::unwrap(key, value)?;
+        let row_key = scan.decoder.entry(whole, value, out)?;
+        let row_key =
+            &*if value.is_empty() { long_key::stored_key(row_key) } else { row_key.into() };
+        let txn = &mut run.cx.txn;
+        let snapshot = run.state.snapshot();
+        let table = scan.decoder.table;
+        let is_reused = txn.is_reused(table, row_key);
+        if scan.decoder.needs_value() || is_reused || long_key::is_long(row_key) {
+            let found = if is_reused {
+                Box::pin(txn.get_reused(snapshot, (scan.tree, key), (table, row_key))).await
+            } else {
+                txn.get_columns(snapshot, table, row_key, scan.decoder.columns).await
+            };
+            let value = found.sql()?.ok_or_else(|| {
+                let index = scan.index.as_deref().unwrap_or_default();
+                error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
+            })?;
+            scan.decoder.row(row_key, &value, out)?;
+            hold_last(run, &value, out)?;
+        } else {
+            scan.decoder.row(row_key, &[], out)?;
         }
-        Ok(())
     }
+    filter_last_row(scan, run, out)
+}
 
-    async fn emit_at(&self, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
-        match run.cx.txn.get(run.state.snapshot(), self.tree, key).await.sql()? {
-            Some(value) => self.emit(run, key, &value, out).await,
-            None => Ok(()),
-        }
+#[inline]
+fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
+    if let Some(filter) = &scan.filter
+        && filter.truth(&run.scope(out.last()))? != Some(true)
+    {
+        out.pop();
+    }
+    Ok(())
+}
+
+async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
+    let snapshot = run.state.snapshot();
+    match run.cx.txn.get_columns(snapshot, scan.tree, key, scan.decoder.columns).await.sql()? {
+        Some(value) => emit_row(scan, run, key, &value, out).await,
+        None => Ok(()),
     }
 }
 
@@ -177,16 +198,29 @@ pub async fn read_one(
     key: &mut Vec<u8>,
     out: &mut Rows,
 ) -> Result<()> {
-    if scan.range.encode(run, key).await? { scan.emit_at(run, key, out).await } else { Ok(()) }
+    if encode_exact_key(&scan.range, run, key).await? {
+        emit_row_at(scan, run, key, out).await
+    } else {
+        Ok(())
+    }
 }
 
 pub(super) struct Scanning<'p> {
     scan: &'p Scan,
     started: bool,
-    /// Those still to be read, the next one last.
+    /// The key prefixes that are still to be read, with the next one last.
     prefixes: Vec<Vec<u8>>,
     suffixes: [Vec<u8>; 2],
+    /// The prefix that the cursor is reading.
+    prefix: Vec<u8>,
     cursor: Option<Cursor>,
+    /// Takes over from the cursor once that has met a long key.
+    long_keys: Option<Box<LongKeys>>,
+    foreseen_prefixes: Foreseen,
+    /// The table's rows that have been foreseen for the cursor's entries.
+    foreseen_rows: Foreseen,
+    /// How many of the next prefixes are whole keys whose rows have been foreseen.
+    keys_with_rows: usize,
 }
 
 impl<'p> Scanning<'p> {
@@ -196,20 +230,38 @@ impl<'p> Scanning<'p> {
             started: false,
             prefixes: Vec::new(),
             suffixes: [vec![], vec![]],
+            prefix: Vec::new(),
             cursor: None,
+            long_keys: None,
+            foreseen_prefixes: Foreseen::default(),
+            foreseen_rows: Foreseen::default(),
+            keys_with_rows: 0,
         }
+    }
+
+    /// The first whole key that is in the cursor's range, and the first that is past it.
+    fn bounds(&self) -> [Vec<u8>; 2] {
+        self.suffixes.each_ref().map(|end| [&self.prefix[..], end].concat())
+    }
+
+    /// Gives the rest of the cursor's range to [`LongKeys`], from the cell that it has just read.
+    #[cold]
+    fn hand_over(&mut self, first: (Vec<u8>, Vec<u8>)) {
+        let cursor = self.cursor.take().expect("it was just read");
+        let bounds = self.bounds();
+        self.long_keys = Some(Box::new(LongKeys::new(cursor, self.scan.direction, bounds, first)));
     }
 
     async fn start(&mut self, run: &mut Run<'_>) -> Result<()> {
         if !self.scan.range.exact {
-            let Some(suffixes) = self.scan.range.suffixes(run).await? else { return Ok(()) };
+            let Some(suffixes) = key_suffixes(&self.scan.range, run).await? else { return Ok(()) };
             self.suffixes = suffixes;
         }
         for (id, expr) in &self.scan.invariants {
             let value = run.eval(expr, &[]).await?;
             run.set_outer(*id, value);
         }
-        self.prefixes = self.scan.range.prefixes(run).await?;
+        self.prefixes = key_prefixes(&self.scan.range, run).await?;
         if self.scan.direction == Direction::Forward {
             self.prefixes.reverse();
         }
@@ -226,38 +278,89 @@ impl Operator for Scanning<'_> {
             self.start(run).await?;
         }
         let row_cost = if scan.decoder.reads_index() { SEEK_ROWS } else { 1 };
+        let reads_rows = scan.decoder.reads_index() && scan.decoder.needs_value();
         while out.has_room(want) {
+            // Go on with the range that is open, until it ends or reaches a key that may be
+            // abbreviated.
             if let Some(cursor) = &mut self.cursor {
                 let mut work = 0;
+                let mut first_long = None;
                 while work < BATCH_ROWS && out.has_room(want) {
                     work += row_cost;
                     if !scan.decoder.reads_index()
                         && let Some((key, value)) = cursor.try_next()
                     {
+                        if key.len() >= PREFIX_BYTES {
+                            first_long = Some((key.to_vec(), value.to_vec()));
+                            break;
+                        }
                         scan.decoder.row(key, value, out)?;
                         hold_last(run, value, out)?;
-                        scan.filter_last(run, out)?;
+                        filter_last_row(scan, run, out)?;
                         continue;
+                    }
+                    if reads_rows && run.cx.txn.expects_misses() {
+                        let at_hand = cursor.fill(&mut run.cx.txn).await.sql()?;
+                        let rows = self.foreseen_rows.advance(run, at_hand.min(want - out.len()));
+                        for entry in rows.filter_map(|it| cursor.peek(it)) {
+                            foresee_row_of_entry(run, scan, entry);
+                        }
                     }
                     let Some((key, value)) = cursor.next(&mut run.cx.txn).await.sql()? else {
                         self.cursor = None;
                         break;
                     };
-                    scan.emit(run, key, value, out).await?;
+                    if key.len() >= PREFIX_BYTES {
+                        first_long = Some((key.to_vec(), value.to_vec()));
+                        break;
+                    }
+                    emit_row(scan, run, key, value, out).await?;
+                }
+                if let Some(first) = first_long {
+                    self.hand_over(first);
                 }
                 run.cx.spend(work).await?;
                 continue;
             }
-            let Some(prefix) = self.prefixes.pop() else { break };
-            run.cx.spend(SEEK_ROWS).await?;
-            if scan.range.exact {
-                scan.emit_at(run, &prefix, out).await?;
+            // From such a key on, the range is read by a reader that restores the order of whole keys.
+            if let Some(long_keys) = &mut self.long_keys {
+                match Box::pin(long_keys.next(run.cx)).await? {
+                    Some((key, value)) => Box::pin(emit_row(scan, run, &key, &value, out)).await?,
+                    None => self.long_keys = None,
+                }
                 continue;
             }
-            let [start, end] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
-            let (low, high) = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+            // Start on the next range. One that is a whole key needs a look-up, and no cursor.
+            for ahead in
+                self.foreseen_prefixes.advance(run, self.prefixes.len().min(want - out.len()))
+            {
+                foresee_read(run, scan.tree, &self.prefixes[self.prefixes.len() - 1 - ahead]);
+            }
+            if scan.range.exact
+                && reads_rows
+                && self.prefixes.len() > 1
+                && run.cx.txn.expects_misses()
+            {
+                let next = self.prefixes.iter().rev().take(ROWS_AHEAD.min(want - out.len()));
+                self.keys_with_rows +=
+                    foresee_rows_of_keys(run, scan, next.skip(self.keys_with_rows));
+            }
+            self.keys_with_rows = self.keys_with_rows.saturating_sub(1);
+            let Some(mut prefix) = self.prefixes.pop() else { break };
+            run.cx.spend(SEEK_ROWS).await?;
+            if scan.range.exact {
+                long_key::abbreviate(&mut prefix);
+                emit_row_at(scan, run, &prefix, out).await?;
+                continue;
+            }
+            self.prefix = prefix;
+            let [mut start, mut end] = self.bounds();
+            long_key::widen(&mut start, &mut end);
+            let low = Bound::Included(&start[..]);
+            let high = Bound::Excluded(&end[..]);
             let snapshot = run.state.snapshot();
-            self.cursor = Some(run.cx.txn.scan(snapshot, scan.tree, low, high, scan.direction));
+            let cursor = run.cx.txn.scan(snapshot, scan.tree, low, high, scan.direction);
+            self.cursor = Some(cursor.of_columns(scan.decoder.columns));
         }
         Ok(())
     }

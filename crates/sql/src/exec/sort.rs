@@ -1,12 +1,13 @@
 //! The operators that put rows in order.
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::plan::{Bounds, PlanNode, SlotOrder};
 use ledgerline_value::Result;
 use ledgerline_value::key::{self, Order};
 
+use super::pipe::eval_bounds;
 use super::sorter::{Sorted, Sorter};
 use super::{BATCH_ROWS, Operator, Reader, Run, Source, spill};
-use crate::Rows;
-use crate::plan::{Bounds, Node, SlotOrder};
 
 pub(super) fn ascending(slots: impl IntoIterator<Item = usize>) -> Vec<SlotOrder> {
     slots.into_iter().map(|at| (at, Order::ASC)).collect()
@@ -20,12 +21,12 @@ pub(super) fn open<'p>(
     Source::of(Sort { input, keys, bound, sorted: None })
 }
 
-/// The rows that were pushed into a sorter.
+/// Finishes a sort, and gives a reader of its rows in order.
 pub(super) async fn read<'p>(sorter: Sorter) -> Result<Reader<'p>> {
     Ok(Reader::over(Source::of(sorter.finish().await?)))
 }
 
-/// Pushes all the rows that a reader has left.
+/// Pushes all the rows that `input` has left into the sorter.
 pub(super) async fn drain(
     run: &mut Run<'_>,
     input: &mut Reader<'_>,
@@ -54,7 +55,7 @@ impl Operator for Sort<'_> {
             None => {
                 let mut sorter = Sorter::new(run.cx);
                 if let Some(bound) = self.bound
-                    && let (offset, Some(count)) = bound.eval(run).await?
+                    && let (offset, Some(count)) = eval_bounds(bound, run).await?
                 {
                     sorter.keep_only(offset.saturating_add(count));
                 }
@@ -79,13 +80,14 @@ impl Operator for Sorted {
 
 /// Interleaves branches that are each in order.
 pub(super) struct Merging<'p> {
-    /// Each with the sort key of its current row; empty until that has been read.
+    /// Each branch, with the sort key of its current row. The key is empty until that row has been
+    /// read, and once the branch has ended.
     branches: Vec<(Reader<'p>, Vec<u8>)>,
     keys: &'p [SlotOrder],
 }
 
 impl<'p> Merging<'p> {
-    pub fn new(branches: &'p [Node], keys: &'p [SlotOrder]) -> Self {
+    pub fn new(branches: &'p [PlanNode], keys: &'p [SlotOrder]) -> Self {
         let branches = branches.iter().map(|branch| (Reader::open(branch), Vec::new())).collect();
         Merging { branches, keys }
     }
@@ -98,7 +100,9 @@ impl Operator for Merging<'_> {
             for (branch, key) in self.branches.iter_mut().filter(|(_, key)| key.is_empty()) {
                 if branch.has_row(run, share).await? {
                     let row = branch.row();
-                    self.keys.iter().for_each(|&(at, order)| key::encode(key, &row[at], order));
+                    for &(at, order) in self.keys {
+                        key::encode(key, &row[at], order);
+                    }
                 }
             }
             let unfinished = self.branches.iter_mut().filter(|(_, key)| !key.is_empty());

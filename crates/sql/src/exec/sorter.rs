@@ -7,24 +7,26 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use ledgerline_planner::plan::SlotOrder;
 use ledgerline_value::{Result, SqlError, Value, key};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
-use crate::plan::SlotOrder;
+use crate::session::Backend;
 
 /// Sorting more records than this takes too long to do between two yields.
 const INLINE_RECORDS: usize = 4096;
 /// However short memory is, a run has this much: each one costs a block of memory in the merge.
 const LEAST_RUN_BYTES: usize = 4 * BLOCK_BYTES;
+/// How many of a key's bytes fit in its [`tag`].
 const PREFIX_BYTES: usize = 12;
 
-/// A key's first bytes above a number that breaks ties, so that most comparisons are of integers.
+/// Packs a key's first 12 bytes and a 32-bit number into one integer, so that most comparisons need
+/// not read the keys. The number finds the record, and breaks ties in order of arrival.
 #[inline]
 fn tag(key: &[u8], number: usize) -> u128 {
     let mut bytes = [0; 16];
@@ -38,11 +40,13 @@ fn number(tag: u128) -> usize {
     tag as u32 as usize
 }
 
+/// The records of one run, while they are in memory.
 #[derive(Default)]
 pub struct Buffer {
     bytes: Vec<u8>,
-    /// Numbered by each record's offset.
+    /// One [`tag`] for each record, whose number is the record's offset in `bytes`.
     tags: Vec<u128>,
+    /// Whether some key is longer than a tag's prefix, so that equal prefixes need a second sort.
     has_long_keys: bool,
 }
 
@@ -75,7 +79,7 @@ impl Buffer {
         for (at, &tag) in self.tags.iter().enumerate() {
             block.extend_from_slice(&self.bytes[number(tag)..Buffer::record(&self.bytes, tag).end]);
             if block.len() >= 3 * BLOCK_BYTES || at + 1 == self.tags.len() {
-                file.write_all_at(&block, offset)?;
+                ledgerline_host::write_temporary(file, &block, offset)?;
                 offset += block.len() as u64;
                 block.clear();
             }
@@ -89,15 +93,22 @@ impl Buffer {
 pub struct Sorter {
     buffer: Buffer,
     budget: Budget,
+    /// Whether the buffer must be written out as a run by the next [`Sorter::make_room`].
     full: bool,
     key: Vec<u8>,
     payload: Vec<u8>,
-    /// How many of the first records are wanted, if few are; and a key that none of those reaches.
+    /// How many of the first records will be read, if that is few enough to discard the others
+    /// early.
     bound: Option<usize>,
+    /// The key of the last record that was kept within `bound`. No later row with this key or a
+    /// higher one can be among the first.
     cutoff: Option<Vec<u8>>,
     file: Option<Arc<File>>,
+    /// Where each sorted run is in `file`. The last may still be being written.
     runs: Vec<Range<u64>>,
     writing: Option<JoinHandle<io::Result<Buffer>>>,
+    /// Lets a cancel end the wait for another thread's sort, which then runs on by itself.
+    backend: Arc<Backend>,
 }
 
 impl Sorter {
@@ -113,10 +124,11 @@ impl Sorter {
             file: None,
             runs: Vec::new(),
             writing: None,
+            backend: cx.session.backend.clone(),
         }
     }
 
-    /// Only the first `count` records will be read.
+    /// Tells the sorter that only the first `count` records will be read, as under a `LIMIT`.
     pub fn keep_only(&mut self, count: u64) {
         self.bound =
             usize::try_from(count).ok().filter(|count| (1..INLINE_RECORDS).contains(count));
@@ -125,7 +137,9 @@ impl Sorter {
     #[inline]
     pub fn push_row(&mut self, row: &[Value], keys: &[SlotOrder]) {
         self.key.clear();
-        keys.iter().for_each(|&(at, order)| key::encode(&mut self.key, &row[at], order));
+        for &(at, order) in keys.iter() {
+            key::encode(&mut self.key, &row[at], order);
+        }
         if self.cutoff.as_ref().is_some_and(|cutoff| self.key >= *cutoff) {
             return;
         }
@@ -144,7 +158,8 @@ impl Sorter {
         self.count(key.len() + payload.len());
     }
 
-    /// Each byte counts twice, for the buffer that is being written meanwhile.
+    /// Charges for a record. Each byte counts twice, because a second buffer may be being written
+    /// while this one fills.
     #[inline]
     fn count(&mut self, bytes: usize) {
         self.full = !self.budget.admit(2 * (bytes + size_of::<u128>()))
@@ -163,7 +178,7 @@ impl Sorter {
             Some(Buffer::record(&all.bytes, all.tags[bound - 1]).key(&all.bytes).to_vec());
     }
 
-    /// Call after each push.
+    /// Starts writing the buffer out as a run, if it is full. Call it after each push.
     #[inline]
     pub async fn make_room(&mut self) -> Result<()> {
         if self.full { self.write_run().await } else { Ok(()) }
@@ -187,7 +202,9 @@ impl Sorter {
     /// Waits for the run that is being written, and gives its emptied buffer.
     async fn written(&mut self) -> Result<Buffer> {
         match self.writing.take() {
-            Some(writing) => writing.await.map_err(stopped)?.map_err(io_error),
+            Some(writing) => {
+                self.backend.interruptible(writing).await?.map_err(stopped)?.map_err(io_error)
+            }
             None => Ok(Buffer::default()),
         }
     }
@@ -200,8 +217,11 @@ impl Sorter {
                 buffer.sort();
                 buffer
             };
-            let buffer =
-                if inline { sort() } else { spawn_blocking(sort).await.map_err(stopped)? };
+            let buffer = if inline {
+                sort()
+            } else {
+                self.backend.interruptible(spawn_blocking(sort)).await?.map_err(stopped)?
+            };
             return Ok(Sorted { order: Order::Memory { buffer, next: 0 }, _budget: self.budget });
         };
         self.write_run().await?;
@@ -243,7 +263,8 @@ impl Sorted {
 
 struct Merge {
     runs: Vec<RecordReader>,
-    /// A binary heap of each unfinished run's current key, numbered by run.
+    /// A min-heap with the [`tag`] of each unfinished run's current key, whose number is the run's
+    /// index.
     heap: Vec<u128>,
     /// Whether the top of the heap has been given out.
     started: bool,

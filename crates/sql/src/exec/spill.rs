@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_value::{Result, SqlError, Value, row, state};
-
-use crate::Rows;
 
 /// Large enough for sequential speed, and small enough that a transfer through the kernel's cache
 /// holds up no other task for long.
@@ -30,7 +29,9 @@ pub fn io_error(cause: io::Error) -> SqlError {
 #[inline]
 pub fn encode_row(row: &[Value], out: &mut Vec<u8>) {
     out.clear();
-    row.iter().for_each(|value| row::encode_untyped(out, value));
+    for value in row.iter() {
+        row::encode_untyped(out, value);
+    }
 }
 
 #[inline]
@@ -78,7 +79,8 @@ impl Record {
                 short => Some(usize::from(short)),
             }
         };
-        let (key, payload) = (length()?, length()?);
+        let key = length()?;
+        let payload = length()?;
         Some(Record { key: at, payload: at + key, end: at + key + payload })
     }
 
@@ -106,7 +108,7 @@ impl RecordReader {
         RecordReader { file, unread: part, block: Vec::new(), current: Record::default() }
     }
 
-    /// False at the end.
+    /// Moves to the next record. Returns false at the end.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
         loop {

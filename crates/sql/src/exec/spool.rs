@@ -1,29 +1,31 @@
 //! Rows that are kept to be read later, by any number of readers.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::{Rows, row_bytes};
 use ledgerline_value::{Result, Value};
 
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, RecordReader, io_error};
-use crate::rows::row_bytes;
-use crate::{Context, Rows};
+use crate::Context;
 
 /// Rows in the order of their arrival: the first in memory, and the rest in a file.
 pub struct Spool {
     rows: Rows,
     budget: Budget,
     file: Option<Arc<File>>,
+    /// How many bytes the file has.
     written: u64,
+    /// Encoded rows that follow those in the file, and have yet to be written to it.
     block: Vec<u8>,
     payload: Vec<u8>,
 }
 
 impl Spool {
     pub fn new(cx: &Context) -> Spool {
-        let (block, payload) = (Vec::new(), Vec::new());
+        let block = Vec::new();
+        let payload = Vec::new();
         Spool {
             rows: Rows::default(),
             budget: Budget::new(cx),
@@ -49,7 +51,7 @@ impl Spool {
 
     fn flush(&mut self) -> Result<()> {
         if let Some(file) = &self.file {
-            file.write_all_at(&self.block, self.written).map_err(io_error)?;
+            ledgerline_host::write_temporary(file, &self.block, self.written).map_err(io_error)?;
             self.written += self.block.len() as u64;
             self.block.clear();
         }
@@ -86,7 +88,8 @@ impl Spool {
         Ok(())
     }
 
-    /// Does not see the rows that are waiting to be written to the file.
+    /// Adds rows from `at` on, until `out` has `want`. It does not see those that are still in
+    /// `block`.
     fn read(&self, at: &mut Position, out: &mut Rows, want: usize) -> Result<()> {
         while out.has_room(want) && at.in_memory < self.rows.len() {
             out.push(self.rows.row(at.in_memory).iter().cloned());
@@ -117,7 +120,7 @@ pub(super) struct Position {
     in_memory: usize,
     /// The part of the file that it is reading, which ends at `offset`.
     records: Option<RecordReader>,
-    /// Always at the boundary of a record.
+    /// Where in the file to go on once `records` has run out. It is always the start of a record.
     offset: u64,
 }
 

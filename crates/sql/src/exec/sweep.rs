@@ -1,37 +1,54 @@
-//! Updating many neighbouring rows, when nothing about the update can wait.
+//! Updating or inserting many neighbouring rows, when nothing about the write can wait.
 //!
 //! [`Writer::change_all`] passes each row through some ten futures, which cost more than the work. This
 //! does the same steps in one loop, for as long as the engine has the next row at hand.
 
+use ledgerline_catalog::{ColumnId, EngineResult};
+use ledgerline_planner::expr::{Expr, identical};
+use ledgerline_planner::logical::Assignments;
+use ledgerline_planner::plan::{Change, Insert, WritePlan};
 use ledgerline_value::{Result, Value};
 
 use super::write::Writer;
 use super::{Reader, Run, Scratch};
-use crate::EngineResult;
-use crate::catalog::ColumnId;
-use crate::expr::{Expr, identical};
-use crate::logical::Assignments;
-use crate::plan::{Change, WritePlan};
+use crate::exec::modify::{can_insert_at_once, insert_row_at_once, prepare_row_at_once};
 
 /// Keeps a sweep to a part of the task's turn.
 const MAX_SWEEP_ROWS: usize = 256;
 
-impl WritePlan {
-    /// The assignments, if this is an update that writes only its rows, in place, and never waits
-    /// but for them.
-    pub(super) fn sweepable<'a>(&self, change: &'a Change) -> Option<&'a Assignments> {
-        let (target, assignments) = (&self.target, change.assignments.as_ref()?);
-        let mut exprs = (assignments.iter().chain(&target.generated).map(|(_, expr)| expr))
-            .chain(target.checks.iter().map(|(_, condition)| condition))
-            .chain(&change.recheck);
-        let is_plain = !self.meets_own_writes
-            && self.returning.is_none()
-            && change.increments.is_none()
-            && !target.moves_rows
-            && !target.has_dependents()
-            && !exprs.any(|expr: &Expr| expr.waits);
-        is_plain.then_some(assignments)
-    }
+/// How a sweep of inserts ended.
+#[derive(PartialEq, Eq)]
+pub(super) enum Swept {
+    AllStored,
+    /// Its last row has been computed and checked, and must be stored in the general way.
+    WithRowToStore,
+}
+
+/// Whether this is an insert that writes only its rows, and never waits but for them.
+pub(super) fn can_sweep_inserts(plan: &WritePlan, insert: &Insert) -> bool {
+    plan.returning.is_none()
+        && can_insert_at_once(&plan.target)
+        && !insert.rows[0].iter().any(|expr| expr.waits)
+}
+
+/// The assignments, if this is an update that writes only its rows, in place, and never waits
+/// but for them.
+pub(super) fn sweepable_assignments<'a>(
+    plan: &WritePlan,
+    change: &'a Change,
+) -> Option<&'a Assignments> {
+    let target = &plan.target;
+    let assignments = change.assignments.as_ref()?;
+    let mut exprs = (assignments.iter().chain(&target.generated).map(|(_, expr)| expr))
+        .chain(target.checks.iter().map(|(_, condition)| condition))
+        .chain(&change.recheck);
+    let is_plain = !plan.meets_own_writes
+        && plan.returning.is_none()
+        && change.increments.is_none()
+        && !target.moves_rows
+        && !target.has_dependents()
+        && !exprs.any(|expr: &Expr| expr.waits);
+    is_plain.then_some(assignments)
 }
 
 impl Writer<'_> {
@@ -44,7 +61,8 @@ impl Writer<'_> {
         tested: &[ColumnId],
         source: &mut Reader<'_>,
     ) -> Result<usize> {
-        let (target, first) = (&self.plan.target, source.at);
+        let target = &self.plan.target;
+        let first = source.at;
         let (layout, Scratch { writing, old, new, .. }) = (&target.layout, &mut *self.scratch);
         while source.at < source.batch.len().min(first + MAX_SWEEP_ROWS) {
             let (seen, others) = source.batch.row(source.at).split_at(1 + tested.len());
@@ -67,11 +85,34 @@ impl Writer<'_> {
             for (id, expr) in assignments {
                 new[*id] = expr.eval(&run.scope(old))?;
             }
-            target.prepare_at_once(run, new)?;
-            let value = writing.encode(layout, new);
+            prepare_row_at_once(target, run, new)?;
+            let value = writing.encode(layout, key, new);
             run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
             self.count += 1;
         }
         Ok(source.at - first)
+    }
+
+    /// Inserts the next rows of `source`'s batch, and consumes at least one.
+    pub(super) fn sweep_inserts(
+        &mut self,
+        run: &mut Run<'_>,
+        insert: &Insert,
+        source: &mut Reader<'_>,
+    ) -> Result<Swept> {
+        let (target, Scratch { writing, new, .. }) = (&self.plan.target, &mut *self.scratch);
+        let end = source.batch.len().min(source.at + MAX_SWEEP_ROWS);
+        while source.at < end {
+            for (value, expr) in new.iter_mut().zip(&insert.rows[0]) {
+                *value = expr.eval(&run.scope(source.row()))?;
+            }
+            source.advance();
+            prepare_row_at_once(target, run, new)?;
+            if !insert_row_at_once(target, run, writing, new)? {
+                return Ok(Swept::WithRowToStore);
+            }
+            self.count += 1;
+        }
+        Ok(Swept::AllStored)
     }
 }

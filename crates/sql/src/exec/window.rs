@@ -4,29 +4,29 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use ledgerline_catalog::row_format::{Rows, row_bytes};
+use ledgerline_planner::expr::{AggregateCall, Expr};
+use ledgerline_planner::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use ledgerline_planner::plan::Window;
 use ledgerline_value::key::Order;
+use ledgerline_value::panics::pure;
 use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
 use super::memory::Budget;
 use super::pipe::{has_keys, keys_of};
 use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
-use crate::Rows;
-use crate::expr::{AggregateCall, Expr};
-use crate::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
-use crate::panics::pure;
-use crate::plan::Window;
-use crate::rows::row_bytes;
 
 pub(super) struct Windowing<'p> {
     plan: &'p Window,
     input: Reader<'p>,
-    /// The keys of the current partition.
+    /// The `PARTITION BY` values of the current partition.
     keys: Option<Vec<Value>>,
     held: Held<'p>,
     budget: Option<Budget>,
     /// The next of the held rows to give, and its peer group.
     at: usize,
     group: usize,
+    /// For each call that is an aggregate, its state as of the last row's frame.
     running: Vec<Option<Running>>,
 }
 
@@ -34,7 +34,7 @@ pub(super) struct Windowing<'p> {
 struct Held<'p> {
     order: &'p [(usize, Order)],
     rows: Rows,
-    /// Where each group of peers starts, and the last one ends.
+    /// The index in `rows` at which each group of peers starts, followed by the end of the last.
     groups: Vec<usize>,
     /// How many of the partition's rows and groups came before these.
     rows_before: usize,
@@ -47,6 +47,8 @@ struct Running {
     covered: Range<usize>,
 }
 
+/// Whether a call can be computed with only the current row's peers in memory, given the counts and
+/// the running aggregate of the rows before them.
 fn looks_only_at_peers(call: &WindowCall) -> bool {
     use WindowFunction::*;
     let frame = &call.frame;
@@ -75,17 +77,20 @@ impl<'p> Windowing<'p> {
         }
     }
 
-    /// Reads the next rows to hold. False at the end.
+    /// Replaces the held rows with the next partition or, if the calls allow it, with the next few
+    /// groups of peers. Returns false at the end of the input.
     async fn load(&mut self, run: &mut Run<'_>) -> Result<bool> {
         let Windowing { plan, input, held, .. } = self;
         if !input.has_row(run, BATCH_ROWS).await? {
             return Ok(false);
         }
+        // Carry the counts over if the partition goes on, and otherwise start afresh.
         if self.keys.as_ref().is_some_and(|keys| has_keys(input.row(), &plan.partition, keys)) {
             held.rows_before += held.rows.len();
             held.groups_before += held.groups.len() - 1;
         } else {
-            (held.rows_before, held.groups_before) = (0, 0);
+            held.rows_before = 0;
+            held.groups_before = 0;
             self.running.fill_with(|| None);
         }
         let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
@@ -93,8 +98,11 @@ impl<'p> Windowing<'p> {
         budget.reset();
         held.rows.clear();
         held.groups.clear();
-        (self.at, self.group) = (0, 0);
+        self.at = 0;
+        self.group = 0;
 
+        // Read to the partition's end, noting where each group of peers starts. `row_number` does
+        // not care about peers, so if it is the only function, each row is a group.
         let piecemeal = plan.calls.iter().all(|(call, _)| looks_only_at_peers(call));
         let counts_only =
             plan.calls.iter().all(|(call, _)| call.function == WindowFunction::RowNumber);
@@ -124,11 +132,15 @@ impl Operator for Windowing<'_> {
             if self.at == self.held.groups[self.group + 1] {
                 self.group += 1;
             }
-            self.held.rows.row(self.at).iter().for_each(|value| out.push_value(value.clone()));
+            for value in self.held.rows.row(self.at).iter() {
+                out.push_value(value.clone());
+            }
             let mut work = 1;
             for ((call, offset), running) in self.plan.calls.iter().zip(&mut self.running) {
-                let (held, at, group) = (&self.held, self.at, self.group);
-                let place = Place { run, held, call, offset: *offset, at, group };
+                let held = &self.held;
+                let at = self.at;
+                let group = self.group;
+                let place = CurrentRow { run, held, call, offset: *offset, at, group };
                 out.push_value(place.value(running, &mut work)?);
             }
             out.end_row();
@@ -139,17 +151,18 @@ impl Operator for Windowing<'_> {
     }
 }
 
-/// One call, at one row.
-struct Place<'a, 'r> {
+/// All that is needed to compute one window function for one row.
+struct CurrentRow<'a, 'r> {
     run: &'a Run<'r>,
     held: &'a Held<'a>,
     call: &'a WindowCall,
+    /// The column at which the call's inputs begin in each row.
     offset: usize,
     at: usize,
     group: usize,
 }
 
-impl Place<'_, '_> {
+impl CurrentRow<'_, '_> {
     fn inputs(&self, row: usize) -> &[Value] {
         &self.held.rows.row(row)[self.offset..]
     }
@@ -160,7 +173,8 @@ impl Place<'_, '_> {
 
     fn value(&self, running: &mut Option<Running>, work: &mut usize) -> Result<Value> {
         use WindowFunction::*;
-        let (held, rows) = (self.held, self.held.rows.len());
+        let held = self.held;
+        let rows = self.held.rows.len();
         let number = |count: usize| Value::Int(count as i64 + 1);
         let argument =
             |row: Option<usize>| row.map_or(Value::Null, |row| self.inputs(row)[0].clone());
@@ -178,7 +192,8 @@ impl Place<'_, '_> {
                     "argument of ntile must be greater than zero"
                 ),
                 Some(tiles) => {
-                    let (size, larger) = (rows / tiles as usize, rows % tiles as usize);
+                    let size = rows / tiles as usize;
+                    let larger = rows % tiles as usize;
                     match self.at.checked_sub(larger * (size + 1)) {
                         Some(rest) => number(larger + rest / size),
                         None => number(self.at / (size + 1)),
@@ -208,13 +223,16 @@ impl Place<'_, '_> {
         })
     }
 
+    /// Computes an aggregate over the current row's frame. If that only extends the last row's
+    /// frame, the new rows are added to `running`; otherwise it starts again.
     fn aggregate(
         &self,
         call: &AggregateCall,
         running: &mut Option<Running>,
         work: &mut usize,
     ) -> Result<Value> {
-        let (frame, before) = (self.frame()?, self.held.rows_before);
+        let frame = self.frame()?;
+        let before = self.held.rows_before;
         // Rows that are no longer held are in the frame, since it then starts with the partition.
         let whole = frame.start..before + frame.end;
         let extends = |running: &Running| {
@@ -236,7 +254,8 @@ impl Place<'_, '_> {
 
     /// The rows of a range that the frame does not exclude.
     fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
-        let (at, exclude) = (self.at, self.call.frame.exclude);
+        let at = self.at;
+        let exclude = self.call.frame.exclude;
         let gap = match exclude {
             Exclude::Nothing => at..at,
             Exclude::CurrentRow => at..at + 1,
@@ -253,17 +272,20 @@ impl Place<'_, '_> {
         Ok(start..self.edge(&self.call.frame.end, true)?.max(start))
     }
 
-    /// The frame's first row, or the first row after it.
+    /// The index among the held rows of the frame's first row or, if `is_end`, of the first row
+    /// after the frame.
     fn edge(&self, bound: &FrameBound, is_end: bool) -> Result<usize> {
-        let (held, unit, past) = (self.held, self.call.frame.unit, usize::from(is_end));
+        let held = self.held;
+        let unit = self.call.frame.unit;
+        let past = usize::from(is_end);
         let (preceding, distance, edge) = match bound {
             FrameBound::Unbounded => return Ok(past * held.rows.len()),
             FrameBound::Current if unit == FrameUnit::Rows => return Ok(self.at + past),
             FrameBound::Current => return Ok(held.groups[self.group + past]),
             FrameBound::Offset { preceding, distance, edge } => (*preceding, distance, edge),
         };
-        let (distance, which) =
-            (distance.eval(&self.run.scope(&[]))?, if is_end { "ending" } else { "starting" });
+        let distance = distance.eval(&self.run.scope(&[]))?;
+        let which = if is_end { "ending" } else { "starting" };
         if distance.is_null() {
             bail!(NULL_VALUE_NOT_ALLOWED, "frame {which} offset must not be null");
         }
@@ -283,6 +305,8 @@ impl Place<'_, '_> {
         })
     }
 
+    /// Finds the same for a `RANGE` bound with an offset, by a binary search for the current row's
+    /// sort key plus or minus `distance`.
     fn range_edge(
         &self,
         (edge, comparable): &(Expr, Expr),
@@ -324,7 +348,8 @@ impl Place<'_, '_> {
                 Some(edge) => eval(comparable, row)?.cmp(edge),
             })
         };
-        let (mut low, mut high) = (0, self.held.rows.len());
+        let mut low = 0;
+        let mut high = self.held.rows.len();
         while low < high {
             let middle = low.midpoint(high);
             match place(middle)? {

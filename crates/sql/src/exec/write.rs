@@ -7,17 +7,28 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use ledgerline_engine::{Blob, Followed, Isolation, Wait};
+use ledgerline_catalog::row_format::{Rows, long_key};
+use ledgerline_catalog::{ColumnId, EngineResult, engine_error};
+use ledgerline_engine::{Blob, Followed, Isolation, LockMark, RowLock, Wait};
+use ledgerline_planner::expr::{Expr, identical};
+use ledgerline_planner::logical::{Assignments, ConflictUpdate};
+use ledgerline_planner::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
+use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value, error};
 use rustc_hash::FxHashSet;
 
+use super::foresight::{Foreseen, RowsAhead, foresee_insert, foresee_read, has_rows_to_foresee};
+use super::memory::Budget;
+use super::scan::encode_exact_key;
+use super::sweep::{Swept, can_sweep_inserts, sweepable_assignments};
 use super::{BATCH_ROWS, Reader, Run, Spool};
-use crate::catalog::{ColumnId, ReferentialAction};
-use crate::expr::{Expr, identical};
-use crate::logical::{Assignments, ConflictUpdate};
-use crate::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
-use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger};
-use crate::{EngineResult, Rows, engine_error};
+use crate::exec::modify::{
+    AfterQueue, Conflict, Writing, changed_by_trigger, confirm_untouched, delete_row,
+    fire_before_statement, insert_row, prepare_row, queue_after_statement, spill_load, update_row,
+};
+
+/// Roughly the memory that a key takes in a hash set, beyond its own bytes.
+const FOUND_KEY_OVERHEAD: usize = 48;
 
 /// The buffers that a statement needs.
 #[derive(Default)]
@@ -44,7 +55,8 @@ impl Scratch {
         SPARE.with_borrow_mut(Vec::pop).unwrap_or_default()
     }
 
-    /// Only after its statement has succeeded, so that it holds nothing unfinished.
+    /// Returns the buffers to this thread's pool. Call it only if the statement succeeded, since
+    /// otherwise they may hold unfinished work, such as queued triggers.
     #[inline]
     pub fn put_back(mut self: Box<Scratch>) {
         self.old.clear();
@@ -70,106 +82,119 @@ pub(super) struct Writer<'a> {
     pauses: bool,
 }
 
-impl WritePlan {
-    /// Writes the rows, and counts them. [`WritePlan::finish`] must follow. The last row of
-    /// `RETURNING` is also left in `scratch.rows`.
-    pub async fn run(
-        &self,
-        run: &mut Run<'_>,
-        scratch: &mut Scratch,
-        returned: Option<&mut Spool>,
-    ) -> Result<u64> {
-        if self.has_statement_triggers() {
-            Box::pin(self.begin(run, &mut scratch.writing.after)).await?;
-        }
-        self.write_rows(run, scratch, returned).await
-    }
+/// How a row that is to be updated came to be locked, so that it can be locked again.
+#[derive(Clone, Copy)]
+pub(super) struct Origin<'a> {
+    pub mark: LockMark,
+    /// The row's key in the snapshot, if it may have moved since.
+    pub key: Option<&'a [u8]>,
+}
 
-    #[inline]
-    pub(super) async fn write_rows(
-        &self,
-        run: &mut Run<'_>,
-        scratch: &mut Scratch,
-        returned: Option<&mut Spool>,
-    ) -> Result<u64> {
-        let mut writer = Writer::new(self, scratch, returned);
-        match &self.action {
-            WriteAction::Insert(insert) => match &insert.source {
-                Some(source) => {
-                    Box::pin(writer.insert_all(run, insert, &mut Reader::open(source))).await?
+#[derive(PartialEq)]
+pub(super) enum Attempt {
+    Done,
+    /// Another transaction changed the row during a wait, so it must be read and tested again.
+    Outdated,
+}
+
+/// Writes the rows, and counts them. [`finish_write`] must follow. The last row of
+/// `RETURNING` is also left in `scratch.rows`.
+pub async fn run_write(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    scratch: &mut Scratch,
+    returned: Option<&mut Spool>,
+) -> Result<u64> {
+    if plan.has_statement_triggers() {
+        Box::pin(begin_statement(plan, run, &mut scratch.writing.after)).await?;
+    }
+    write_rows(plan, run, scratch, returned).await
+}
+
+#[inline]
+pub(super) async fn write_rows(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    scratch: &mut Scratch,
+    returned: Option<&mut Spool>,
+) -> Result<u64> {
+    let mut writer = Writer::new(plan, scratch, returned);
+    match &plan.action {
+        WriteAction::Insert(insert) => match &insert.source {
+            Some(source) => {
+                Box::pin(writer.insert_all(run, insert, &mut Reader::open(source))).await?
+            }
+            None if has_rows_to_foresee(&plan.target, insert) => {
+                Box::pin(writer.insert_values(run, insert)).await?
+            }
+            None => {
+                for row in &insert.rows {
+                    writer.insert(run, insert, row, &[], None).await?;
+                    run.cx.maybe_yield().await?;
                 }
-                None => {
-                    for row in &insert.rows {
-                        writer.insert(run, insert, row, &[]).await?;
-                        run.cx.breathe().await?;
-                    }
-                }
-            },
-            WriteAction::Change(change) => match &change.victims {
-                Victims::One(key) => writer.change_one(run, change, key).await?,
-                Victims::Found(Found { source, tested }) => {
-                    let source = &mut Reader::open(source);
-                    Box::pin(writer.change_all(run, change, tested, source)).await?
-                }
-            },
-            WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
-        }
-        Ok(writer.count)
+            }
+        },
+        WriteAction::Change(change) => match &change.victims {
+            Victims::One(key) => writer.change_one(run, change, key).await?,
+            Victims::Found(found) => {
+                let source = &mut Reader::open(&found.source);
+                Box::pin(writer.change_all(run, change, found, source)).await?
+            }
+        },
+        WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
     }
+    Ok(writer.count)
+}
 
-    /// Checks foreign keys and fires `AFTER` triggers, once all the statement's writes are made.
-    #[inline]
-    pub async fn finish(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
-        run.cx.catalog.confirm_in_place(&self.target.relation)?;
-        let after = &mut scratch.writing.after;
-        if after.is_empty() && !self.has_statement_triggers() {
-            return Ok(());
-        }
-        Box::pin(async {
-            self.end(run, after).await?;
-            after.drain(run.cx).await
-        })
-        .await
+/// Checks foreign keys and fires `AFTER` triggers, once all the statement's writes are made.
+#[inline]
+pub async fn finish_write(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    scratch: &mut Scratch,
+) -> Result<()> {
+    run.cx.catalog.confirm_in_place(&plan.target.relation)?;
+    let after = &mut scratch.writing.after;
+    if after.is_empty() && !plan.has_statement_triggers() {
+        return Ok(());
     }
+    Box::pin(async {
+        end_statement(plan, run, after).await?;
+        after.drain(run.cx).await
+    })
+    .await
+}
 
-    /// Fires the `BEFORE` statement triggers, unless the statement already has.
-    pub(super) async fn begin(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
-        for target in [&self.target].into_iter().chain(self.other_targets()) {
-            target.begin(run, after).await?;
-        }
-        Ok(())
+/// Fires the `BEFORE` statement triggers, unless the statement already has.
+pub(super) async fn begin_statement(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    after: &mut AfterQueue,
+) -> Result<()> {
+    for target in [&plan.target].into_iter().chain(plan.other_targets()) {
+        fire_before_statement(target, run, after).await?;
     }
+    Ok(())
+}
 
-    pub(super) async fn end(&self, run: &mut Run<'_>, after: &mut AfterQueue) -> Result<()> {
-        for target in self.other_targets().iter().rev().chain([&self.target]) {
-            target.end(run, after).await?;
-        }
-        Ok(())
+pub(super) async fn end_statement(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    after: &mut AfterQueue,
+) -> Result<()> {
+    for target in plan.other_targets().iter().rev().chain([&plan.target]) {
+        queue_after_statement(target, run, after).await?;
     }
+    Ok(())
+}
 
-    /// Whether it may fire its table's triggers or, by a foreign key's action, another table's.
-    pub fn may_fire_triggers(&self) -> bool {
-        let acts =
-            |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        [&self.target].into_iter().chain(self.other_targets()).any(|target| {
-            target.relation.table().is_some_and(|table| !table.triggers.is_empty())
-                || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
-        })
-    }
-
-    /// Whether another write of the statement has changed the row. It may have run just now, for a
-    /// subquery in this one's condition or assignments. The first write to a row is the one that counts.
-    #[inline]
-    fn was_overtaken(&self, run: &Run<'_>, key: &[u8]) -> bool {
-        self.meets_own_writes
-            && !self.calls_out
-            && run.cx.txn.wrote_since(run.snapshot(), self.target.layout.tree, key)
-    }
-
-    fn has_statement_triggers(&self) -> bool {
-        let has = |target: &Target| target.has_statement_triggers;
-        has(&self.target) || self.other_targets().iter().any(has)
-    }
+/// Whether another write of the statement has changed the row. It may have run just now, for a
+/// subquery in this one's condition or assignments. The first write to a row is the one that counts.
+#[inline]
+fn was_overtaken(plan: &WritePlan, run: &Run<'_>, key: &[u8]) -> Result<bool> {
+    Ok(plan.meets_own_writes
+        && !plan.calls_out
+        && run.cx.txn.wrote_since(run.snapshot(), plan.target.layout.tree, key).sql()?)
 }
 
 impl<'a> Writer<'a> {
@@ -191,6 +216,17 @@ impl<'a> Writer<'a> {
         self.pauses && self.count > 0
     }
 
+    async fn insert_values(&mut self, run: &mut Run<'_>, insert: &Insert) -> Result<()> {
+        let mut ahead = RowsAhead::default();
+        for (at, row) in insert.rows.iter().enumerate() {
+            let rest = &insert.rows[at..];
+            let drawn = ahead.advance(run, &self.plan.target, rest.len(), |it| (&rest[it], &[]));
+            self.insert(run, insert, row, &[], drawn.as_deref()).await?;
+            run.cx.maybe_yield().await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn insert_all(
         &mut self,
         run: &mut Run<'_>,
@@ -198,34 +234,71 @@ impl<'a> Writer<'a> {
         source: &mut Reader<'_>,
     ) -> Result<()> {
         let may_spill = insert.is_plain_load && run.cx.exec.open_statements() == 1;
+        let may_sweep = !self.pauses && can_sweep_inserts(self.plan, insert);
+        let mut ahead = RowsAhead::default();
         while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
-            self.insert(run, insert, &insert.rows[0], source.row()).await?;
-            source.advance();
-            if may_spill {
-                self.plan.target.spill(run.cx).await?;
+            if may_sweep && run.cx.txn.is_loading(self.plan.target.layout.tree) {
+                /// A swept row costs about as much as scanning this many.
+                const SWEPT_ROW: usize = 8;
+                let before = self.count;
+                ahead = RowsAhead::default();
+                if self.sweep_inserts(run, insert, source)? == Swept::WithRowToStore {
+                    self.store(run, insert).await?;
+                }
+                run.cx.spend((self.count - before) as usize * SWEPT_ROW).await?;
+            } else {
+                let remaining = if self.pauses { 1 } else { source.remaining() };
+                let row = |it| (&insert.rows[0][..], source.row_ahead(it));
+                let drawn = ahead.advance(run, &self.plan.target, remaining, row);
+                self.insert(run, insert, &insert.rows[0], source.row(), drawn.as_deref()).await?;
+                source.advance();
             }
-            run.cx.breathe().await?;
+            if may_spill {
+                spill_load(&self.plan.target, run.cx).await?;
+            }
+            run.cx.maybe_yield().await?;
         }
         Ok(())
     }
 
+    /// Inserts one row. If it has been foreseen, `drawn` has the values that were drawn for it then.
     pub(super) async fn insert(
         &mut self,
         run: &mut Run<'_>,
         insert: &Insert,
         exprs: &[Expr],
         input: &[Value],
+        drawn: Option<&[(ColumnId, Value)]>,
     ) -> Result<()> {
         let target = &self.plan.target;
         for (value, expr) in self.scratch.new.iter_mut().zip(exprs) {
             *value = eval!(run, expr, input)?;
         }
-        if !target.prepare(run, None, &mut self.scratch.new).await? {
+        for (id, value) in drawn.unwrap_or_default() {
+            self.scratch.new[*id] = value.clone();
+        }
+        if !prepare_row(target, run, None, &mut self.scratch.new).await? {
             return Ok(());
         }
+        // An upsert may well meet its row, and then wants none of the other keys.
+        if run.cx.txn.expects_misses()
+            && target.has_dependents()
+            && drawn.is_none()
+            && insert.update.is_none()
+        {
+            foresee_insert(run, target, &self.scratch.new);
+        }
+        self.store(run, insert).await
+    }
+
+    /// Stores the new row, which has been prepared.
+    #[inline]
+    async fn store(&mut self, run: &mut Run<'_>, insert: &Insert) -> Result<()> {
+        let target = &self.plan.target;
         loop {
             let Scratch { writing, new, .. } = self.scratch;
-            let Some(conflict) = target.insert(run, writing, new, &insert.arbiters).await? else {
+            let Some(conflict) = insert_row(target, run, writing, new, &insert.arbiters).await?
+            else {
                 return self.wrote(run, true).await;
             };
             if Box::pin(self.resolve(run, &conflict, insert.update.as_ref())).await? {
@@ -234,18 +307,23 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// `ON CONFLICT`. False if the other row went away before it could be locked.
+    /// Carries out `ON CONFLICT` against the row that stood in the way. Returns false if that row
+    /// went away before it could be locked, in which case the insert is tried again.
     async fn resolve(
         &mut self,
         run: &mut Run<'_>,
         conflict: &Conflict,
         update: Option<&ConflictUpdate>,
     ) -> Result<bool> {
-        let (txn, snapshot) = (&mut run.cx.txn, run.state.snapshot());
+        let txn = &mut run.cx.txn;
+        let snapshot = run.state.snapshot();
         let layout = &self.plan.target.layout;
-        let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key);
+        let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key).sql()?;
+        // Above READ COMMITTED, a conflict with a row that the snapshot does not show is a
+        // serialization failure.
         if !own && txn.isolation() != Isolation::ReadCommitted {
             let seen = txn.get(snapshot, conflict.tree, &conflict.key).await.sql()?;
+            let seen = seen.map(|it| long_key::bare_value(&conflict.key, it)).transpose()?;
             if seen.as_ref() != Some(&conflict.value) {
                 return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
             }
@@ -263,28 +341,34 @@ impl<'a> Writer<'a> {
                  duplicate constrained values.",
             ));
         }
-        let locked = txn.lock_row(layout.tree, &conflict.row_key, target.lock, Wait::Block);
+        // As in PostgreSQL, the lock goes by the columns that are assigned, and not by their values.
+        let lock = if target.assigns_key { RowLock::Update } else { target.lock };
+        let locked = txn.lock_row(layout.tree, &conflict.row_key, lock, Wait::Block);
         let Some(value) = locked.await.sql()? else { return Ok(false) };
+        // While this waited for the lock, the row may have given up the unique key that conflicted.
         if conflict.tree != layout.tree {
             let latest = txn.latest().sql()?;
             let entry = txn.get(&latest, conflict.tree, &conflict.key).await.sql()?;
+            let entry = entry.map(|it| long_key::bare_value(&conflict.key, it)).transpose()?;
             if entry.as_ref() != Some(&conflict.value) {
                 return Ok(false);
             }
         }
         let Scratch { writing, old, new, .. } = self.scratch;
+        // The condition and the assignments see the existing row, followed by `excluded`.
         writing.key.clone_from(&conflict.row_key);
         old.clear();
         old.resize(layout.width, Value::Null);
         layout.decode(&writing.key, &value, old)?;
         old.extend_from_slice(new);
         if run.passes(condition.as_ref(), old).await? {
-            self.update(run, target, assignments).await?;
+            self.update(run, target, assignments, None).await?;
         }
         Ok(true)
     }
 
-    /// By its primary key. With no other condition, the lock itself is the only read.
+    /// Updates or deletes one row by its primary key. If there is no other condition, taking the
+    /// lock is the only read.
     pub(super) async fn change_one(
         &mut self,
         run: &mut Run<'_>,
@@ -293,21 +377,24 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         let target = &self.plan.target;
         let (layout, Scratch { writing, old, .. }) = (&target.layout, &mut *self.scratch);
-        if !key.encode(run, &mut writing.key).await? {
+        if !encode_exact_key(key, run, &mut writing.key).await? {
             return Ok(());
         }
         if self.plan.meets_own_writes
-            && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)
+            && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key).sql()?
         {
-            return Ok(());
+            return run.cx.txn.check_not_reused(layout.tree, &writing.key).sql();
         }
         old.resize_with(layout.width, Value::default);
+        // An update that only adds to columns may be able to do without queueing for the row (R15).
         if let Some(increments) = &change.increments
             && Box::pin(self.increment(run, change, increments)).await?
         {
             return Ok(());
         }
         let Scratch { writing, old, .. } = self.scratch;
+        // Test any further condition in the snapshot first, so that a row which fails it is not
+        // locked.
         let mut seen = None;
         if let Some(condition) = &change.recheck {
             seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
@@ -317,48 +404,73 @@ impl<'a> Writer<'a> {
                 return Ok(());
             }
         }
-        let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &writing.key);
-        let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
-        let mut value = locked.await.sql()?;
-        if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
-            value = Box::pin(lock_if_returned(run, target, key)).await?;
-        }
-        let Some(value) = value else { return Ok(()) };
-        if seen.as_ref() != Some(&value) {
-            layout.decode(&writing.key, &value, old)?;
-            if !run.passes(change.recheck.as_ref(), old).await? {
+        loop {
+            let Scratch { writing, old, .. } = self.scratch;
+            // Lock the row, which gives its newest version, and test that too if it is another.
+            let origin = Origin { mark: run.cx.txn.lock_mark(), key: None };
+            let txn = &mut run.cx.txn;
+            let snapshot = run.state.snapshot();
+            let key = &writing.key;
+            let locked =
+                txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
+            let mut value = locked.await.sql()?;
+            if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
+                value = Box::pin(lock_if_returned(run, target, key)).await?;
+            }
+            let Some(value) = value else { return Ok(()) };
+            if seen.take().as_ref() != Some(&value) {
+                layout.decode(&writing.key, &value, old)?;
+                if !run.passes(change.recheck.as_ref(), old).await? {
+                    return Ok(());
+                }
+            }
+            if self.change(run, change, origin).await? == Attempt::Done {
                 return Ok(());
             }
         }
-        self.change(run, change).await
     }
 
+    /// Updates or deletes the rows that `source` finds. Each of its rows has the key, then the
+    /// `tested` columns as the snapshot had them, and then the columns of `FROM` or `USING`.
     pub(super) async fn change_all(
         &mut self,
         run: &mut Run<'_>,
         change: &Change,
-        tested: &[ColumnId],
+        Found { tested, may_repeat, .. }: &Found,
         source: &mut Reader<'_>,
     ) -> Result<()> {
         let target = &self.plan.target;
         let layout = &target.layout;
         let mut found = FxHashSet::default();
-        let sweepable = self.plan.sweepable(change).filter(|_| !self.pauses);
+        let mut memory = Budget::new(run.cx);
+        let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
+        let mut foreseen = Foreseen::default();
         while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
             if let Some(assignments) = sweepable {
                 /// A swept row costs about as much as scanning this many.
                 const SWEPT_ROW: usize = 4;
                 let swept = self.sweep(run, (change, assignments), tested, source)?;
                 if swept > 0 {
+                    foreseen = Foreseen::default();
                     run.cx.spend(swept * SWEPT_ROW).await?;
                     continue;
                 }
             }
+            for ahead in foreseen.advance(run, if self.pauses { 1 } else { source.remaining() }) {
+                if let Value::Bytea(key) = &source.row_ahead(ahead)[0] {
+                    foresee_read(run, layout.tree, key);
+                }
+            }
             source.advance();
-            run.cx.breathe().await?;
+            run.cx.maybe_yield().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { continue };
-            let is_first = self.plan.calls_out && found.insert(key.clone());
+            // A row that this transaction has rewritten by its first finding was changed by a
+            // function or a trigger, which is an error below.
+            let is_first = self.plan.calls_out && (!may_repeat || found.insert(key.clone()));
+            if is_first && *may_repeat {
+                memory.require(key.len() + FOUND_KEY_OVERHEAD)?;
+            }
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
             if let Some(increments) = &change.increments {
@@ -368,73 +480,106 @@ impl<'a> Writer<'a> {
                     continue;
                 }
             }
-            let Scratch { writing, old, .. } = self.scratch;
-            let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
-            let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
-            let value = match newest.await.sql()? {
-                Followed::Locked(value) => value,
-                Followed::Rewritten if is_first => return Err(changed_by_trigger(target.event)),
-                // A join may find a row twice, and only the first finding counts.
-                Followed::Rewritten | Followed::Gone => continue,
-            };
-            old.resize(layout.width, Value::Null);
-            layout.decode(&writing.key, &value, old)?;
-            old.extend_from_slice(others);
-            let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
-            if same || run.passes(change.recheck.as_ref(), old).await? {
-                self.change(run, change).await?;
+            loop {
+                // Lock the row's newest version, following it if its key has changed. If a tested
+                // column differs from the snapshot's, test the condition again (PostgreSQL's
+                // EvalPlanQual).
+                let Scratch { writing, old, .. } = self.scratch;
+                let txn = &mut run.cx.txn;
+                let snapshot = run.state.snapshot();
+                let origin = Origin { mark: txn.lock_mark(), key: Some(key) };
+                let newest = txn.follow_and_lock(
+                    snapshot,
+                    layout.tree,
+                    &mut writing.key,
+                    target.lock,
+                    Wait::Block,
+                );
+                let value = match newest.await.sql()? {
+                    Followed::Locked(value) => value,
+                    Followed::Rewritten if is_first => {
+                        return Err(changed_by_trigger(target.event));
+                    }
+                    // A join may find a row twice, and only the first finding counts.
+                    Followed::Rewritten | Followed::Gone => break,
+                };
+                old.resize(layout.width, Value::Null);
+                layout.decode(&writing.key, &value, old)?;
+                old.extend_from_slice(others);
+                let same =
+                    tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
+                let is_wanted = same || run.passes(change.recheck.as_ref(), old).await?;
+                if !is_wanted || self.change(run, change, origin).await? == Attempt::Done {
+                    break;
+                }
+                key[..].clone_into(&mut self.scratch.writing.key);
             }
         }
         Ok(())
     }
 
     /// Updates or deletes the locked row in `old`.
-    async fn change(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
+    async fn change(
+        &mut self,
+        run: &mut Run<'_>,
+        change: &Change,
+        origin: Origin<'_>,
+    ) -> Result<Attempt> {
         let target = &self.plan.target;
         if let Some(assignments) = &change.assignments {
-            return self.update(run, target, assignments).await;
+            return self.update(run, target, assignments, Some(origin)).await;
         }
-        self.delete(run, target).await
+        self.delete(run, target).await.map(|()| Attempt::Done)
     }
 
     pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
         let Scratch { writing, old, .. } = self.scratch;
-        if self.plan.was_overtaken(run, &writing.key) {
+        if was_overtaken(self.plan, run, &writing.key)? {
             return Ok(());
         }
-        if target.delete(run, writing, &old[..target.layout.width]).await? {
+        if delete_row(target, run, writing, &old[..target.layout.width]).await? {
             self.wrote(run, false).await?;
         }
         Ok(())
     }
 
+    /// Updates the locked row in `old`. Without an `origin`, its lock is never given up.
     pub(super) async fn update(
         &mut self,
         run: &mut Run<'_>,
         target: &Target,
         assignments: &Assignments,
-    ) -> Result<()> {
+        origin: Option<Origin<'_>>,
+    ) -> Result<Attempt> {
         let (width, Scratch { writing, old, new, .. }) = (target.layout.width, &mut *self.scratch);
         new.clone_from_slice(&old[..width]);
         for (id, expr) in assignments {
             new[*id] = eval!(run, expr, old)?;
         }
-        if self.plan.was_overtaken(run, &writing.key)
-            || !target.prepare(run, Some(&old[..width]), new).await?
+        if was_overtaken(self.plan, run, &writing.key)?
+            || !prepare_row(target, run, Some(&old[..width]), new).await?
         {
-            return Ok(());
+            return Ok(Attempt::Done);
         }
         if self.plan.meets_own_writes {
-            target.confirm_untouched(run, writing)?;
+            confirm_untouched(target, run, writing)?;
         }
-        target.update(run, writing, &old[..width], new).await?;
+        // `BEFORE` triggers have fired by now, and must not fire for the row again.
+        if target.key_columns.iter().any(|&id| !identical(&old[id], &new[id]))
+            && let Some(origin) = origin.filter(|_| target.before_row.is_empty())
+            && !Box::pin(lock_to_change_key(run, target, origin, &writing.key, old)).await?
+        {
+            return Ok(Attempt::Outdated);
+        }
+        update_row(target, run, writing, assignments, &old[..width], new).await?;
         if self.plan.returning.is_some() {
             old[..width].swap_with_slice(new);
         }
-        self.wrote(run, false).await
+        self.wrote(run, false).await.map(|()| Attempt::Done)
     }
 
-    /// Counts a row, which is in `new` if it was `inserted` and otherwise in `old`.
+    /// Counts a written row, and computes its `RETURNING` list. The row is in `scratch.new` if it
+    /// was `inserted`, and otherwise in `scratch.old`.
     #[inline]
     pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
@@ -459,11 +604,39 @@ impl<'a> Writer<'a> {
 
 /// Locks the row that the snapshot has at `key`, if other transactions have moved it away and back.
 async fn lock_if_returned(run: &mut Run<'_>, target: &Target, key: &[u8]) -> Result<Option<Blob>> {
-    let (txn, snapshot, mut place) = (&mut run.cx.txn, run.state.snapshot(), key.to_vec());
+    let txn = &mut run.cx.txn;
+    let snapshot = run.state.snapshot();
+    let mut place = key.to_vec();
     let found =
         txn.follow_and_lock(snapshot, target.layout.tree, &mut place, target.lock, Wait::Block);
     Ok(match found.await.sql()? {
         Followed::Locked(value) if place == key => Some(value),
         _ => None,
     })
+}
+
+/// Takes the lock that a change of key needs, on the row `old` at `key`. As in PostgreSQL, the row is
+/// not held while this waits for the holders of `KEY SHARE`, since they may go on to update it. False
+/// if one of them did.
+async fn lock_to_change_key(
+    run: &mut Run<'_>,
+    target: &Target,
+    origin: Origin<'_>,
+    key: &[u8],
+    old: &[Value],
+) -> Result<bool> {
+    let txn = &mut run.cx.txn;
+    let snapshot = run.state.snapshot();
+    let layout = &target.layout;
+    if txn.upgrade_or_unlock(origin.mark, layout.tree, key).await.sql()? {
+        return Ok(true);
+    }
+    let mut place = origin.key.unwrap_or(key).to_vec();
+    let found =
+        txn.follow_and_lock(snapshot, layout.tree, &mut place, RowLock::Update, Wait::Block);
+    let Followed::Locked(value) = found.await.sql()? else { return Ok(false) };
+    let mut newest = vec![Value::Null; layout.width];
+    layout.decode(&place, &value, &mut newest)?;
+    let mut columns = target.relation.live_columns();
+    Ok(place == key && columns.all(|(id, _)| identical(&old[id], &newest[id])))
 }

@@ -4,51 +4,51 @@
 //! Whatever it has left is done after the main statement. The writes thus take turns, and so they
 //! share one queue of foreign keys and `AFTER` triggers, which is in the order of the rows written.
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::plan::{Victims, WriteAction, WritePlan};
 use ledgerline_value::Result;
 
-use super::write::{Scratch, Writer};
+use super::write::{Scratch, Writer, begin_statement, end_statement, write_rows};
 use super::{Operator, Reader, Run, Spool};
-use crate::Rows;
-use crate::plan::{Victims, WriteAction, WritePlan};
-use crate::table::AfterQueue;
+use crate::exec::modify::AfterQueue;
 
-impl WritePlan {
-    /// Writes the rows as the main part of a statement, and counts them.
-    pub async fn run_as_part(
-        &self,
-        run: &mut Run<'_>,
-        returned: Option<&mut Spool>,
-    ) -> Result<u64> {
-        let mut scratch = Scratch::take();
-        self.begin_part(run).await?;
-        let count = self.write_rows(run, &mut scratch, returned).await?;
-        self.end_part(run, &mut scratch).await?;
-        scratch.put_back();
-        Ok(count)
-    }
-
-    async fn begin_part(&self, run: &mut Run<'_>) -> Result<()> {
-        let mut after = take_queue(run);
-        self.begin(run, &mut after).await?;
-        run.state.after = Some(after);
-        Ok(())
-    }
-
-    async fn end_part(&self, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
-        let mut after = take_queue(run);
-        after.take_steps(run.cx, &mut scratch.writing.after)?;
-        self.end(run, &mut after).await?;
-        run.state.after = Some(after);
-        Ok(())
-    }
+/// Writes the rows as the main part of a statement, and counts them.
+pub async fn run_write_part(
+    plan: &WritePlan,
+    run: &mut Run<'_>,
+    returned: Option<&mut Spool>,
+) -> Result<u64> {
+    let mut scratch = Scratch::take();
+    begin_part(plan, run).await?;
+    let count = write_rows(plan, run, &mut scratch, returned).await?;
+    end_part(plan, run, &mut scratch).await?;
+    scratch.put_back();
+    Ok(count)
 }
 
-/// No other part can want the queue meanwhile, because a trigger's condition has no subquery.
+async fn begin_part(plan: &WritePlan, run: &mut Run<'_>) -> Result<()> {
+    let mut after = take_queue(run);
+    begin_statement(plan, run, &mut after).await?;
+    run.state.after = Some(after);
+    Ok(())
+}
+
+async fn end_part(plan: &WritePlan, run: &mut Run<'_>, scratch: &mut Scratch) -> Result<()> {
+    let mut after = take_queue(run);
+    after.take_steps(run.cx, &mut scratch.writing.after)?;
+    end_statement(plan, run, &mut after).await?;
+    run.state.after = Some(after);
+    Ok(())
+}
+
+/// Takes the statement's shared queue out of `run`, for the caller to put back. No other part can
+/// want it meanwhile, because a trigger's condition has no subquery.
 fn take_queue(run: &mut Run<'_>) -> Box<AfterQueue> {
     run.state.after.take().expect("a statement that is run in parts has a queue")
 }
 
-/// A write in `WITH`. Its rows are those of its `RETURNING`. Must not be pulled after its end.
+/// The operator for a write in `WITH`, whose rows are those of its `RETURNING` list. It must not be
+/// pulled after its end, because it would begin again.
 pub(super) struct WriteRows<'p> {
     plan: &'p WritePlan,
     /// `None` until it has begun.
@@ -78,8 +78,8 @@ impl<'p> WriteRows<'p> {
                         && let Some(row) = insert.rows.get(self.given_rows_done)
                     {
                         self.given_rows_done += 1;
-                        writer.insert(run, insert, row, &[]).await?;
-                        run.cx.breathe().await?;
+                        writer.insert(run, insert, row, &[], None).await?;
+                        run.cx.maybe_yield().await?;
                     }
                 }
             },
@@ -91,7 +91,7 @@ impl<'p> WriteRows<'p> {
                 }
                 Victims::Found(found) => {
                     let source = self.source.get_or_insert_with(|| Reader::open(&found.source));
-                    writer.change_all(run, change, &found.tested, source).await?;
+                    writer.change_all(run, change, found, source).await?;
                 }
             },
             WriteAction::Merge(_) => unreachable!("the binder refuses MERGE in WITH"),
@@ -105,7 +105,7 @@ impl Operator for WriteRows<'_> {
         let mut scratch = match self.scratch.take() {
             Some(scratch) => scratch,
             None => {
-                self.plan.begin_part(run).await?;
+                begin_part(self.plan, run).await?;
                 Scratch::take()
             }
         };
@@ -116,7 +116,7 @@ impl Operator for WriteRows<'_> {
                 return Ok(());
             }
         }
-        self.plan.end_part(run, &mut scratch).await?;
+        end_part(self.plan, run, &mut scratch).await?;
         scratch.put_back();
         Ok(())
     }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use ledgerline_planner::ResultColumn;
+use ledgerline_planner::expr::set_json_path;
 use ledgerline_value::{
     Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, wire,
 };
@@ -9,10 +11,10 @@ use ledgerline_value::{
 use super::extra_checks;
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
-use crate::expr::set_json_path;
-use crate::{Context, ResultColumn};
+use crate::Context;
 
-/// An assignment cast if there is one, and otherwise by way of text.
+/// Converts a value as PL/pgSQL does: by an assignment cast if there is one, and otherwise by way
+/// of text.
 #[inline]
 pub fn convert(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
     if from == to || value.is_null() { Ok(value) } else { convert_other(cx, value, from, to) }
@@ -36,7 +38,8 @@ fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<V
     }
 }
 
-/// Converts by position. Surplus values are dropped and missing ones are null.
+/// Converts a row's values to `fields`, by position. Surplus values are dropped, and missing ones
+/// are null.
 pub fn reshape<'a>(
     cx: &Context,
     mut values: impl Iterator<Item = (Value, &'a Type)>,
@@ -88,6 +91,7 @@ impl Frame<'_> {
         Ok(())
     }
 
+    /// Assigns to a record's field, an array's element or a path in a `jsonb` value.
     fn assign_part(
         &mut self,
         cx: &Context,
@@ -98,8 +102,9 @@ impl Frame<'_> {
         let variable = &self.routine.program.namespace.variables[target.slot];
         let subscripts: Vec<_> =
             target.subscripts.iter().map(|&slot| self.values[slot].clone()).collect();
-        let (mut place, mut ty, mut typmod) =
-            (&mut self.values[target.slot], &variable.ty, variable.typmod);
+        let mut place = &mut self.values[target.slot];
+        let mut ty = &variable.ty;
+        let mut typmod = variable.typmod;
         if let Some(name) = &target.field {
             if let (Value::Null, Type::Composite(shape)) = (&*place, ty) {
                 *place = Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()]);
@@ -115,7 +120,9 @@ impl Frame<'_> {
             let Some(at) = fields.iter().position(|field| field.name == *name) else {
                 bail!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", variable.name);
             };
-            (place, ty, typmod) = (&mut values[at], &fields[at].ty, fields[at].typmod);
+            place = &mut values[at];
+            ty = &fields[at].ty;
+            typmod = fields[at].typmod;
         }
         if subscripts.is_empty() {
             *place = apply_typmod(convert(cx, value, from, ty)?, ty, typmod, false)?;
@@ -145,7 +152,8 @@ impl Frame<'_> {
         }
     }
 
-    /// `INTO`: one row variable takes it all, or each target takes a column.
+    /// Assigns a row as `INTO` does: a lone row variable takes all of it, and otherwise each target
+    /// takes one column. If there is no row, the columns are null.
     pub fn assign_row(
         &mut self,
         cx: &mut Context,
@@ -167,6 +175,18 @@ impl Frame<'_> {
         for (index, target) in targets.iter().enumerate() {
             let ty = columns.get(index).map_or(&Type::Unknown, |column| &column.ty);
             self.assign(cx, target, values.next().unwrap_or_default(), ty)?;
+        }
+        Ok(())
+    }
+
+    /// Applies `strict_multi_assignment` to `:=`, if that gives a row to a variable of a row type.
+    #[inline]
+    pub fn check_width(&self, cx: &mut Context, target: &Target, value: &Value) -> Result<()> {
+        if let Value::Record(record) = value
+            && self.takes_row(target)
+            && let Some(width) = self.width_of(std::slice::from_ref(target))
+        {
+            return extra_checks::check_widths(cx, record.values.len(), width);
         }
         Ok(())
     }

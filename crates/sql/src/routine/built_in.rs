@@ -1,14 +1,10 @@
 //! The one trigger function that PostgreSQL has built in and that works without text search.
 
+use ledgerline_catalog::built_in_oids::SUPPRESS_REDUNDANT_UPDATES_NAME;
+use ledgerline_catalog::{Relation, Trigger};
+use ledgerline_planner::Command;
+use ledgerline_planner::expr::identical;
 use ledgerline_value::{Result, Value, bail};
-
-use crate::Command;
-use crate::catalog::{Oid, Relation, Trigger};
-use crate::expr::identical;
-
-/// PostgreSQL's oid for it, which is what a [`Trigger`] stores.
-pub(crate) const SUPPRESS_REDUNDANT_UPDATES: Oid = 1291;
-pub(crate) const SUPPRESS_REDUNDANT_UPDATES_NAME: &str = "suppress_redundant_updates_trigger";
 
 /// Returns the new row, or `None` to skip an update that would store the same values again.
 pub(super) fn suppress_redundant_update(

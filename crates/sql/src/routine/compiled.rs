@@ -1,25 +1,23 @@
-//! A routine made ready to run, and the cache that keeps it so.
+//! A routine made ready to run.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{Function, Language, ParameterMode, Relation};
+use ledgerline_memory::meter::Footprint;
+use ledgerline_value::panics::metered;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
 use pg_query::NodeEnum;
-use rustc_hash::FxHashMap;
 
+use super::cache;
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
-use super::habits::Habits;
 use super::plpgsql::{self, Returning};
 use super::program::{Op, Program, Query, Step};
+use super::step_history::StepHistory;
 use crate::Context;
-use crate::catalog::{Function, Language, Oid, ParameterMode, Relation};
-use crate::parse::parse;
-use crate::session::Scope;
 
-/// For each thread. A cache that reaches it starts again.
-const MAX_CACHED_ROUTINES: usize = 512;
-
-/// In the order in which [`super::fire_trigger`] gives them, after `new` and `old`.
+/// A trigger function's variables between `old` and `tg_argv`, in the order in which
+/// [`super::fire_trigger`] passes them.
 const TRIGGER_VARIABLES: [(&str, Type); 9] = [
     ("tg_name", Type::Name),
     ("tg_when", Type::Text),
@@ -36,55 +34,52 @@ pub struct Routine {
     pub program: Program,
     pub language: Language,
     pub is_procedure: bool,
-    /// As an error's context names it.
+    /// The routine's name, in the words that an error's context uses for it.
     pub title: String,
     pub inputs: Vec<Slot>,
     pub outputs: Vec<Slot>,
-    /// Of the result, or of one item of a set.
+    /// The type of the result or, for a set, of one item.
     pub result: Type,
     /// Whether control may reach the end without `RETURN`.
     pub may_fall_off: bool,
-    pub habits: Habits,
-}
-
-/// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
-type Key = (Oid, Option<Oid>, Scope);
-
-thread_local! {
-    // Kept by thread so that reference counts, here and in the plans, stay in one core's cache.
-    static CACHE: RefCell<FxHashMap<Key, Arc<Routine>>> = RefCell::default();
+    pub history: StepHistory,
+    /// The memory that the program takes, without the plans of its statements.
+    pub(super) footprint: Footprint,
 }
 
 impl Routine {
+    /// Gives the function from this thread's cache, and compiles it if it is not there. `table` is
+    /// the trigger's, for a trigger function.
     pub fn cached(
         cx: &Context,
         function: &Function,
         table: Option<&Relation>,
     ) -> Result<Arc<Routine>> {
-        let key = (function.oid, table.map(|table| table.oid), cx.scope());
-        if let Some(routine) = CACHE.with_borrow(|cache| cache.get(&key).cloned()) {
+        let table_oid = table.map(|table| table.oid);
+        if let Some(routine) = cache::get(cx, function.oid, table_oid) {
             return Ok(routine);
         }
-        // A statement that began before some DDL may hold an older definition than the key names.
-        let is_current =
-            cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
-                && table
-                    .is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
-        let routine = Arc::new(Routine::compile(cx, function, table.map(Relation::row_type))?);
+        let ((routine, is_current), validity) = cx.compiling(|| {
+            // A statement that began before some DDL may hold an older definition than the catalog.
+            let catalog = &cx.catalog;
+            let is_current = catalog.function(function.oid).is_some_and(|it| **it == *function)
+                && table.is_none_or(|t| catalog.relation(t.oid).is_some_and(|it| **it == *t));
+            let routine = Routine::compile(cx, function, table.map(Relation::row_type))?;
+            Ok((Arc::new(routine), is_current))
+        })?;
         if is_current {
-            CACHE.with_borrow_mut(|cache| {
-                if cache.len() >= MAX_CACHED_ROUTINES {
-                    cache.clear();
-                }
-                cache.insert(key, routine.clone());
-            });
+            cache::insert(cx, function.oid, table_oid, &routine, validity);
         }
         Ok(routine)
     }
 
+    /// Compiles a function's body. For a trigger function, `row` is the type of `new` and `old`.
     pub fn compile(cx: &Context, function: &Function, row: Option<Type>) -> Result<Routine> {
         let is_sql = function.language == Language::Sql;
-        let (mut namespace, mut inputs, mut outputs) = (Namespace::default(), vec![], vec![]);
+        let mut namespace = Namespace::default();
+        // Declare the parameters, each under its own name and as `$n`.
+        let mut inputs = vec![];
+        let mut outputs = vec![];
         for parameter in &function.parameters {
             let is_input = matches!(parameter.mode, ParameterMode::In | ParameterMode::InOut);
             if parameter.ty.is_polymorphic() {
@@ -100,6 +95,7 @@ impl Routine {
         }
         namespace.parameters = namespace.variables.len();
 
+        // Work out what it returns. A trigger function returns a row, and has variables of its own.
         let mut result = function.result_type();
         if function.is_procedure {
             result = super::procedure::output_type(function);
@@ -118,15 +114,18 @@ impl Routine {
             (false, _) => Returning::Nothing,
         };
         let (program, title) = if is_sql {
-            let program = compile_sql(function, namespace, returning);
+            let program = metered(|| compile_sql(function, namespace, returning));
             (program, format!("SQL function \"{}\"", function.name))
         } else {
             let types: Vec<_> = function.inputs().map(|input| input.ty.to_string()).collect();
-            let program = plpgsql::compile(cx, &function.body, namespace, returning);
+            let program = metered(|| plpgsql::compile(cx, &function.body, namespace, returning));
             (program, format!("PL/pgSQL function {}({})", function.name, types.join(",")))
         };
+        let (program, footprint) =
+            program.map_err(|error| in_body(error, format!("compilation of {title}")))?;
         Ok(Routine {
-            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            program,
+            footprint,
             language: function.language,
             is_procedure: function.is_procedure,
             title,
@@ -134,11 +133,12 @@ impl Routine {
             outputs,
             result,
             may_fall_off: returning != Returning::Value,
-            habits: Habits::default(),
+            history: StepHistory::default(),
         })
     }
 
-    /// Checks the names and types in a SQL function. Privileges are its callers' business.
+    /// Checks the names and types in a SQL function's statements. A missing privilege is no error
+    /// here, since it is the caller who will need it.
     pub fn bind_statements(&self, cx: &Context) -> Result<()> {
         let Program { namespace, steps, .. } = &self.program;
         let frame = vec![Value::Null; namespace.variables.len()];
@@ -156,12 +156,16 @@ impl Routine {
         Ok(())
     }
 
-    /// The body of a `DO`.
+    /// Compiles the body of a `DO`.
     pub fn inline(cx: &Context, body: &str) -> Result<Routine> {
         let title = "PL/pgSQL function inline_code_block".to_owned();
-        let program = plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing);
+        let program =
+            metered(|| plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing));
+        let (program, footprint) =
+            program.map_err(|error| in_body(error, format!("compilation of {title}")))?;
         Ok(Routine {
-            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            program,
+            footprint,
             language: Language::PlPgSql,
             is_procedure: false,
             title,
@@ -169,12 +173,13 @@ impl Routine {
             outputs: Vec::new(),
             result: Type::Void,
             may_fall_off: true,
-            habits: Habits::default(),
+            history: StepHistory::default(),
         })
     }
 }
 
-/// A position in a body would point at the wrong place in the client's statement.
+/// Adds `frame` to the context of an error from inside a routine. Its position is dropped, because
+/// that would point at the wrong place in the client's statement.
 pub fn in_body(mut error: SqlError, frame: String) -> SqlError {
     error.position = None;
     error.with_context(frame)

@@ -1,21 +1,26 @@
 //! A piece of SQL inside a routine: parsed once, and compiled once for each way of seeing it.
 
 use std::ops::Deref;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use ledgerline_catalog::parse::{Mode, parse_with};
+use ledgerline_catalog::{Dependencies, Oid};
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::Variables;
+use ledgerline_planner::bind::Binder;
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{NO_TYPMOD, Result, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
+use super::cache::CacheShare;
 use super::program::Iteration;
-use crate::bind::Binder;
-use crate::catalog::Oid;
-use crate::panics::Mutex;
-use crate::parse::{Mode, parse_with};
-use crate::session::Scope;
-use crate::statement::compile_bound;
-use crate::{Context, Plan, Scalar, Variables, compile};
+use crate::Context;
+use crate::scalar::Scalar;
+use crate::statement::{Plan, Validity, compile, compile_bound};
 
 /// Bounds the compilations kept for a fragment whose records keep changing shape.
 const MAX_VARIANTS: usize = 8;
@@ -41,7 +46,7 @@ pub struct CursorVariable {
     pub is_bound: bool,
 }
 
-/// Who wins when a name is both a variable and a column.
+/// What a name means when it is both a variable and a column, as `#variable_conflict` sets it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Conflict {
     #[default]
@@ -52,17 +57,22 @@ pub enum Conflict {
 /// Every variable of a routine, and the names under which each place in it sees them.
 #[derive(Default)]
 pub struct Namespace {
-    /// What an unquoted body named when it was created. Other bodies look names up as they run.
+    /// The objects that an unquoted SQL body named when it was created. It is `None` for other
+    /// bodies, which look their names up as they run.
     pub bound_uses: Option<Vec<Oid>>,
     pub variables: Vec<Variable>,
     pub cursors: Vec<CursorVariable>,
-    /// How many of them can be written as `$n`.
+    /// How many of the first variables are parameters, which can be written as `$n`.
     pub parameters: usize,
     /// A tree of scopes: each name points to the one that was innermost before it.
     names: Vec<Name>,
     /// The innermost name, while compiling.
     pub visible: Option<usize>,
     pub conflict: Conflict,
+    /// Set once DDL has outdated the first variant of one of the routine's fragments. That variant
+    /// cannot be replaced, so the routine is compiled afresh for its next call.
+    pub is_outdated: AtomicBool,
+    pub cache_share: CacheShare,
 }
 
 struct Name {
@@ -72,18 +82,22 @@ struct Name {
     outer: Option<usize>,
 }
 
+/// One expression or statement in a routine's body, with what it has been compiled to.
 pub struct Fragment {
     pub node: Box<NodeEnum>,
     /// Whether only its value matters, so that it may be evaluated without a plan.
     is_expression: bool,
     visible: Option<usize>,
-    /// Nearly always the only one, and read without a lock.
+    /// The first compilation. It is nearly always the only one, so it can be read without a lock.
     first: OnceLock<Box<Variant>>,
+    /// Later compilations, newest first, for calls that `first` does not fit.
     others: Mutex<Vec<Arc<Variant>>>,
 }
 
+/// One compilation of a fragment. It can be used while its [`Validity`] holds and the `record`
+/// variables that it reads keep their shapes.
 pub struct Variant {
-    scope: Scope,
+    validity: Validity,
     /// The `record` variables that it reads, with the shapes that they had.
     shapes: Vec<(Slot, Type)>,
     pub form: Form,
@@ -114,7 +128,8 @@ impl Namespace {
     }
 
     pub fn name(&mut self, label: &str, name: &str, slot: Slot) {
-        let (label, name) = (label.to_owned(), name.to_owned());
+        let label = label.to_owned();
+        let name = name.to_owned();
         self.names.push(Name { label, name, slot, outer: self.visible });
         self.visible = Some(self.names.len() - 1);
     }
@@ -171,6 +186,8 @@ impl Fragment {
         Ok(Fragment::new(parse_one(text, Mode::Statements)?, false, visible))
     }
 
+    /// Gives a compilation that fits the session and the variables in `frame`, and makes one if
+    /// there is none.
     #[inline]
     pub fn variant(
         &self,
@@ -184,7 +201,8 @@ impl Fragment {
         }
     }
 
-    /// Its usual form, if that has been compiled and fits.
+    /// Gives the first compilation if there is one and it fits. Unlike [`Fragment::variant`], this
+    /// never compiles.
     #[inline]
     pub fn compiled(&self, cx: &Context, frame: &[Value]) -> Option<&Form> {
         self.first.get().filter(|first| first.fits(cx, frame)).map(|first| &first.form)
@@ -196,13 +214,24 @@ impl Fragment {
         names: &Namespace,
         frame: &[Value],
     ) -> Result<VariantRef<'_>> {
+        if self.first.get().is_some_and(|first| !first.validity.holds_in_catalog_of(cx)) {
+            names.is_outdated.store(true, Relaxed);
+        }
         if let Some(known) = self.others.lock().iter().find(|variant| variant.fits(cx, frame)) {
             return Ok(VariantRef::Other(known.clone()));
         }
         let view = self.view(names, frame);
-        let form = self.compile(cx, &view)?;
-        let variant =
-            Box::new(Variant { scope: cx.scope(), shapes: view.shapes.into_inner(), form });
+        let (form, validity) = cx.compiling(|| {
+            let form = self.compile(cx, &view)?;
+            for (_, shape) in view.shapes.lock().iter() {
+                Dependencies::note_type(shape);
+            }
+            Ok(form)
+        })?;
+        if let Some(footprint) = form.footprint() {
+            names.cache_share.add(footprint);
+        }
+        let variant = Box::new(Variant { validity, shapes: view.shapes.into_inner(), form });
         let Err(variant) = self.first.set(variant) else {
             return Ok(VariantRef::First(self.first.wait()));
         };
@@ -218,9 +247,12 @@ impl Fragment {
 
     fn compile(&self, cx: &Context, view: &View) -> Result<Form> {
         let params = view.parameter_types();
+        for variable in &view.names.variables {
+            Dependencies::note_type(&variable.ty);
+        }
         let binder = || match &view.names.bound_uses {
-            Some(uses) => Binder::new(cx, &params, Some(view)).for_stored_sql(uses),
-            None => Binder::new(cx, &params, Some(view)),
+            Some(uses) => Binder::new(cx.plan_env(), &params, Some(view)).for_stored_sql(uses),
+            None => Binder::new(cx.plan_env(), &params, Some(view)),
         };
         if self.is_expression
             && let Some(node) = lone_expression(&self.node)
@@ -273,6 +305,17 @@ fn lone_expression(node: &NodeEnum) -> Option<&Node> {
     target.val.as_deref().filter(|_| **select == bare && expands.is_none())
 }
 
+impl Form {
+    fn footprint(&self) -> Option<&Footprint> {
+        match self {
+            Form::Scalar(scalar) => Some(&scalar.footprint),
+            Form::Plan(plan) => Some(&plan.footprint),
+            Form::Call(call) => Some(&call.footprint),
+            Form::Utility => None,
+        }
+    }
+}
+
 impl Variant {
     #[inline]
     fn fits(&self, cx: &Context, frame: &[Value]) -> bool {
@@ -283,7 +326,7 @@ impl Variant {
             }
             (ty, value) => *ty == Type::Record && value.is_null(),
         };
-        self.scope == cx.scope() && self.shapes.iter().all(same)
+        self.validity.holds_for(cx) && self.shapes.iter().all(same)
     }
 }
 
@@ -315,7 +358,7 @@ impl View<'_> {
 }
 
 impl Variables for View<'_> {
-    fn find(&self, label: Option<&str>, name: &str) -> Option<crate::Variable> {
+    fn find(&self, label: Option<&str>, name: &str) -> Option<ledgerline_planner::Variable> {
         let slot = self.names.look_up(self.visible, label, name)?;
         let mut ty = self.names.variables[slot].ty.clone();
         if ty == Type::Record {
@@ -324,7 +367,7 @@ impl Variables for View<'_> {
             }
             self.shapes.lock().push((slot, ty.clone()));
         }
-        Some(crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
+        Some(ledgerline_planner::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
     }
 
     fn is_cursor(&self, slot: Slot) -> bool {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Language, altered_concurrently};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state};
@@ -9,14 +10,14 @@ use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state}
 use super::assign::convert;
 use super::compiled::{Routine, in_body};
 use super::fragment::{Form, Fragment, Slot, VariantRef};
-use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
 use super::sets::ReturnedSet;
+use super::step_history::Steps;
 use crate::Context;
-use crate::catalog::{Language, altered_concurrently};
 use crate::session::{Savepoint, Stream};
 
-/// What a call needs on the heap. The session keeps the last call's for the next.
+/// The heap buffers that a call needs. The session keeps those of the last call, so that the next
+/// need not allocate.
 #[derive(Default)]
 pub struct Buffers {
     values: Vec<Value>,
@@ -30,32 +31,39 @@ impl Buffers {
     }
 }
 
+/// The state of one call of a routine.
 pub struct Frame<'a> {
     pub routine: &'a Routine,
+    /// The variables, by slot.
     pub values: Vec<Value>,
-    /// For the statement that is running.
+    /// The result of the SQL statement that is running.
     pub stream: Stream,
+    /// One place for each of the program's loops and cursors, which is filled while that is open.
     pub iterations: Vec<Option<Iterating>>,
     /// How many loops and cursors the call has started.
     started: u64,
     /// The cursors that it has opened at any time, which therefore have names.
     named: Vec<Iteration>,
+    /// The open blocks that have an `EXCEPTION` section, innermost last.
     protected: Vec<Protected<'a>>,
     /// The errors whose handlers are running, innermost last.
     pub handling: Vec<(SqlError, Charge)>,
+    /// What `GET DIAGNOSTICS` gives as `ROW_COUNT`.
     pub row_count: u64,
+    /// Where a set-returning function puts its rows.
     pub set: Option<&'a mut ReturnedSet>,
     pub set_bytes: usize,
     may_commit: bool,
 }
 
+/// An open `FOR` or `FOREACH` loop, or an open cursor.
 pub struct Iterating {
     items: Items,
     /// How many items it has given.
     passed: i64,
     /// The name under which the session gets this cursor if the routine leaves it open.
     portal: Option<String>,
-    /// [`Frame::started`] as it was before this one.
+    /// How many loops and cursors the call had started before this one.
     number: u64,
 }
 
@@ -85,11 +93,13 @@ const LATER_PREFETCH: usize = 50;
 /// An open block that has an `EXCEPTION` section.
 struct Protected<'a> {
     savepoint: Savepoint,
-    /// From [`Context::cursor_mark`].
+    /// The [`Context::cursor_mark`] at the block's start. An error closes the cursors left open
+    /// since.
     cursors: u64,
     handlers: &'a [Handler],
     state: Slot,
     message: Slot,
+    /// How many handlers were running at the block's start.
     handling: usize,
     /// Loops and cursors with this number or a higher one were started inside it.
     started: u64,
@@ -137,6 +147,7 @@ impl<'a> Frame<'a> {
         Buffers { values: self.values, stream: self.stream }
     }
 
+    /// Runs the routine's steps until one returns, or fails with an error that no handler catches.
     pub async fn run(&mut self, cx: &mut Context) -> Result<Value> {
         if self.set.as_ref().is_some_and(|set| set.is_paused()) {
             let returned = Box::pin(self.return_one(cx)).await;
@@ -144,15 +155,19 @@ impl<'a> Frame<'a> {
                 .map(|()| Value::Null)
                 .map_err(|e| in_body(e, self.routine.title.clone()));
         }
-        let (routine, mut at, mut ran) = (self.routine, 0, Steps::default());
-        routine.habits.announce(cx, &routine.program, &self.values);
+        let routine = self.routine;
+        let mut at = 0;
+        let mut ran = Steps::default();
+        routine.history.announce(cx, &routine.program, &self.values);
         loop {
             ran.add(at);
             let step = &routine.program.steps[at];
             at = match self.step(cx, &step.op).await {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
-                Ok(Flow::Jump(to)) => match cx.breathe().await {
+                // A jump backwards is a loop, which must let other sessions run and notice a
+                // cancel.
+                Ok(Flow::Jump(to)) => match cx.maybe_yield().await {
                     Ok(()) => to,
                     Err(error) => self.catch(cx, error)?,
                 },
@@ -160,7 +175,7 @@ impl<'a> Frame<'a> {
                     if let Some(outermost) = self.protected.first() {
                         cx.leave(&outermost.savepoint);
                     }
-                    routine.habits.note(ran);
+                    routine.history.note(ran);
                     if !self.iterations.is_empty() {
                         self.hand_over_cursors(cx)?;
                     }
@@ -178,12 +193,14 @@ impl<'a> Frame<'a> {
         }
     }
 
-    /// The steps of a short transaction. The rest are boxed, to keep every call's future small.
+    /// Runs one step. Only those that a short transaction uses are handled here. The rest are in
+    /// [`Frame::rarer_step`], which is boxed to keep every call's future small.
     async fn step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
         match op {
             Op::Assign(target, None) => self.assign(cx, target, Value::Null, &Type::Unknown)?,
             Op::Assign(target, Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
+                self.check_width(cx, target, &value)?;
                 self.assign(cx, target, value, &ty)?;
             }
             Op::Jump(to) => return Ok(Flow::Jump(*to)),
@@ -207,7 +224,8 @@ impl<'a> Frame<'a> {
             }
             Op::Return(None) | Op::End => return Ok(Flow::Return(self.outputs())),
             Op::EnterProtected { handlers, state, message } => {
-                let (savepoint, handling) = (cx.savepoint(), self.handling.len());
+                let savepoint = cx.savepoint();
+                let handling = self.handling.len();
                 self.protected.push(Protected {
                     savepoint,
                     cursors: cx.cursor_mark(),
@@ -303,8 +321,9 @@ impl<'a> Frame<'a> {
         Ok((value?, scalar.ty.clone()))
     }
 
-    /// A fragment that did not compile may name what another session has made since the routine's
-    /// last statement. If only the transaction's snapshot is too old for that, a retry will do.
+    /// Retries a fragment that failed to compile with `error`, since it may name something that
+    /// another session has created since the routine's last statement. If it would compile but for
+    /// the transaction's old snapshot, the error is one that tells the client to retry.
     pub async fn compile_again<'f>(
         &mut self,
         cx: &mut Context,
@@ -318,15 +337,9 @@ impl<'a> Frame<'a> {
         let compiled = if cx.catalog.generation() == generation { Err(error) } else { compile(cx) };
         if compiled.is_err()
             && let Some(newest) = cx.catalog.superseded_by().cloned()
+            && cx.with_catalog(newest, |cx| compile(cx).is_ok())
         {
-            let amended = std::mem::replace(&mut cx.catalog, newest);
-            cx.resolve_path();
-            let would_compile = compile(cx).is_ok();
-            cx.catalog = amended;
-            cx.resolve_path();
-            if would_compile {
-                return Err(altered_concurrently());
-            }
+            return Err(altered_concurrently());
         }
         compiled
     }
@@ -341,7 +354,7 @@ impl<'a> Frame<'a> {
         convert(cx, value, &from, ty)
     }
 
-    /// Converts what `RETURN` was given.
+    /// Converts the value that `RETURN` was given to the routine's result type.
     pub fn result(&self, cx: &Context, value: Value, from: &Type) -> Result<Value> {
         if let Type::Composite(shape) = &self.routine.result {
             match &value {
@@ -361,6 +374,7 @@ impl<'a> Frame<'a> {
         convert(cx, value, from, &self.routine.result)
     }
 
+    /// The result of a routine that returns no expression, which is made of its output parameters.
     fn outputs(&self) -> Value {
         let Routine { outputs, result, is_procedure, .. } = self.routine;
         match (&outputs[..], result) {
@@ -399,6 +413,7 @@ impl<'a> Frame<'a> {
         Ok(())
     }
 
+    /// Evaluates what a loop or a cursor goes over, and gives its items.
     async fn start(&mut self, cx: &mut Context, source: &Source) -> Result<Items> {
         match source {
             Source::Range { from, to, by, reverse } => {
@@ -497,9 +512,11 @@ impl<'a> Frame<'a> {
         Ok(found)
     }
 
-    /// Finds the handler for an error, and undoes the work of its block.
+    /// Finds the innermost handler for an error, undoes the work of its block, and gives the
+    /// handler's first step. Gives the error back if nothing handles it.
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
+        // As in PostgreSQL, `WHEN OTHERS` catches neither a cancel nor a failed assertion.
         let by_others =
             error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
         let matches = |handler: &&Handler| {
@@ -534,7 +551,9 @@ impl<'a> Frame<'a> {
         Err(error)
     }
 
-    /// Whether a `COMMIT` here, or in what this calls, would break no one's expectations.
+    /// Whether a `COMMIT` is allowed here, or in a procedure called from here. The caller must
+    /// allow it, the routine must be in PL/pgSQL, and no block with an `EXCEPTION` section may be
+    /// open.
     pub fn may_commit(&self) -> bool {
         self.may_commit && self.protected.is_empty() && self.routine.language == Language::PlPgSql
     }

@@ -2,10 +2,10 @@
 
 mod assign;
 pub(crate) mod built_in;
+mod cache;
 mod compiled;
 mod extra_checks;
 mod fragment;
-mod habits;
 mod interpreter;
 mod plpgsql;
 mod procedure;
@@ -13,13 +13,17 @@ mod program;
 mod queries;
 mod raise;
 mod sets;
+mod step_history;
 
 use std::future::poll_fn;
 use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail, error};
+use ledgerline_catalog::built_in_oids::SUPPRESS_REDUNDANT_UPDATES;
+use ledgerline_catalog::{Function, Language, Relation, Trigger};
+use ledgerline_planner::Command;
+use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail, error, stack};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
 
@@ -28,14 +32,14 @@ pub(crate) use self::interpreter::Buffers;
 use self::interpreter::Frame;
 pub(crate) use self::procedure::ProcedureCall;
 pub use self::sets::{PausedQueries, ReturnedSet};
-use crate::catalog::{Function, Language, Relation, Trigger};
+use crate::Context;
 use crate::session::settings::ExtraCheck;
-use crate::{Command, Context, stack};
 
 /// About what PostgreSQL's default stack allows.
 const MAX_CALL_DEPTH: usize = 1000;
 
-/// `args` has every input, and is left with nulls.
+/// Calls a function that returns one value. `args` must have a value for every input, defaults
+/// included. They are moved out, which leaves nulls.
 pub fn call<'a>(
     cx: &'a mut Context,
     function: &'a Function,
@@ -44,7 +48,8 @@ pub fn call<'a>(
     invoke(cx, Invocation { function, args, table: None, set: None, may_commit: false })
 }
 
-/// Appends to `out`. If that is paused, this goes on with the earlier call, and needs no `args`.
+/// Calls a set-returning function, and appends its rows to `out`. If `out` holds a paused call,
+/// this resumes that instead, and needs no `args`.
 pub fn call_set<'a>(
     cx: &'a mut Context,
     function: &'a Function,
@@ -55,7 +60,8 @@ pub fn call_set<'a>(
     invoke(cx, invocation).map(|result| result.map(drop)).boxed()
 }
 
-/// Rows are by column id. Gives the row to go on with, or `None` to skip it.
+/// Calls a trigger's function. `old`, `new` and the result are indexed by column id. Gives the row
+/// to go on with, or `None` if the function returned null.
 pub async fn fire_trigger(
     cx: &mut Context,
     (table, row_type): (&Relation, &Type),
@@ -64,7 +70,7 @@ pub async fn fire_trigger(
     old: Option<&[Value]>,
     new: Option<&[Value]>,
 ) -> Result<Option<Vec<Value>>> {
-    if trigger.function == built_in::SUPPRESS_REDUNDANT_UPDATES {
+    if trigger.function == SUPPRESS_REDUNDANT_UPDATES {
         return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
     }
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
@@ -83,6 +89,8 @@ pub async fn fire_trigger(
     let count = trigger.arguments.len() as i32;
     let arguments = trigger.arguments.iter().map(Value::text).collect();
     let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
+    // A trigger function's variables are passed as its arguments: `NEW`, `OLD`, and then the `TG_`
+    // ones.
     let args = &mut [
         // Generated columns are computed after the last BEFORE trigger.
         record(new, !trigger.before),
@@ -112,7 +120,7 @@ pub async fn fire_trigger(
     Ok(Some(row))
 }
 
-/// `DO`.
+/// Compiles and runs the body of a `DO` statement.
 pub(crate) fn run_inline<'a>(
     cx: &'a mut Context,
     statement: &'a DoStmt,
@@ -160,12 +168,14 @@ pub fn validate(cx: &mut Context, function: &Function) -> Result<()> {
 struct Invocation<'a> {
     function: &'a Function,
     args: &'a mut [Value],
-    /// Of the trigger that makes the call.
+    /// The table whose trigger makes the call, if one does.
     table: Option<&'a Relation>,
     set: Option<&'a mut ReturnedSet>,
     may_commit: bool,
 }
 
+/// Runs a function under its own `SECURITY DEFINER` role and `SET` clauses, and puts the caller's
+/// back afterwards, whether or not it succeeded.
 fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, Result<Value>> {
     Box::pin(async move {
         let Invocation { function, args, table, set, may_commit } = invocation;
@@ -207,7 +217,7 @@ async fn run(
     may_commit: bool,
 ) -> Result<Value> {
     if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
-        return Err(crate::parse::too_deep());
+        return Err(ledgerline_catalog::parse::too_deep());
     }
     cx.session.call_depth += 1;
     let buffers = cx.session.spare_buffers.take().unwrap_or_default();

@@ -2,6 +2,12 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::parse_expression;
+use ledgerline_catalog::{Function, ParameterMode, Privileges};
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::Variables;
+use ledgerline_planner::bind::Binder;
+use ledgerline_value::panics::metered;
 use ledgerline_value::{
     Coercion, Field, Result, Signature, SqlError, Type, Value, bail, resolve_function,
 };
@@ -9,14 +15,13 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{CallStmt, Node};
 
 use super::{Invocation, invoke};
-use crate::bind::Binder;
-use crate::catalog::{Function, ParameterMode, Privileges};
-use crate::parse::parse_expression;
-use crate::{Context, Scalar, Variables};
+use crate::Context;
+use crate::scalar::Scalar;
 
 pub struct ProcedureCall {
+    pub(crate) footprint: Footprint,
     pub procedure: Arc<Function>,
-    /// One for each input.
+    /// The expression for each input parameter, already cast to its type.
     arguments: Vec<Scalar>,
     /// For each output, the position of its argument in the call.
     pub output_positions: Vec<Option<usize>>,
@@ -24,7 +29,8 @@ pub struct ProcedureCall {
     pub param_types: Vec<Option<Type>>,
 }
 
-/// A record of the procedure's outputs, even if it has just one; `void` if it has none.
+/// A procedure's result type: a record of its outputs, even if it has just one, or `void` if it has
+/// none.
 pub fn output_type(procedure: &Function) -> Type {
     let fields = procedure.outputs().zip(1..).map(|(output, number)| {
         let name =
@@ -43,7 +49,11 @@ impl ProcedureCall {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<ProcedureCall> {
-        ProcedureCall::compile_with(cx, statement, &mut Binder::new(cx, params, variables))
+        ProcedureCall::compile_with(
+            cx,
+            statement,
+            &mut Binder::new(cx.plan_env(), params, variables),
+        )
     }
 
     pub(crate) fn compile_with(
@@ -51,6 +61,11 @@ impl ProcedureCall {
         statement: &CallStmt,
         binder: &mut Binder<'_>,
     ) -> Result<ProcedureCall> {
+        let (call, footprint) = metered(|| ProcedureCall::bind(cx, statement, binder))?;
+        Ok(ProcedureCall { footprint, ..call })
+    }
+
+    fn bind(cx: &Context, statement: &CallStmt, binder: &mut Binder<'_>) -> Result<ProcedureCall> {
         let call =
             statement.funccall.as_deref().ok_or_else(|| SqlError::internal("an empty CALL"))?;
         if call.agg_star || call.agg_distinct || call.func_variadic || !call.agg_order.is_empty() {
@@ -63,7 +78,9 @@ impl ProcedureCall {
         let (procedure, order) =
             choose(cx, &call.funcname, &given, &types).map_err(|error| error.at(call.location))?;
 
-        let (mut arguments, mut output_positions) = (Vec::new(), Vec::new());
+        // Put the arguments in the order of the parameters, with defaults for those left out.
+        let mut arguments = Vec::new();
+        let mut output_positions = Vec::new();
         for (index, parameter) in procedure.parameters.iter().enumerate() {
             let position = order.iter().position(|&chosen| chosen == index);
             let is_input = parameter.mode != ParameterMode::Out;
@@ -72,9 +89,8 @@ impl ProcedureCall {
                 // An output's argument is not evaluated, but may give a parameter its type.
                 (Some(at), _) if is_input || types[at] == Type::Unknown => exprs[at].clone(),
                 _ if !is_input => continue,
-                (None, Some(default)) => {
-                    Binder::new(cx, &[], None).call_argument(&parse_expression(&default.sql)?)?
-                }
+                (None, Some(default)) => Binder::new(cx.plan_env(), &[], None)
+                    .call_argument(&parse_expression(&default.sql)?)?,
                 _ => return Err(SqlError::internal("a parameter without an argument")),
             };
             let cast = binder.try_coerce(argument, &parameter.ty, Coercion::Assignment)?;
@@ -82,14 +98,15 @@ impl ProcedureCall {
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
         let param_types = binder.found.params.clone();
-        Ok(ProcedureCall { procedure, arguments, output_positions, param_types })
+        let footprint = Footprint::default();
+        Ok(ProcedureCall { procedure, arguments, output_positions, param_types, footprint })
     }
 
     pub fn output_type(&self) -> Type {
         output_type(&self.procedure)
     }
 
-    /// Gives the values of the outputs.
+    /// Evaluates the arguments, calls the procedure, and gives the values of its outputs.
     pub async fn run(
         &self,
         cx: &mut Context,
@@ -100,7 +117,8 @@ impl ProcedureCall {
         for argument in &self.arguments {
             args.push(argument.eval(cx, params).await?);
         }
-        let (function, args) = (&*self.procedure, &mut args[..]);
+        let function = &*self.procedure;
+        let args = &mut args[..];
         let result =
             invoke(cx, Invocation { function, args, table: None, set: None, may_commit }).await?;
         Ok(match result {
@@ -119,7 +137,8 @@ fn split_name(argument: &Node) -> (Option<&str>, &Node) {
     }
 }
 
-/// The procedure, and the parameter that each argument is for.
+/// Chooses among the procedures of this name, and checks that the role may execute it. Gives it
+/// with the index of the parameter that each argument is for.
 fn choose(
     cx: &Context,
     name: &[Node],
@@ -127,7 +146,8 @@ fn choose(
     types: &[Type],
 ) -> Result<(Arc<Function>, Vec<usize>)> {
     let mut parts = name.iter().rev().filter_map(crate::session::node_text);
-    let (name, schema) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    let name = parts.next().unwrap_or_default();
+    let schema = parts.next().unwrap_or_default();
     let mut candidates = Vec::new();
     for function in cx.catalog.find_functions(&cx.path, &schema, &name)? {
         if let Some(order) = match_arguments(function, given) {
@@ -150,6 +170,8 @@ fn choose(
     Ok(((*function).clone(), order.clone()))
 }
 
+/// Gives the index of the parameter that each argument is for, by name or by position. `None` if
+/// the arguments do not fit this function.
 fn match_arguments(function: &Function, given: &[(Option<&str>, &Node)]) -> Option<Vec<usize>> {
     let mut order = Vec::new();
     for (position, (name, _)) in given.iter().enumerate() {

@@ -14,7 +14,9 @@ pub type Iteration = usize;
 pub struct Program {
     pub namespace: Namespace,
     pub steps: Vec<Step>,
+    /// How many loops and cursors it has.
     pub iterations: usize,
+    /// The variable `FOUND`.
     pub found: Slot,
     /// The names of declarations that hide a parameter or an outer block's variable.
     pub shadowed: Vec<String>,
@@ -23,15 +25,16 @@ pub struct Program {
 pub struct Step {
     pub op: Op,
     pub line: u32,
-    /// As an error's context names it.
+    /// The kind of statement, in the words that an error's context uses for it.
     pub what: &'static str,
 }
 
 pub enum Op {
-    /// Without a value, assigns null.
+    /// Assigns an expression's value, or null if there is no expression.
     Assign(Target, Option<Fragment>),
     Jump(StepIndex),
     JumpUnless(Fragment, StepIndex),
+    /// Runs a SQL statement. With `discard`, its rows are dropped, as by `PERFORM`.
     Run {
         query: Query,
         into: Option<Into>,
@@ -42,6 +45,7 @@ pub enum Op {
         statement: Fragment,
         outputs: Vec<Option<Target>>,
     },
+    /// Opens a loop or a cursor.
     Start(Iteration, Source),
     /// Assigns the next item, or jumps if there is none.
     Next {
@@ -69,12 +73,16 @@ pub enum Op {
         message: Option<Fragment>,
     },
     Diagnostics(Target, Diagnostic),
+    /// Begins a block that has an `EXCEPTION` section, by taking a savepoint. `state` and `message`
+    /// are the variables `SQLSTATE` and `SQLERRM`.
     EnterProtected {
         handlers: Vec<Handler>,
         state: Slot,
         message: Slot,
     },
+    /// Ends such a block without an error.
     LeaveProtected,
+    /// Ends a handler, after which its error is no longer the current one.
     LeaveHandler,
     EndTransaction {
         commit: bool,
@@ -118,13 +126,13 @@ pub enum Source {
 }
 
 pub struct Handler {
-    /// `None` is `OTHERS`.
+    /// The errors that it catches. `None` stands for `OTHERS`.
     pub conditions: Vec<Option<SqlState>>,
     pub start: StepIndex,
 }
 
 pub struct Raise {
-    /// `None` is `EXCEPTION`.
+    /// The level of the notice, or `None` for `RAISE EXCEPTION`.
     pub severity: Option<Severity>,
     pub condition: Option<(SqlState, String)>,
     pub format: Option<String>,

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::Language;
+use ledgerline_catalog::parse::parse;
+use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{
     Cast, Coercion, Field, NO_TYPMOD, Result, SqlError, Type, Value, bail, error,
 };
@@ -13,15 +16,13 @@ use super::interpreter::Frame;
 use super::program::{Into, Query, Target};
 use super::sets::ReturnedSet;
 use super::{ProcedureCall, extra_checks};
-use crate::catalog::Language;
-use crate::ddl::Arguments;
-use crate::parse::parse;
+use crate::Context;
 use crate::session::settings::ExtraCheck;
 use crate::session::{Stream, Tag, check_held_bytes, run_utility};
-use crate::{Command, Context, Plan, ResultColumn, compile};
+use crate::statement::{Arguments, Plan, compile};
 
 impl Frame<'_> {
-    /// Starts the statement in `self.stream`.
+    /// Starts a statement in `self.stream`, and reads up to `first` of its rows ahead.
     pub async fn open(&mut self, cx: &mut Context, query: &Query, first: usize) -> Result<()> {
         match query {
             Query::Static(fragment) => self.open_static(cx, fragment, first).await,
@@ -31,6 +32,8 @@ impl Frame<'_> {
         }
     }
 
+    /// Starts a statement that is written in the routine's body, compiling it again for as long as
+    /// its plan turns out to be stale.
     async fn open_static(
         &mut self,
         cx: &mut Context,
@@ -67,6 +70,8 @@ impl Frame<'_> {
         }
     }
 
+    /// Runs the string of an `EXECUTE`. If it has several statements, the stream is left with the
+    /// last.
     async fn open_dynamic(
         &mut self,
         cx: &mut Context,
@@ -78,7 +83,8 @@ impl Frame<'_> {
         let Some(text) = text.as_str() else {
             bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
         };
-        let (mut params, mut types) = (Vec::new(), Vec::new());
+        let mut params = Vec::new();
+        let mut types = Vec::new();
         for argument in using {
             let (value, ty) = self.evaluate(cx, argument).await?;
             params.push(value);
@@ -123,6 +129,8 @@ impl Frame<'_> {
         Ok(())
     }
 
+    /// Runs a SQL statement as a step, and sets `ROW_COUNT` and `FOUND`. Its first row goes to
+    /// `into`. Without that, rows are an error unless `discard` is set, as for `PERFORM`.
     pub async fn run_query(
         &mut self,
         cx: &mut Context,
@@ -132,6 +140,7 @@ impl Frame<'_> {
     ) -> Result<()> {
         let checks_rows =
             matches!(query, Query::Static(_)) && extra_checks::is_on(cx, ExtraCheck::TooManyRows);
+        // `INTO` needs one row, and a second only to find out whether there are too many.
         let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict || checks_rows));
         self.open(cx, query, first).await?;
         self.row_count = match (into, self.stream.columns().is_some()) {
@@ -160,7 +169,8 @@ impl Frame<'_> {
                 if into.strict && row.is_none() {
                     bail!(NO_DATA_FOUND, "query returned no rows");
                 }
-                let (mut row, columns) = (row, columns_of.columns.as_deref().unwrap_or_default());
+                let mut row = row;
+                let columns = columns_of.columns.as_deref().unwrap_or_default();
                 self.assign_row(cx, &into.targets, columns, row.as_deref_mut())?;
                 row.is_some().into()
             }
@@ -171,7 +181,8 @@ impl Frame<'_> {
         Ok(())
     }
 
-    /// Of the open stream, with the plan that describes it.
+    /// Takes the open stream's first row and abandons the rest. The plan comes with it, for its
+    /// columns. With `one_only`, a second row is an error.
     async fn first_row(
         &mut self,
         cx: &mut Context,
@@ -188,7 +199,8 @@ impl Frame<'_> {
         Ok((plan, row))
     }
 
-    /// An expression that needs a plan.
+    /// Evaluates an expression that cannot do without a plan, by running it as a query of one
+    /// column and at most one row.
     pub async fn evaluate_query(
         &mut self,
         cx: &mut Context,
@@ -207,6 +219,7 @@ impl Frame<'_> {
         Ok((value.unwrap_or_default(), ty))
     }
 
+    /// Runs a `CALL`, and assigns the procedure's outputs to the variables that were its arguments.
     pub async fn call(
         &mut self,
         cx: &mut Context,
@@ -239,7 +252,8 @@ impl Frame<'_> {
     pub async fn return_first(&mut self, cx: &mut Context, query: &Fragment) -> Result<Value> {
         let variant = query.variant(cx, &self.routine.program.namespace, &self.values)?;
         if let Form::Scalar(scalar) = &variant.form {
-            let (name, ty) = (String::new(), scalar.ty.clone());
+            let name = String::new();
+            let ty = scalar.ty.clone();
             let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0) }];
             self.check_shape(&columns)?;
             let value = scalar.eval(cx, &self.values).await?;
@@ -319,7 +333,8 @@ impl Frame<'_> {
         Ok(())
     }
 
-    /// A SQL function's columns may be cast on assignment; `RETURN QUERY` wants them exact.
+    /// Checks that a query's columns fit the routine's result. A SQL function's may need an
+    /// assignment cast, while PL/pgSQL's `RETURN QUERY` wants the exact types.
     fn check_shape(&self, columns: &[ResultColumn]) -> Result<()> {
         let fits = |column: &ResultColumn, ty: &Type| match self.routine.language {
             _ if column.ty == *ty => true,
@@ -352,7 +367,7 @@ impl Frame<'_> {
         !self.routine.is_procedure && (!is_row(&self.routine.result) || is_row(&column.ty))
     }
 
-    /// One row as a value of the result's type.
+    /// Converts one row to a value of the routine's result type.
     fn item(&self, cx: &Context, columns: &[ResultColumn], mut row: Vec<Value>) -> Result<Value> {
         match (&self.routine.result, columns) {
             (result, [only]) if self.is_whole(only) => {

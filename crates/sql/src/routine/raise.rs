@@ -72,7 +72,9 @@ impl Frame<'_> {
         arguments: &[Fragment],
         budget: &mut Budget,
     ) -> Result<String> {
-        let (mut text, mut arguments, mut rest) = (String::new(), arguments.iter(), format);
+        let mut text = String::new();
+        let mut arguments = arguments.iter();
+        let mut rest = format;
         while let Some((before, after)) = rest.split_once('%') {
             text.push_str(before);
             rest = after;

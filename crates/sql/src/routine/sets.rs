@@ -6,10 +6,11 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_value::{Result, SqlError};
 
+use crate::Context;
 use crate::session::Stream;
-use crate::{Context, Rows};
 
 #[derive(Default)]
 pub struct ReturnedSet {
@@ -55,11 +56,12 @@ impl ReturnedSet {
     }
 }
 
-/// A cursor outlives a rollback to a later savepoint, but a query that was begun for it in between
-/// must not go on: it has lost its locks, and the writes that its snapshot includes.
+/// The transaction's paused queries, so that a rollback can stop them. A cursor outlives a rollback
+/// to a later savepoint, but a query that was begun for it in between must not go on: it has lost
+/// its locks, and the writes that its snapshot includes.
 #[derive(Default)]
 pub struct PausedQueries {
-    /// Each with the value that `added` had before it.
+    /// Each query's number in the order of pausing, and its `is_undone` flag.
     flags: Vec<(u64, Weak<AtomicBool>)>,
     added: u64,
 }

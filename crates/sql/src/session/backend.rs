@@ -7,29 +7,32 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::time::Instant;
 
 use futures::task::AtomicWaker;
+use ledgerline_catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
 use ledgerline_engine::{Client, Engine};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::interrupt::Watch;
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
 
-use crate::catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
-use crate::ddl::temporary::Tidying;
-use crate::panics::Mutex;
+use super::exported::Exports;
+use super::notify;
 
 /// What all the sessions of one database node share.
-pub struct Node {
+pub struct SharedState {
     pub engine: Arc<Engine>,
     pub catalogs: Arc<CatalogCache>,
     pub max_connections: usize,
     pub started: i64,
-    pub(crate) tidying: Mutex<Tidying>,
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
+    pub(super) exports: Exports,
+    pub(super) notifications: notify::Queue,
 }
 
 /// The side of a session that others can reach.
 pub struct Backend {
-    /// No process has it, but clients and views call it that.
+    /// The session's number. It is no process's id, but clients and PostgreSQL's views call it
+    /// that.
     pub pid: i32,
     /// Proves that a cancel request comes from this session's client.
     pub secret: u32,
@@ -42,11 +45,16 @@ pub struct Backend {
     /// When the running statement times out. A timeout is raised only under this lock, so that it
     /// cannot strike a later statement.
     pub(super) deadline: Mutex<Option<Instant>>,
-    /// From the start of a commit that writes until a clearance has taken it over.
+    /// The same, but it outlasts its statement, whose replies may still have to wait for storage.
+    pub(super) last_deadline: Mutex<Option<Instant>>,
+    /// True from the start of a commit that writes until a [`super::Clearance`] records that
+    /// commit. An error in between must be reported as an unknown outcome.
     pub(super) committing: AtomicBool,
-    /// Its request has run long, and it should look whether its client is still there.
+    /// Set when a request has run long, to make the connection check that its client is still
+    /// there.
     doubts_client: AtomicBool,
-    /// Its transaction has been open for a while, and should let go of its view if it is idle.
+    /// Set when the transaction has been open for a while, to make it give up its view if it is
+    /// idle.
     has_old_transaction: AtomicBool,
     /// Woken on an interrupt, for waits that the engine does not know of.
     pub(super) waker: AtomicWaker,
@@ -63,7 +71,7 @@ pub(super) struct Activity {
     pub state_changed: Option<i64>,
 }
 
-/// A later one overrides an earlier one.
+/// Why a session is told to stop. If several are raised, the one with the highest number counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interrupt {
     Cancel = 1,
@@ -71,18 +79,23 @@ pub enum Interrupt {
     Terminate = 3,
     /// As `Terminate`, because this writer may have a successor.
     CutOff = 4,
+    /// As `Terminate`, because the session listens, and its notifications have filled the queue.
+    ListenerLags = 5,
+    /// As `Terminate`, because the session listens, and its writer has been or may have been deposed.
+    ListenerDeposed = 6,
 }
 
-impl Node {
-    pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<Node> {
-        Arc::new(Node {
+impl SharedState {
+    pub fn new(engine: Arc<Engine>, max_connections: usize) -> Arc<SharedState> {
+        Arc::new(SharedState {
+            notifications: notify::Queue::new(engine.memory()),
             engine,
-            catalogs: Arc::default(),
+            catalogs: Arc::new(CatalogCache::new(crate::pg_catalog::catalog())),
             max_connections,
             started: datetime::now(),
-            tidying: Mutex::default(),
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
+            exports: Exports::default(),
         })
     }
 
@@ -98,10 +111,18 @@ impl Node {
         self.backends.lock().len()
     }
 
-    /// For statements that do not yield, and so do not look at the clock themselves.
+    /// Interrupts every statement that is past its timeout. One that computes without yielding
+    /// never polls its own timer, so another thread must call this.
     pub fn time_out_overdue_statements(&self) {
         let now = Instant::now();
-        self.backends().iter().for_each(|backend| backend.time_out_if_due(now));
+        for backend in self.backends() {
+            backend.time_out_if_due(now);
+        }
+    }
+
+    /// Ends the sessions that listen to a writer whose term is over. Call it regularly.
+    pub fn end_deposed_listeners(&self) {
+        self.notifications.end_deposed_listeners();
     }
 
     /// Whether the volume has a catalog that this node can read.
@@ -137,6 +158,7 @@ impl Node {
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
             interrupt: Arc::default(),
             deadline: Mutex::default(),
+            last_deadline: Mutex::default(),
             committing: AtomicBool::new(false),
             doubts_client: AtomicBool::new(false),
             has_old_transaction: AtomicBool::new(false),
@@ -163,6 +185,11 @@ impl Backend {
         set.add_arc(&self.interrupt);
     }
 
+    /// When the last statement's timeout expires, if one has begun since the last call.
+    pub fn take_last_deadline(&self) -> Option<Instant> {
+        self.last_deadline.lock().take()
+    }
+
     pub(super) fn time_out_if_due(&self, now: Instant) {
         let mut deadline = self.deadline.lock();
         if deadline.take_if(|at| *at <= now).is_some() {
@@ -170,9 +197,10 @@ impl Backend {
         }
     }
 
-    /// Whoever polls the session does so through this, so that an interrupt reaches computations.
+    /// Gives the guard under which the session must be polled. It lets long computations see an
+    /// interrupt, and charges their memory to this session.
     pub fn interrupt_watch(&self) -> Watch {
-        Watch::new(self.interrupt.clone())
+        Watch::new(self.interrupt.clone()).charging(self.client.account().clone())
     }
 
     #[inline]
@@ -183,7 +211,8 @@ impl Backend {
         }
     }
 
-    /// A cancel that comes between statements means nothing. An order to end stands.
+    /// Clears a cancel or a timeout, which concerns one statement only. An order to terminate
+    /// stays.
     #[inline]
     pub(crate) fn forget_cancel(&self) {
         let why = self.interrupt.load(Ordering::SeqCst);
@@ -201,7 +230,8 @@ impl Backend {
         self.committing.load(Ordering::Relaxed)
     }
 
-    /// No other session's has this name, on any node at any time.
+    /// The name of this session's temporary schema. No other session's has it, on any node at any
+    /// time.
     pub(crate) fn temporary_schema(&self) -> String {
         format!("{TEMPORARY_PREFIX}{}{:010}", self.started, self.pid)
     }
@@ -210,8 +240,8 @@ impl Backend {
         self.interrupt.load(Ordering::SeqCst) >= Interrupt::Terminate as u8
     }
 
-    /// Wakes a session whose statement or transaction started before `time`. The first looks for
-    /// its client, and the second lets go of what an idle transaction does not need.
+    /// Wakes the session if its statement started before `time`, so that it checks for a client
+    /// that has gone; or if its transaction did, so that it gives up its view when idle.
     pub fn remind_if_older_than(&self, time: i64) {
         let activity = self.activity.lock();
         if activity.state == "active" && activity.query_started < Some(time) {
@@ -230,13 +260,15 @@ impl Backend {
             && self.has_old_transaction.swap(false, Ordering::Relaxed)
     }
 
+    /// Whether the connection has been asked, since the last call, to check that its client is
+    /// still there.
     #[inline]
     pub fn take_doubt(&self) -> bool {
         self.doubts_client.load(Ordering::Relaxed)
             && self.doubts_client.swap(false, Ordering::Relaxed)
     }
 
-    /// The task is woken by the next interrupt.
+    /// Has the next interrupt wake `waker`'s task.
     pub fn watch(&self, waker: &std::task::Waker) {
         self.waker.register(waker);
     }
@@ -244,7 +276,19 @@ impl Backend {
 
 #[cold]
 fn interrupted(why: u8) -> SqlError {
-    if why == Interrupt::CutOff as u8 {
+    if why == Interrupt::ListenerDeposed as u8 {
+        error!(
+            ADMIN_SHUTDOWN,
+            "terminating connection because the writer that it listens to has lost its role"
+        )
+        .with_hint("Connect to the writer, LISTEN again, and then look for what was missed.")
+    } else if why == Interrupt::ListenerLags as u8 {
+        error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "terminating connection because it is too far behind with its notifications"
+        )
+        .with_hint("A listener must keep reading, and must not stay in a transaction.")
+    } else if why == Interrupt::CutOff as u8 {
         error!(ADMIN_SHUTDOWN, "terminating connection because this writer is cut off from storage")
             .with_hint("Connect again: another node may have taken over.")
     } else if why == Interrupt::Terminate as u8 {

@@ -15,7 +15,8 @@ pub(super) enum Reveals {
 }
 
 impl Session {
-    /// What the replies written since the last call depend on.
+    /// Gives what the replies written since the last call must wait for: the transactions that have
+    /// ended since, and as much of the open transaction's reads as those replies reveal.
     #[inline]
     pub fn take_clearance(&mut self) -> Clearance {
         let mut clearance = std::mem::take(&mut self.cx.session.owed);
@@ -31,12 +32,14 @@ impl Session {
         clearance
     }
 
+    /// Records that a reply which is being written tells the client at least this much.
     #[inline]
     pub(super) fn reveal(&mut self, what: Reveals) {
         self.reveals = self.reveals.max(what);
     }
 
-    /// A reply that says no more than that a statement compiled still shows the catalog.
+    /// Makes the next clearance cover the catalog, unless an earlier one has. Even a reply which
+    /// only says that a statement compiled shows that its tables exist.
     pub(super) fn note_catalog_revealed(&mut self) {
         let generation = self.cx.catalog.generation();
         if std::mem::replace(&mut self.revealed_catalog, generation) != generation {
@@ -44,9 +47,11 @@ impl Session {
         }
     }
 
-    /// For a write that changed rows and returns none. Its tag binds nobody until the transaction's
-    /// end is acknowledged, so it waits for nothing, which is R2's exception. Nor need later rows
-    /// wait for what it read, if that went nowhere but into its writes.
+    /// Call for a write that changed rows and returns only its command tag, such as `UPDATE 1`.
+    ///
+    /// Inside a block that tag promises nothing until the commit is acknowledged, so it is sent at
+    /// once, which is R2's exception. Later rows need not wait for what the write read either,
+    /// provided that it went nowhere but into the transaction's own writes.
     #[inline]
     pub(super) fn note_bare_tag(&mut self) {
         if self.block != Block::Open {

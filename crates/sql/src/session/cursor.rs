@@ -1,12 +1,13 @@
 //! `DECLARE`, `FETCH` and `MOVE`.
 
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_value::{Result, SqlError, Value, bail, error};
 use pg_query::protobuf::{DeclareCursorStmt, FetchDirection, FetchStmt};
 
 use super::portal::{Cursor, Portal, Progress};
 use super::stream::check_held_bytes;
 use super::{Output, Session, Statement, Stream, Tag};
-use crate::{Context, Rows};
+use crate::Context;
 
 // The parser's option bits.
 const BINARY: i32 = 0x1;
@@ -14,7 +15,8 @@ const SCROLL: i32 = 0x2;
 const NO_SCROLL: i32 = 0x4;
 const HOLD: i32 = 0x20;
 
-/// Every `FETCH` is some steps of one length, each giving the row on which it lands.
+/// What a `FETCH` or a `MOVE` does: it moves by `step` rows, `steps` times, and gives each row on
+/// which it lands.
 struct Walk {
     step: i64,
     steps: u64,
@@ -54,7 +56,8 @@ impl Session {
         Ok(Tag::Plain("DECLARE CURSOR"))
     }
 
-    /// Gives the tag, or `None` if it left the rows in `outer` to be sent a few at a time.
+    /// Runs `FETCH` or `MOVE` in the portal `outer`. Gives the tag, or `None` if the client has
+    /// limited its rows, in which case they are left in `outer` to be sent a few at a time.
     pub(super) async fn fetch(
         &mut self,
         outer: &mut Portal,
@@ -63,6 +66,7 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Option<Tag>> {
+        // Work out the moves. To count from the end, the cursor must know its length.
         let counts_from_end =
             fetch.direction() == FetchDirection::FetchAbsolute && fetch.how_many < 0;
         if counts_from_end
@@ -87,7 +91,10 @@ impl Session {
             outer.formats.0.extend(portal.cursor.binary.then_some(true));
             out.describe(&columns, &outer.formats);
         }
-        let (mut kept, mut kept_bytes, mut count) = (Rows::default(), 0, 0);
+        // Move, and send or keep each row.
+        let mut kept = Rows::default();
+        let mut kept_bytes = 0;
+        let mut count = 0;
         while count < walk.steps && self.step(&mut portal, walk.step, walk.steps - count).await? {
             count += 1;
             if fetch.ismove {
@@ -104,7 +111,8 @@ impl Session {
         if fetch.ismove || max_rows == usize::MAX {
             return Ok(Some(Tag::Counted(if fetch.ismove { "MOVE" } else { "FETCH" }, count)));
         }
-        (outer.stream, outer.columns) = (Stream::of(kept), Some(columns));
+        outer.stream = Stream::of(kept);
+        outer.columns = Some(columns);
         Ok(None)
     }
 
@@ -124,7 +132,8 @@ impl Session {
         Ok(())
     }
 
-    /// Moves by `rows`, and says whether the cursor is then on a row.
+    /// Moves by `rows`, and says whether the cursor is then on a row. `wanted` is how many steps
+    /// remain, including this one, and bounds how far the query is read ahead.
     async fn step(&mut self, portal: &mut Portal, rows: i64, wanted: u64) -> Result<bool> {
         if portal.cursor.scroll {
             let to = (portal.stream.place().0 as i64).saturating_add(rows);
@@ -170,12 +179,14 @@ impl Context {
         Ok(())
     }
 
-    /// Tells the cursors that are adopted from now on from the earlier ones.
+    /// Gives a mark for [`Context::close_adopted_cursors`], which separates the cursors that are
+    /// adopted from now on from the earlier ones.
     pub(crate) fn cursor_mark(&self) -> u64 {
         self.session.portals.next_number()
     }
 
-    /// For a routine that rolls back to a mark, or ends the transaction.
+    /// Closes the cursors that routines have left open since `mark`. A routine calls it when it
+    /// catches an error or ends the transaction.
     pub(crate) fn close_adopted_cursors(&mut self, mark: u64) {
         self.session.portals.close_adopted_since(mark);
     }

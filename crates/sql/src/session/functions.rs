@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::predefined::SIGNAL_BACKEND;
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail, error, state};
 
 use super::{Interrupt, Severity};
-use crate::catalog::predefined::SIGNAL_BACKEND;
-use crate::system::{Function, builtins};
-use crate::{Context, EngineResult};
+use crate::Context;
+use crate::system_object::{Function, builtins};
 
 /// Longer than any process lives, and short enough for a timer.
 const MAX_SLEEP_SECONDS: f64 = 365.0 * 86_400.0;
@@ -59,6 +60,11 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "set_config" [(Text, Text, Bool)] -> Text = set_config(cx, args).await?;
     };
     all.extend(lenient.into_iter().map(Function::taking_nulls));
+    let export = builtins! { |cx, args|
+        Volatile "pg_export_snapshot" [()] -> Text = cx.export_snapshot()?;
+    };
+    all.extend(export.into_iter().map(Function::taking_snapshot));
+    all.extend(super::notify::functions());
     all
 }
 

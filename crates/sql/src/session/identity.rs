@@ -4,10 +4,10 @@
 //! the rights of a superuser who only came to maintain the table, the owner would have those rights.
 //! `docs/security.md` lists each place that switches, and the attacks that this prevents.
 
+use ledgerline_catalog::Oid;
 use ledgerline_value::{Result, bail};
 
 use crate::Context;
-use crate::catalog::Oid;
 
 impl Context {
     /// Runs `work` as a relation's owner, in what PostgreSQL calls a security-restricted operation.
@@ -20,7 +20,8 @@ impl Context {
         owner: Oid,
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let (settings, modes) = (self.session.settings.mark(), self.session.modes);
+        let settings = self.session.settings.mark();
+        let modes = self.session.modes;
         let was_restricted = std::mem::replace(&mut self.session.restricted, true);
         let outer = self.set_definer(Some(owner));
 
@@ -28,7 +29,8 @@ impl Context {
 
         self.set_definer(outer);
         self.session.restricted = was_restricted;
-        (self.session.modes, self.exec.read_only) = (modes, modes.read_only);
+        self.session.modes = modes;
+        self.exec.read_only = modes.read_only;
         self.session.settings.return_to(settings);
         self.apply_settings();
         result

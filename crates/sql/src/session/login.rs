@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use ledgerline_catalog::{EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail};
 
 use super::settings::table::REPORTED;
-use super::{Block, Node, Session, Severity, State};
-use crate::catalog::{Privileges, ScramVerifier};
-use crate::{Context, EngineResult};
+use super::{Block, Session, Severity, SharedState, State};
+use crate::Context;
 
 #[derive(Default)]
 pub(super) struct Reported {
@@ -20,7 +20,7 @@ pub(super) struct Reported {
 
 impl Session {
     /// It can do nothing, and takes no connection slot, until [`Session::log_in`].
-    pub fn new(node: &Arc<Node>, address: Option<SocketAddr>) -> Session {
+    pub fn new(node: &Arc<SharedState>, address: Option<SocketAddr>) -> Session {
         let backend = node.new_backend(address);
         let txn = backend.client.begin(Isolation::ReadCommitted);
         Session {
@@ -40,7 +40,7 @@ impl Session {
     /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
     /// cannot serve, which sends a client on to its next host.
     pub async fn verifier(&mut self, user: &str) -> Result<Option<ScramVerifier>> {
-        self.cx.session.node.engine.check_readable().sql()?;
+        self.cx.session.node.engine.wait_until_readable().await.sql()?;
         self.cx.begin();
         let refreshed = self.cx.refresh_catalog().await;
         self.cx.roll_back();
@@ -60,7 +60,8 @@ impl Session {
         if self.verifier(user).await? != proven {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         }
-        let (catalog, cx) = (self.cx.catalog.clone(), &mut self.cx);
+        let catalog = self.cx.catalog.clone();
+        let cx = &mut self.cx;
         let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
             bail!(
                 INVALID_AUTHORIZATION_SPECIFICATION,

@@ -5,22 +5,21 @@
 mod backend;
 mod clearance;
 mod cursor;
+mod exported;
 mod functions;
-mod generations;
 mod identity;
 mod login;
 mod notice;
+mod notify;
 mod output;
+mod plan_cache;
 mod portal;
 mod requests;
 mod run;
 mod set;
 pub mod settings;
-mod shape;
 mod state;
-mod statement;
 mod stream;
-mod template;
 mod timeout;
 mod transaction;
 mod views;
@@ -29,25 +28,26 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use backend::{Backend, Interrupt, Node};
+pub use backend::{Backend, Interrupt, SharedState};
 use clearance::Reveals;
+pub(crate) use exported::Export;
 pub(crate) use functions::functions;
 use ledgerline_log::prefetch::WorkingSet;
+use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
+use plan_cache::statement::Statement;
 pub(crate) use run::run_utility;
 pub(crate) use set::{node_text, option_text};
-pub use state::{Scope, State};
-use statement::Statement;
+pub use state::State;
 pub(crate) use stream::{Stream, check_held_bytes};
 pub use transaction::Block;
 pub(crate) use transaction::Savepoint;
 pub(crate) use views::relations;
 
 use crate::Context;
-use crate::panics::Panic;
 
 /// How much of its last statement an idle connection keeps, for `pg_stat_activity`.
 const MAX_IDLE_TEXT_BYTES: usize = 1024;
@@ -55,20 +55,27 @@ const MAX_IDLE_TEXT_BYTES: usize = 1024;
 /// A session that has more prepared statements than this is too unlikely to use any one next.
 const MAX_PREFETCHED_STATEMENTS: usize = 4;
 
+/// One client's session. What a running statement needs of it is in [`State`], inside `cx`; the
+/// rest belongs to the protocol, and is here.
 pub struct Session {
     pub(crate) cx: Context,
     block: Block,
+    /// The client's open savepoints, outermost first.
     savepoints: Vec<transaction::NamedSavepoint>,
-    /// In this transaction.
+    /// How many statements the current transaction has started. Only its first may commit from
+    /// inside a procedure.
     statements_run: u64,
     /// What the replies since the last clearance tell the client of the open transaction's reads,
     /// which must be durable before they leave (R2).
     reveals: Reveals,
-    /// The catalog that earlier clearances cover.
+    /// The generation of the catalog that the client has last been shown, and that a clearance
+    /// therefore covers.
     revealed_catalog: u64,
     /// The statement at hand, which errors' positions point into.
     text: Option<Arc<str>>,
+    /// Whether a statement has begun since the last ReadyForQuery.
     is_active: bool,
+    /// Whether this node was the writer when the client logged in.
     began_on_writer: bool,
     reported: login::Reported,
 }
@@ -109,7 +116,8 @@ impl Session {
         }
     }
 
-    /// Call each time that the connection finds itself waiting for its client.
+    /// Lets an idle transaction give up its last statement's view, if it has been open for a while.
+    /// Call it each time that the connection finds itself waiting for its client.
     #[inline]
     pub fn rest(&mut self) {
         if self.cx.session.backend.take_old_transaction() && self.cx.session.in_transaction {
@@ -117,7 +125,8 @@ impl Session {
         }
     }
 
-    /// Adds what a short request touches, beyond the [`Backend`].
+    /// Lists the memory that a short request touches, beyond the [`Backend`], so that the
+    /// connection can prefetch it into the processor's cache.
     pub fn add_working_set(&self, set: &mut WorkingSet) {
         let state = &self.cx.session;
         set.add(self);
@@ -137,7 +146,7 @@ impl Session {
         }
     }
 
-    /// What ends the connection once it has been silent for that long.
+    /// The error that ends a connection which has been silent past [`Session::idle_limit`].
     pub fn idle_error(in_transaction: bool) -> SqlError {
         let (state, which) = match in_transaction {
             true => (code::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "idle-in-transaction"),
@@ -150,9 +159,12 @@ impl Session {
     pub fn send_notices(&mut self, out: &mut impl Output) {
         let state = &mut self.cx.session;
         if !state.notices.is_empty() {
-            std::mem::take(&mut state.notices).iter().for_each(|notice| out.notice(notice));
+            for notice in &std::mem::take(&mut state.notices) {
+                out.notice(notice);
+            }
             state.notice_memory.shrink_to(0);
-            (state.notice_bytes, self.reveals) = (0, Reveals::Anything);
+            state.notice_bytes = 0;
+            self.reveals = Reveals::Anything;
         }
     }
 
@@ -188,12 +200,16 @@ impl Session {
         &text[..text.floor_char_boundary(MAX_IDLE_TEXT_BYTES)]
     }
 
-    /// Undoes what the error spoils.
+    /// Handles a request's error: rolls back to the innermost savepoint, or the whole transaction,
+    /// marks an open block as failed, and gives the error as the client is to get it.
     #[cold]
     pub fn fail(&mut self, mut error: SqlError) -> Failure {
         let backend = &self.cx.session.backend;
+        // The engine only knows that it was canceled. The backend knows whether by a user, a
+        // timeout or a termination.
         if let (code::QUERY_CANCELED, Err(why)) = (error.state, backend.check_interrupt()) {
-            (error.state, error.message) = (why.state, why.message.clone());
+            error.state = why.state;
+            error.message = why.message.clone();
         }
         backend.forget_cancel();
         // A pool that wants the writer would keep this connection for good. Closing it sends the
@@ -210,6 +226,7 @@ impl Session {
             Block::None => self.cx.session.in_block = false,
             _ => self.block = Block::Failed,
         }
+        // Positions are kept as byte offsets, and the protocol counts characters from 1.
         let before = |offset| self.text.as_deref()?.get(..offset as usize);
         error.position =
             error.position.and_then(before).map(|text| text.chars().count() as u32 + 1);
@@ -221,6 +238,8 @@ impl Session {
         self.cx.env.statement_time = datetime::now();
     }
 
+    /// Shows the session as running `text` in `pg_stat_activity`. The first call of a request also
+    /// discards a cancel that arrived while the session was idle.
     #[inline]
     fn show_activity(&mut self, text: &Arc<str>) {
         let same = self.text.as_ref().is_some_and(|known| Arc::ptr_eq(known, text));
@@ -231,7 +250,8 @@ impl Session {
         }
         let mut activity = self.cx.session.backend.activity.lock();
         if !same {
-            (self.text, activity.query) = (Some(text.clone()), Some(text.clone()));
+            self.text = Some(text.clone());
+            activity.query = Some(text.clone());
         }
         let env = &self.cx.env;
         activity.state = "active";
@@ -270,8 +290,8 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.cx.session.backend.client.unlock_all_for_session();
         self.cx.session.node.forget(self.cx.session.backend.pid);
-        if self.cx.session.temporaries.is_some() {
-            crate::ddl::temporary::tidy_soon(&self.cx.session.node);
+        if let Some(temporaries) = self.cx.session.temporaries.take() {
+            crate::ddl::temporary::abandon(&self.cx.session.node, temporaries);
         }
     }
 }

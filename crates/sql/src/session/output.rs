@@ -3,14 +3,14 @@
 use std::fmt;
 
 use ledgerline_engine::Ticket;
+use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{self as value, Result, Value};
 use smallvec::SmallVec;
 
 use super::Notice;
-use crate::{Command, ResultColumn};
 
-/// Replies are only written down here. They may leave once [`Output::release`] has been given a
-/// clearance for them, and that clearance's ticket is ready (R2).
+/// Where a session writes its replies. Writing only buffers them: they may leave once the
+/// connection has a [`Clearance`] for them, and that clearance's ticket is ready (R2).
 pub trait Output: Send {
     fn describe(&mut self, columns: &[ResultColumn], formats: &Formats);
     fn row(
@@ -22,6 +22,7 @@ pub trait Output: Send {
     ) -> Result<()>;
     fn complete(&mut self, tag: &Tag);
     fn notice(&mut self, notice: &Notice);
+    fn notification(&mut self, sender: i32, channel: &str, payload: &str);
 
     /// Whether enough is written down that it should be released before more is.
     fn is_full(&self) -> bool;
@@ -35,16 +36,17 @@ pub trait Output: Send {
     fn copy_in(&mut self, data: &mut Vec<u8>) -> impl Future<Output = Result<bool>> + Send;
 }
 
-/// All that some replies depend on.
+/// What a run of replies must wait for before it may be sent to the client.
 #[derive(Default)]
 pub struct Clearance {
     pub ticket: Ticket,
-    /// Whether a commit with a place in the order is among it. If so, nothing may be reported in
-    /// these replies' stead but that the outcome is unknown.
+    /// Whether the replies follow a commit that has been ordered. If they then cannot be sent, the
+    /// only error that may take their place is that the outcome is unknown.
     pub has_commit: bool,
 }
 
-/// Which values are in binary: as on the wire, none, all alike, or one flag for each.
+/// Which values are in binary. As on the wire, no flag means all text, one flag applies to all, and
+/// otherwise there is one for each value.
 #[derive(Clone, Debug, Default)]
 pub struct Formats(pub SmallVec<[bool; 16]>);
 

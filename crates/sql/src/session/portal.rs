@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::row_bytes;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
+use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::{Formats, Statement, Stream};
-use crate::rows::row_bytes;
-use crate::{Context, ResultColumn};
+use crate::Context;
 
-/// Each may hold a snapshot and a query's memory.
+/// Bounds a connection's named portals, each of which may hold a snapshot and a query's memory.
 const MAX_PORTALS: usize = 1000;
 
 #[derive(Default)]
@@ -25,9 +26,10 @@ pub(super) struct Portal {
     /// The columns, if the statement does not know them.
     pub columns: Option<Vec<ResultColumn>>,
     pub cursor: Cursor,
-    /// Orders it against savepoints.
+    /// Its place in the order of opening, which tells whether a rollback to a savepoint closes it.
     number: u64,
-    /// Held, and its transaction has committed.
+    /// Whether it is a `WITH HOLD` cursor whose transaction has committed, so that no rollback
+    /// closes it.
     lasting: bool,
     /// Only a named portal is charged for.
     memory: Option<Charge>,
@@ -55,7 +57,8 @@ pub(super) struct Cursor {
     pub created: i64,
 }
 
-/// A portal is taken out while it runs, and put back after.
+/// A session's portals. One is taken out while it runs, so that it can borrow the session, and is
+/// put back after.
 #[derive(Default)]
 pub(super) struct Portals {
     /// Stays allocated when closed, with its buffers.
@@ -69,14 +72,16 @@ pub(super) struct Portals {
 impl Portal {
     /// Charges for its statement, which it may be the last to keep, and for its parameters.
     pub fn charge(&mut self, cx: &Context, name: &str) -> Result<()> {
-        let statement = self.statement.as_ref().map_or(0, |statement| statement.bytes());
+        let statement = self.statement.as_ref().map_or(0, |statement| statement.uncharged_bytes());
         self.memory =
             Some(cx.account().charge_for(name.len() + statement + row_bytes(&self.params))?);
         Ok(())
     }
 
     pub fn close(&mut self) {
-        (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
+        self.statement = None;
+        self.columns = None;
+        self.progress = Progress::Ready;
         self.params.clear();
         self.stream.close();
     }
@@ -99,7 +104,8 @@ impl Portals {
         self.opened
     }
 
-    /// The caller puts it under `name` once it is filled in.
+    /// Makes a portal for `statement`. The caller fills it in, and then stores it with
+    /// [`Portals::put`].
     pub fn open(&mut self, name: &str, statement: Arc<Statement>) -> Result<Box<Portal>> {
         let mut portal = if name.is_empty() {
             self.unnamed.take().unwrap_or_default()
@@ -111,13 +117,14 @@ impl Portals {
             Box::default()
         };
         portal.close();
-        (portal.statement, portal.number, portal.cursor) =
-            (Some(statement), self.opened, Cursor::default());
+        portal.statement = Some(statement);
+        portal.number = self.opened;
+        portal.cursor = Cursor::default();
         self.opened += 1;
         Ok(portal)
     }
 
-    /// `noun` is what the client calls it.
+    /// Finds an open portal. `noun` is "portal" or "cursor", whichever the error should say.
     pub fn get(&self, noun: &str, name: &str) -> Result<&Portal> {
         let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
         let portal = portal.map(Box::as_ref).filter(|portal| portal.statement.is_some());
@@ -160,7 +167,8 @@ impl Portals {
         self.close_if(|portal| portal.number >= number && !portal.lasting);
     }
 
-    /// Unlike the others, this cannot concern the portal that is running, so it counts no closing.
+    /// Closes the cursors that routines have left open, from `number` on. The portal that is
+    /// running cannot be among them, so this does not count in `closings`.
     pub fn close_adopted_since(&mut self, number: u64) {
         self.named.retain(|_, portal| !portal.cursor.adopted || portal.number < number);
     }
@@ -176,6 +184,7 @@ impl Portals {
         unread.min_by_key(|(_, portal)| portal.number).map(|(name, _)| name.clone())
     }
 
+    /// Makes the named portals that are still open outlive the transaction that has just committed.
     pub fn keep_held(&mut self) {
         for portal in self.named.values_mut() {
             portal.lasting = true;

@@ -4,28 +4,30 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::parse;
 use ledgerline_memory::Charge;
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
 use super::backend::Interrupt;
+use super::plan_cache::statement::ends_failure;
+use super::plan_cache::template::{Occurrence, Template};
 use super::portal::Progress;
-use super::statement::ends_failure;
-use super::template::{Occurrence, Template};
 use super::timeout::Deadline;
 use super::{Block, Formats, Output, Session, Statement, Tag};
-use crate::ResultColumn;
-use crate::parse::parse;
 
 /// Bounds a connection's memory. Drivers keep a few hundred.
 const MAX_PREPARED: usize = 10_000;
 
 pub(super) struct Prepared {
     pub statement: Arc<Statement>,
+    /// Whether it was made by `PREPARE`, and not by a Parse message.
     pub from_sql: bool,
     pub created: i64,
-    /// `None` for the unnamed statement, of which there is only one.
-    _memory: Option<Charge>,
+    /// The memory charged for it. The unnamed statement is not charged, as a session has only one.
+    memory: Option<Charge>,
 }
 
 impl Session {
@@ -42,11 +44,15 @@ impl Session {
         Box::pin(self.compile_and_run(text.into(), out)).await
     }
 
+    /// Runs a query string whose exact text is not in the plan cache. Statements that differ from
+    /// known ones only in their constants are run from templates, without parsing.
     async fn compile_and_run(&mut self, text: Arc<str>, out: &mut impl Output) -> Result<()> {
         self.show_activity(&text);
         let mut occurrences = Occurrence::all_in(&self.cx, &text, &[]);
-        let (count, mut done) = (occurrences.len(), 0);
-        // A syntax error anywhere in the string stops all of it, so each statement needs a template.
+        let count = occurrences.len();
+        let mut done = 0;
+        // First try the templates. A syntax error anywhere in the string must stop all of it, so
+        // they are used only if every statement has one.
         let templates: Option<Vec<_>> = occurrences.iter().map(Occurrence::template).collect();
         for (occurrence, template) in occurrences.iter().zip(templates.unwrap_or_default()) {
             let Some(statement) = self.instantiate(&text, occurrence, &template).await? else {
@@ -60,7 +66,8 @@ impl Session {
             }
         }
 
-        // Parsing is charged to the first statement.
+        // Otherwise parse the string, and run the statements that are left. The time for parsing
+        // counts against the first one's timeout.
         let mut first_deadline = Some(Deadline::of(&self.cx));
         let statements = parse(&text)?;
         let count = statements.len();
@@ -74,7 +81,8 @@ impl Session {
             self.enter(&text, Some(&parsed.node))?;
             self.cx.session.in_block |= count > 1;
             let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&self.cx));
-            let statement = self.compile(text.clone(), count == 1, Some(parsed.node), &[]).await?;
+            let tree = Some((parsed.node, parsed.footprint));
+            let statement = self.compile(text.clone(), count == 1, tree, &[]).await?;
             statement.share_if_seen_before();
             occurrences.get(index).inspect(|occurrence| occurrence.learn(&self.cx, &statement));
             self.run_simple(statement, index + 1 == count, deadline, out).await?;
@@ -82,6 +90,8 @@ impl Session {
         Ok(())
     }
 
+    /// Makes a statement from a template and this occurrence's constants. `None` if the template
+    /// cannot be used, and the statement must be compiled.
     async fn instantiate(
         &mut self,
         text: &Arc<str>,
@@ -95,6 +105,8 @@ impl Session {
         Ok(occurrence.instantiate(&self.cx, template))
     }
 
+    /// Runs one statement of a query string in the unnamed portal. After the `last` one, it commits
+    /// unless a block is open.
     async fn run_simple(
         &mut self,
         statement: Arc<Statement>,
@@ -121,14 +133,15 @@ impl Session {
         Ok(())
     }
 
-    /// A type of 0 is to be inferred.
+    /// Handles Parse: compiles `text`, or finds it in the plan cache, and keeps it under `name`. A
+    /// parameter whose OID in `types` is 0 has its type inferred.
     pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
         self.start_request();
         let _deadline = Deadline::of(&self.cx);
         if name.is_empty() {
             self.cx.session.prepared.remove(name);
         }
-        if types.iter().any(|&oid| oid >= crate::catalog::FIRST_USER_OID) {
+        if types.iter().any(|&oid| oid >= ledgerline_catalog::FIRST_USER_OID) {
             self.enter(&text.into(), None)?;
             self.cx.refresh_catalog().await?;
         }
@@ -145,7 +158,9 @@ impl Session {
         self.keep_prepared(name, statement, false)
     }
 
-    /// Only a statement that is `passing` takes a template, which fixes what `'today'` means.
+    /// Compiles a statement whose text is not in the plan cache. Only an unnamed statement, which
+    /// is `passing`, may be made from a template: that fixes what a constant such as `'today'`
+    /// means.
     async fn parse_anew(
         &mut self,
         text: Arc<str>,
@@ -165,9 +180,9 @@ impl Session {
         if statements.len() > 1 {
             bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        let node = statements.pop().map(|statement| statement.node);
-        self.enter(&text, node.as_ref())?;
-        let statement = self.compile(text.clone(), true, node, declared).await?;
+        let tree = statements.pop().map(|parsed| (parsed.node, parsed.footprint));
+        self.enter(&text, tree.as_ref().map(|(node, _)| node))?;
+        let statement = self.compile(text.clone(), true, tree, declared).await?;
         statement.share();
         occurrence.inspect(|occurrence| occurrence.learn(&self.cx, &statement));
         Ok(statement)
@@ -186,16 +201,17 @@ impl Session {
         &mut self,
         text: Arc<str>,
         is_whole: bool,
-        node: Option<NodeEnum>,
+        tree: Option<(NodeEnum, Arc<Footprint>)>,
         declared: &[Option<Type>],
     ) -> Result<Arc<Statement>> {
-        if node.as_ref().is_some_and(Statement::needs_catalog) {
+        if tree.as_ref().is_some_and(|(node, _)| Statement::needs_catalog(node)) {
             self.cx.refresh_catalog().await?;
         }
-        Statement::compile(&self.cx, text, is_whole, node.map(Arc::new), declared).map(Arc::new)
+        let tree = tree.map(|(node, footprint)| (Arc::new(node), footprint));
+        Statement::compile(&self.cx, text, is_whole, tree, declared).map(Arc::new)
     }
 
-    /// What compiling a cached statement's text would give now.
+    /// Gives the cached statement if it is still current, and otherwise compiles it again.
     async fn renew(&mut self, cached: Arc<Statement>) -> Result<Arc<Statement>> {
         if cached.is_bound() {
             self.cx.refresh_catalog().await?;
@@ -218,9 +234,9 @@ impl Session {
             );
         }
         let created = self.cx.env.statement_time;
-        let charge = || self.cx.account().charge_for(name.len() + statement.bytes());
-        let _memory = (!name.is_empty()).then(charge).transpose()?;
-        let prepared = Prepared { statement, from_sql, created, _memory };
+        let charge = || self.cx.account().charge_for(name.len() + statement.uncharged_bytes());
+        let memory = (!name.is_empty()).then(charge).transpose()?;
+        let prepared = Prepared { statement, from_sql, created, memory };
         self.cx.session.prepared.insert(name.to_owned(), prepared);
         Ok(())
     }
@@ -250,6 +266,9 @@ impl Session {
             statement = statement.recompile_with_same_columns(&self.cx)?;
             self.note_catalog_revealed();
             if let Some(prepared) = self.cx.session.prepared.get_mut(name) {
+                if let Some(memory) = &mut prepared.memory {
+                    memory.set(name.len() + statement.uncharged_bytes())?;
+                }
                 prepared.statement = statement.clone();
             }
         }
@@ -263,6 +282,7 @@ impl Session {
         self.current_prepared(name, statement).await
     }
 
+    /// Handles Bind: decodes the parameters, and opens a portal for the prepared statement `name`.
     pub async fn bind(
         &mut self,
         portal_name: &str,
@@ -273,7 +293,8 @@ impl Session {
     ) -> Result<()> {
         let _deadline = Deadline::of(&self.cx);
         let statement = self.enter_prepared(name).await?;
-        let (given, wanted) = (params.len(), statement.param_types.len());
+        let given = params.len();
+        let wanted = statement.param_types.len();
         if !param_formats.suits(given) {
             let count = param_formats.0.len();
             bail!(
@@ -288,7 +309,7 @@ impl Session {
         }
         let mut portal = self.cx.session.portals.open(portal_name, statement.clone())?;
         for (index, (param, ty)) in params.iter().zip(&statement.param_types).enumerate() {
-            let value = crate::panics::pure(|| match param {
+            let value = ledgerline_value::panics::pure(|| match param {
                 None => Ok(ledgerline_value::Value::Null),
                 Some(bytes) if param_formats.is_binary(index) => {
                     wire::parse_binary(&self.cx.env, ty, bytes)
@@ -300,10 +321,12 @@ impl Session {
                 value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
             );
         }
+        // Constants that the plan cache took out of the text follow the client's parameters.
         portal.params.extend_from_slice(&statement.literals);
         portal.columns = self.utility_columns(&statement);
         if let Some(columns) = portal.columns().filter(|columns| !formats.suits(columns.len())) {
-            let (given, wanted) = (formats.0.len(), columns.len());
+            let given = formats.0.len();
+            let wanted = columns.len();
             bail!(
                 PROTOCOL_VIOLATION,
                 "bind message has {given} result formats but query has {wanted} columns"
@@ -317,7 +340,7 @@ impl Session {
         Ok(())
     }
 
-    /// The parameters' types, and the columns if there are any.
+    /// Gives a prepared statement's parameter types, and its columns if it returns rows.
     pub async fn describe_statement(
         &mut self,
         name: &str,
@@ -333,6 +356,8 @@ impl Session {
         Ok(portal.columns().map(|columns| (columns, &portal.formats)))
     }
 
+    /// Handles Execute: runs the portal until it ends or has given `max_rows`. It does not end an
+    /// implicit transaction, which [`Session::sync`] does.
     pub async fn execute(
         &mut self,
         name: &str,
@@ -343,8 +368,11 @@ impl Session {
         if let Some(statement) = &portal.statement {
             self.enter(&statement.text, statement.node.as_deref())?;
         }
-        let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);
+        let deadline = Deadline::of(&self.cx);
+        let closings = self.cx.session.portals.closings;
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
+        // The portal was out of the table while it ran. If its own statement closed the portals, as
+        // `COMMIT` does, it was missed, and is closed here.
         if tag.is_err()
             || (self.cx.session.portals.closings != closings && portal.progress == Progress::Done)
         {
@@ -364,7 +392,8 @@ impl Session {
         drop(self.cx.session.portals.take("portal", name));
     }
 
-    /// Commits, unless a block is open.
+    /// Handles Sync, and the end of a query string: commits the implicit transaction, unless a
+    /// block is open.
     pub async fn sync(&mut self) -> Result<()> {
         if self.block != Block::None || !self.cx.session.in_transaction {
             return Ok(());

@@ -3,17 +3,23 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DiscardMode, ExecuteStmt, PrepareStmt};
 
+use super::plan_cache::statement::{Kind, inner};
 use super::portal::{Portal, Progress};
-use super::statement::{Kind, inner};
 use super::{Formats, Output, Reveals, Session, Statement, Stream, Tag};
-use crate::{Command, Context, ResultColumn, Rows, Scalar, ddl, resolve_type, routine};
+use crate::scalar::Scalar;
+use crate::statement::{Arguments, resolve_type};
+use crate::{Context, ddl, routine};
 
 impl Session {
-    /// `describes` in the simple protocol, where the columns come with the rows.
+    /// Starts the portal's statement if it is new, and writes up to `max_rows` of its rows to
+    /// `out`. With `describes`, as in the simple protocol, the columns' description is written
+    /// first.
     pub(super) async fn run(
         &mut self,
         portal: &mut Portal,
@@ -21,6 +27,7 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Tag> {
+        // Start the statement. Most of those that have no rows to give return from here.
         if portal.progress == Progress::Ready {
             self.statements_run += 1;
             self.cx.session.had_side_effects = false;
@@ -52,15 +59,17 @@ impl Session {
         }
 
         let statement = portal.statement.as_ref().expect("an open portal has a statement");
+        // A write without `RETURNING` has run to its end, and only its tag is left to give.
         let Some(columns) = portal.columns.as_deref().or(statement.columns()) else {
-            let (command, count) =
-                (portal.stream.command().unwrap_or(Command::Select), portal.stream.count());
+            let command = portal.stream.command().unwrap_or(Command::Select);
+            let count = portal.stream.count();
             match count {
                 0 => self.reveal(Reveals::Rows),
                 _ => self.note_bare_tag(),
             }
             return Ok(Tag::of(command, count));
         };
+        // Send the rows.
         let is_planned = portal.stream.plan().is_some();
         self.reveal(if is_planned { Reveals::Rows } else { Reveals::Anything });
         if describes {
@@ -100,10 +109,12 @@ impl Session {
         let clearance = self.take_clearance();
         self.reveal(reveals);
         self.cx.session.backend.interruptible(out.release(clearance)).await??;
-        self.cx.breathe().await
+        self.cx.maybe_yield().await
     }
 
-    /// `flexible` if the client has not been told the columns yet.
+    /// Starts the portal's plan and reads up to `first` rows ahead, compiling it again for as long
+    /// as the catalog has changed under it. The new plan may have other columns only if `flexible`,
+    /// which means that the client has not been told them yet.
     pub(super) async fn start_plan(
         &mut self,
         portal: &mut Portal,
@@ -129,7 +140,8 @@ impl Session {
         }
     }
 
-    /// Gives the tag, or `None` if it left the portal's stream to be read.
+    /// Starts a statement that is neither a plan nor transaction control. Gives its tag, or `None`
+    /// if it has left rows in the portal's stream.
     async fn start_other(
         &mut self,
         portal: &mut Portal,
@@ -170,7 +182,7 @@ impl Session {
         Ok(None)
     }
 
-    /// The statements that give no rows.
+    /// Runs a utility statement that gives no rows.
     async fn run_command(
         &mut self,
         statement: &Statement,
@@ -203,11 +215,8 @@ impl Session {
                 }
                 self.discard(discard.target())?
             }
-            // Connection pools send this; with no LISTEN there is nothing to undo.
-            NodeEnum::UnlistenStmt(_) => "UNLISTEN",
             _ => {
-                return run_utility(&mut self.cx, node, ddl::Arguments::default(), may_commit)
-                    .await;
+                return run_utility(&mut self.cx, node, Arguments::default(), may_commit).await;
             }
         };
         Ok(Tag::Plain(tag))
@@ -222,7 +231,7 @@ impl Session {
                     .push(Some(resolve_type(&self.cx, name)?.0).filter(|ty| *ty != Type::Unknown));
             }
         }
-        let query = Some(inner(&prepare.query)?.clone());
+        let query = Some(inner(&prepare.query)?.clone()).zip(outer.node_footprint.clone());
         let statement = self.compile(outer.text.clone(), false, query, &declared).await?;
         self.keep_prepared(&prepare.name, statement, true)
     }
@@ -244,7 +253,8 @@ impl Session {
         let mut params: Vec<Value> = Vec::new();
         for (node, ty) in execute.params.iter().zip(&statement.param_types) {
             let given = Scalar::compile_for_table(&self.cx, node, None, "EXECUTE parameter")?;
-            let (number, from) = (params.len() + 1, given.ty.clone());
+            let number = params.len() + 1;
+            let from = given.ty.clone();
             let cast = given.cast(&self.cx, ty, NO_TYPMOD, Coercion::Assignment)?.ok_or_else(|| {
                 error!(DATATYPE_MISMATCH, "parameter ${number} of type {from} cannot be coerced to the expected type {ty}")
             })?;
@@ -259,7 +269,9 @@ impl Session {
         {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
-        (portal.statement, portal.params, portal.columns) = (Some(statement), params, None);
+        portal.statement = Some(statement);
+        portal.params = params;
+        portal.columns = None;
         self.start_plan(portal, first, false).await
     }
 
@@ -272,6 +284,7 @@ impl Session {
                         "DISCARD ALL cannot run inside a transaction block"
                     );
                 }
+                self.cx.unlisten(None)?;
                 self.cx.session.portals.close_all();
                 self.cx.session.prepared.retain(|name, _| name.is_empty());
                 let session = &mut self.cx.session;
@@ -310,17 +323,30 @@ impl Session {
     }
 }
 
-/// The statements that a routine may run too.
+/// Runs one of the utility statements that a routine may run as well as a client: `SET`, `DO`,
+/// `LOCK`, `NOTIFY` and its kin, and DDL. `may_commit` says that it is alone in its transaction.
 pub(crate) fn run_utility<'a>(
     cx: &'a mut Context,
     node: &'a NodeEnum,
-    arguments: ddl::Arguments<'a>,
+    arguments: Arguments<'a>,
     may_commit: bool,
 ) -> BoxFuture<'a, Result<Tag>> {
     Box::pin(async move {
         cx.note_side_effect();
         match node {
             NodeEnum::VariableSetStmt(set) => return cx.set(set).await.map(Tag::Plain),
+            NodeEnum::ListenStmt(listen) => {
+                return cx.listen(&listen.conditionname).map(|()| Tag::Plain("LISTEN"));
+            }
+            NodeEnum::UnlistenStmt(unlisten) => {
+                let channel = Some(&*unlisten.conditionname).filter(|name| !name.is_empty());
+                return cx.unlisten(channel).map(|()| Tag::Plain("UNLISTEN"));
+            }
+            NodeEnum::NotifyStmt(notify) => {
+                return cx
+                    .notify(&notify.conditionname, &notify.payload)
+                    .map(|()| Tag::Plain("NOTIFY"));
+            }
             NodeEnum::TransactionStmt(_) => bail!(
                 FEATURE_NOT_SUPPORTED,
                 "this transaction command is not allowed in a function"
@@ -333,7 +359,7 @@ pub(crate) fn run_utility<'a>(
                 )
             }
             NodeEnum::LockStmt(_) => {}
-            NodeEnum::ConstraintsSetStmt(_) => cx.glance_at_catalog().await?,
+            NodeEnum::ConstraintsSetStmt(_) => cx.peek_at_catalog().await?,
             _ => cx.refresh_catalog().await?,
         }
         if let NodeEnum::ConstraintsSetStmt(set) = node {

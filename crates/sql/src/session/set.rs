@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_planner::ResultColumn;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, VariableSetKind, VariableSetStmt, a_const::Val};
 
 use super::Severity;
+use super::plan_cache::statement::column;
 use super::settings::table::{self, DEFINITIONS, Kind, on_off};
-use super::statement::column;
-use crate::{Context, EngineResult, ResultColumn, Rows, Scalar};
+use crate::Context;
+use crate::scalar::Scalar;
 
-/// As long as a replica may lag before it refuses anyway.
+/// How long `SET ledgerline.min_lsn` waits for its position. A replica that lags by more than this
+/// refuses reads anyway.
 const MIN_LSN_WAIT: Duration = Duration::from_secs(1);
 
 impl Context {
@@ -19,9 +24,9 @@ impl Context {
         let name = set.name.as_str();
         if !self.session.in_block
             && self.session.call_depth == 0
-            && (set.is_local || name == "TRANSACTION")
+            && (set.is_local || matches!(name, "TRANSACTION" | "TRANSACTION SNAPSHOT"))
         {
-            let what = if set.is_local { "LOCAL" } else { name };
+            let what = if set.is_local { "LOCAL" } else { "TRANSACTION" };
             let warning = error!(
                 NO_ACTIVE_SQL_TRANSACTION,
                 "SET {what} can only be used in transaction blocks"
@@ -46,6 +51,9 @@ impl Context {
             }
             VariableSetKind::VarResetAll => self.session.settings.reset_all()?,
             _ if name == "TRANSACTION" => self.set_modes(&set.args)?,
+            _ if name == "TRANSACTION SNAPSHOT" && !set.is_local => {
+                self.import_snapshot(&joined(name, &set.args)?)?
+            }
             _ if name == "SESSION CHARACTERISTICS" => {
                 for (name, value) in modes(&set.args) {
                     self.set_setting(&format!("default_{name}"), Some(&value), set.is_local)
@@ -59,7 +67,7 @@ impl Context {
         Ok(if resets { "RESET" } else { "SET" })
     }
 
-    /// The offset in `SET TIME ZONE INTERVAL …`.
+    /// Evaluates the interval in `SET TIME ZONE INTERVAL …`, and gives it as a number of hours.
     fn hours_of(&self, interval: &Node) -> Result<String> {
         let offset = Scalar::compile_for_table(self, interval, None, "SET")?.eval_now(self, &[]);
         match offset.transpose()? {
@@ -81,7 +89,8 @@ impl Context {
         Ok(())
     }
 
-    /// `None` resets it.
+    /// Changes a setting if the current role may, or resets it if `value` is `None`. With `local`,
+    /// the change lasts only for the transaction.
     pub(crate) async fn set_setting(
         &mut self,
         name: &str,
@@ -92,7 +101,8 @@ impl Context {
         self.assign_setting(name, value, local).await
     }
 
-    /// The same for a value that passed [`Context::require_settable`] when it was stored.
+    /// Changes a setting without checking the role, for a value that passed
+    /// [`Context::require_settable`] when it was stored.
     pub(super) async fn assign_setting(
         &mut self,
         name: &str,
@@ -158,7 +168,8 @@ impl Context {
         if !local {
             self.session.settings.note_plain_set(name)?;
         }
-        let (login, session) = (self.session.login_role, self.session.settings.session_role);
+        let login = self.session.login_role;
+        let session = self.session.settings.session_role;
         let settings = &mut self.session.settings;
         let wanted = match (name, value) {
             ("role", None) => return settings.set_role(settings.role_at_login(), local),
@@ -166,7 +177,7 @@ impl Context {
             (_, None) => return settings.set_roles(login, settings.role_at_login(), local),
             (_, Some(wanted)) => wanted,
         };
-        self.glance_at_catalog().await?;
+        self.peek_at_catalog().await?;
         let Some(role) = self.catalog.role_named(wanted).map(|role| role.oid) else {
             bail!(INVALID_PARAMETER_VALUE, "role \"{wanted}\" does not exist");
         };
@@ -191,7 +202,8 @@ impl Context {
 
     fn set_mode(&mut self, name: &str, value: &str) -> Result<()> {
         let definition = table::find(name).ok_or_else(|| table::unrecognized(name))?;
-        let (old, mut new) = (self.session.modes, self.session.modes);
+        let old = self.session.modes;
+        let mut new = self.session.modes;
         new.set(name, &definition.normalize(value)?);
         if self.session.has_queried && new.isolation != old.isolation {
             bail!(
@@ -216,7 +228,8 @@ impl Context {
         } else if new.isolation != old.isolation {
             self.txn.set_isolation(new.engine_isolation());
         }
-        (self.session.modes, self.exec.read_only) = (new, new.read_only);
+        self.session.modes = new;
+        self.exec.read_only = new.read_only;
         Ok(())
     }
 
@@ -244,8 +257,11 @@ impl Context {
         !self.session.node.engine.is_writer()
     }
 
+    /// A setting's value as `SHOW` gives it. Some are not stored, but computed from the session or
+    /// the node.
     pub(crate) fn setting(&self, name: &str) -> Result<String> {
-        let (session, settings) = (&self.session, &self.session.settings);
+        let session = &self.session;
+        let settings = &self.session.settings;
         let role_name = |oid| self.catalog.role(oid).map_or("", |role| &role.name);
         let value = match table::find(name).map_or(name, |known| known.name) {
             "transaction_isolation" => session.modes.isolation,
@@ -270,7 +286,8 @@ impl Context {
         Ok(value.to_owned())
     }
 
-    /// The same, but the position waits until it covers all that this client has done.
+    /// Like [`Context::setting`], but for `ledgerline.lsn` it waits until the position covers all
+    /// that this client has done.
     pub(crate) async fn current_setting(&mut self, name: &str) -> Result<String> {
         if !name.eq_ignore_ascii_case("ledgerline.lsn") {
             return self.setting(name);
@@ -307,7 +324,8 @@ fn modes(options: &[Node]) -> impl Iterator<Item = (&str, String)> {
     })
 }
 
-/// A `SET`'s arguments as one value.
+/// Joins the arguments of a `SET` into one value, and quotes those that are names where they need
+/// it.
 pub(crate) fn joined(name: &str, arguments: &[Node]) -> Result<String> {
     let kind = table::find(name).map(|known| known.kind);
     let is_names = matches!(kind, Some(Kind::Names));

@@ -3,16 +3,17 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
+use ledgerline_catalog::{Oid, TemporarySchema};
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
 use rustc_hash::FxHashMap;
 
+use super::notify::{Listener, Pending};
 use super::portal::Portals;
 use super::requests::Prepared;
 use super::settings::{Modes, Settings};
-use super::{Backend, Clearance, Node, Notice, Severity};
+use super::{Backend, Clearance, Notice, Severity, SharedState};
 use crate::Context;
-use crate::catalog::Oid;
 use crate::routine::Buffers;
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
@@ -22,57 +23,60 @@ const MAX_NOTICE_BYTES: usize = 16 << 20;
 static HASH_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 pub struct State {
-    pub node: Arc<Node>,
+    pub node: Arc<SharedState>,
     pub backend: Arc<Backend>,
     pub settings: Settings,
-    /// Of the current transaction.
+    /// The current transaction's modes, such as its isolation level and whether it is read-only.
     pub modes: Modes,
-    /// The role that gave its password.
+    /// The role that the client logged in as.
     pub login_role: Oid,
     /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
     /// Change it only by [`Context::set_definer`].
     pub(super) definer: Option<Oid>,
     /// Set inside [`Context::as_owner`], however many functions deep.
     pub(super) restricted: bool,
-    /// Between `BEGIN` and its end, or in a query string of several statements.
+    /// True between `BEGIN` and its end, and in a query string of several statements.
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
     pub(super) notice_memory: Charge,
+    /// The memory charged for what the transaction has added to the catalog.
+    pub(crate) catalog_memory: Charge,
     pub(super) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
     /// Whether the client has a savepoint open.
     pub(crate) has_savepoint: bool,
-    /// What ended transactions have left for the next reply to wait on.
+    /// What the next replies must wait for on behalf of transactions that have ended.
     pub(crate) owed: Clearance,
     /// Whether the client's present statement may have changed more than rows, locks and sequences.
     pub(super) had_side_effects: bool,
+    /// The version of `settings` that [`Context::apply_settings`] last put into effect.
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
     pub(super) prepared: FxHashMap<String, Prepared>,
     pub(super) portals: Portals,
+    /// What the transaction has asked of `LISTEN`, `UNLISTEN` and `NOTIFY`.
+    pub(super) pending_notify: Option<Box<Pending>>,
+    pub(super) listener: Option<Box<Listener>>,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
+    /// Other sessions' schemas that the transaction's DDL has laid over its catalog.
+    pub(crate) foreign_schemas: Vec<Arc<TemporarySchema>>,
+    /// How many calls of routines are in progress. It is 0 in a client's own statement.
     pub(crate) call_depth: usize,
     pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
     pub(crate) ddl_attempt: Option<crate::ddl::Attempt>,
+    /// The buffers of the last routine that returned, for the next call to reuse.
     pub(crate) spare_buffers: Option<Buffers>,
 }
 
-/// All that compiling depends on. What was compiled in one scope is good in any session with the
-/// same one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Scope {
-    catalog: u64,
-    naming: u64,
-}
-
 impl Context {
+    /// Stands for the role, the search path and the settings that compiling reads.
     #[inline]
-    pub(crate) fn scope(&self) -> Scope {
-        Scope { catalog: self.catalog.plan_generation(&self.path), naming: self.session.naming }
+    pub(crate) fn naming(&self) -> u64 {
+        self.session.naming
     }
 
     /// Call before doing what may store a value in the session, or use one that a write left outside
@@ -85,15 +89,18 @@ impl Context {
     /// Call when `path` or the time zone has changed.
     pub(crate) fn update_scope(&mut self) {
         let time_zone = self.session.settings.get("TimeZone");
-        self.session.naming = HASH_KEY.hash_one((&self.path, time_zone, self.env.iso_intervals));
+        // The temporary schema is left out, so that sessions that have one can still share plans.
+        let path = (self.path.role, &self.path.schemas);
+        self.session.naming = HASH_KEY.hash_one((path, time_zone, self.env.iso_intervals));
     }
 }
 
 impl State {
-    pub(super) fn new(node: Arc<Node>, backend: Arc<Backend>) -> State {
+    pub(super) fn new(node: Arc<SharedState>, backend: Arc<Backend>) -> State {
         let settings = Settings::new(backend.client.account().charge());
         State {
             notice_memory: backend.client.account().charge(),
+            catalog_memory: backend.client.account().charge(),
             node,
             backend,
             modes: settings.default_modes,
@@ -113,7 +120,10 @@ impl State {
             naming: 0,
             prepared: FxHashMap::default(),
             portals: Portals::default(),
+            pending_notify: None,
+            listener: None,
             temporaries: None,
+            foreign_schemas: Vec::new(),
             call_depth: 0,
             outer_ddl: None,
             ddl_attempt: None,
@@ -121,15 +131,21 @@ impl State {
         }
     }
 
-    /// Forgets all but what outlives a transaction, which must have ended. It names what is kept, so
-    /// that whatever a call sets and puts back, such as another role's rights, cannot be missed.
+    /// Resets the state after a panic, once the transaction has ended. It lists what is kept rather
+    /// than what is reset, so that nothing which an interrupted call had set, such as another
+    /// role's rights, can survive by oversight.
     pub(super) fn keep_lasting(&mut self) {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
-        (self.settings, self.login_role) = (old.settings, old.login_role);
-        (self.notices, self.notice_bytes) = (old.notices, old.notice_bytes);
+        self.settings = old.settings;
+        self.login_role = old.login_role;
+        self.notices = old.notices;
+        self.notice_bytes = old.notice_bytes;
         self.notice_memory = old.notice_memory;
-        (self.prepared, self.portals) = (old.prepared, old.portals);
-        (self.owed, self.temporaries) = (old.owed, old.temporaries);
+        self.prepared = old.prepared;
+        self.portals = old.portals;
+        self.listener = old.listener;
+        self.owed = old.owed;
+        self.temporaries = old.temporaries;
     }
 
     /// `current_user`.

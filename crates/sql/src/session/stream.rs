@@ -2,24 +2,29 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_log::prefetch::WorkingSet;
+use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{Result, Value, error};
 
-use crate::table::InUse;
-use crate::{Command, Context, Outcome, Plan, Portal, ResultColumn, Rows, execute};
+use crate::Context;
+use crate::exec::modify::InUse;
+use crate::statement::{Outcome, Plan, Portal, execute};
 
 /// Bounds a result that must be held whole: a set-returning function's, or a held cursor's.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// An idle connection keeps a buffer of no more rows than this.
 const MAX_IDLE_ROWS: usize = 32;
 
-/// Reusable, so that a short statement allocates nothing here.
+/// A cursor over a statement's result, which holds one batch of rows and fetches the next on
+/// demand. It is reused from statement to statement, so that a short one allocates nothing here.
 #[derive(Default)]
 pub struct Stream {
     plan: Option<Arc<Plan>>,
     rows: Rows,
     /// The current row, counted from 1; one past the last once they have run out.
     position: usize,
+    /// The suspended statement, while it may have rows beyond `rows`.
     rest: Option<Portal>,
     count: u64,
     /// Set for a cursor or a loop, whose tables stay in use after its last row has been read.
@@ -39,7 +44,8 @@ pub fn check_held_bytes(bytes: usize) -> Result<()> {
 }
 
 impl Stream {
-    /// Reads up to `first` rows ahead. False if the plan is stale, and nothing ran.
+    /// Starts the plan, and reads up to `first` rows ahead. Returns false, with nothing run, if the
+    /// plan is stale and must be compiled again.
     pub async fn start(
         &mut self,
         cx: &mut Context,
@@ -47,7 +53,9 @@ impl Stream {
         params: &[Value],
         first: usize,
     ) -> Result<bool> {
-        (self.position, self.rest, self.count) = (0, None, 0);
+        self.position = 0;
+        self.rest = None;
+        self.count = 0;
         match execute(cx, plan, params, &mut self.rows, first).await? {
             Outcome::Done(count) => self.count = count,
             Outcome::More(portal) => self.rest = Some(portal),
@@ -57,12 +65,12 @@ impl Stream {
         Ok(true)
     }
 
-    /// Rows that no plan gave.
+    /// A stream of rows that are already at hand, such as those of `SHOW`.
     pub fn of(rows: Rows) -> Stream {
         Stream { rows, ..Stream::default() }
     }
 
-    /// For a statement that gave no rows, but stored `count`.
+    /// An empty stream for a utility statement that stored `count` rows in a table.
     pub fn stored(count: u64) -> Stream {
         Stream { count, ..Stream::default() }
     }
@@ -77,7 +85,10 @@ impl Stream {
         }
         self.rows.clear();
         self.release_tables();
-        (self.plan, self.position, self.rest, self.count) = (None, 0, None, 0);
+        self.plan = None;
+        self.position = 0;
+        self.rest = None;
+        self.count = 0;
     }
 
     /// Keeps the session's DDL off the query's tables until the stream is closed.
@@ -85,7 +96,8 @@ impl Stream {
         self.in_use = self.plan.as_ref().map(|plan| plan.hold_tables(cx));
     }
 
-    /// For a materialized stream that outlives its transaction.
+    /// Lets DDL at the query's tables again, as when a materialized stream outlives its
+    /// transaction.
     pub fn release_tables(&mut self) {
         self.in_use = None;
     }
@@ -112,7 +124,7 @@ impl Stream {
         self.plan.as_ref()?.columns.as_deref()
     }
 
-    /// Of rows returned or written; known once the stream has run out.
+    /// The number of rows returned or written, which is known once the stream has run out.
     pub fn count(&self) -> u64 {
         self.count
     }
@@ -137,6 +149,7 @@ impl Stream {
         Ok(())
     }
 
+    /// The columns, and the current row unless the stream is before its first or past its last.
     #[inline]
     pub fn current(&mut self) -> (&[ResultColumn], Option<&mut [Value]>) {
         let columns = self.plan.as_ref().and_then(|plan| plan.columns.as_deref());
@@ -173,13 +186,14 @@ impl Stream {
         Ok(())
     }
 
-    /// For a stream that is read only by [`Stream::keep_up_to`]: the current row's number, and how
-    /// many rows it holds.
+    /// Gives the current row's number, and how many rows the stream holds. These count from the
+    /// query's first row only if it has been read by [`Stream::keep_up_to`] alone.
     pub fn place(&self) -> (usize, usize) {
         (self.position, self.rows.len())
     }
 
-    /// Also only for such a stream. False if there is no such row.
+    /// Moves to a row that [`Stream::keep_up_to`] has read, counting from 1. Returns false if there
+    /// is no such row.
     pub fn seek(&mut self, position: i64) -> bool {
         self.position = position.clamp(0, self.rows.len() as i64 + 1) as usize;
         (1..=self.rows.len()).contains(&self.position)

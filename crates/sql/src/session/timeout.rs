@@ -11,19 +11,24 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use super::Backend;
 use crate::Context;
 
-/// A session has one at a time. It costs nothing without a timeout, and takes a timer only if the statement has to wait.
+/// The running statement's `statement_timeout`, which is armed for as long as this lives. A session
+/// has one at a time. It costs nothing without a timeout, and takes a timer only if the statement
+/// has to wait.
 pub(super) struct Deadline(Option<(Instant, Arc<Backend>)>);
 
 impl Deadline {
     #[inline]
     pub fn of(cx: &Context) -> Deadline {
         let Some(limit) = cx.session.settings.statement_timeout else { return Deadline(None) };
-        let (at, backend) = (Instant::now() + limit, cx.session.backend.clone());
+        let at = Instant::now() + limit;
+        let backend = cx.session.backend.clone();
         *backend.deadline.lock() = Some(at.into_std());
+        *backend.last_deadline.lock() = Some(at.into_std());
         Deadline(Some((at, backend)))
     }
 
-    /// The work is told to stop and never dropped, since it may be a commit.
+    /// Runs `work`, and interrupts the session if the deadline passes first. The work is never
+    /// dropped half-way, since it may be a commit: it is left to notice the interrupt.
     pub fn bound<F: Future>(mut self, mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
         let mut timer: Option<Pin<Box<Sleep>>> = None;
         poll_fn(move |task| {
@@ -62,7 +67,8 @@ impl Drop for Deadline {
 }
 
 impl Backend {
-    /// For a wait that the engine cannot cancel, and that may be dropped.
+    /// Awaits `wait`, or drops it and fails if the session is interrupted. This is for waits
+    /// outside the engine, which ends its own.
     pub async fn interruptible<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let mut wait = pin!(wait);
         poll_fn(|task| {

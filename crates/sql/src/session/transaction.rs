@@ -3,19 +3,23 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use ledgerline_catalog::{Catalog, EngineResult};
 use ledgerline_engine::{self as engine, Isolation};
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
 use super::settings::{Mark, Modes};
 use super::{Reveals, Session, Severity, Tag};
-use crate::catalog::Catalog;
-use crate::table::DeferredMark;
-use crate::{Context, EngineResult, ddl};
+use crate::exec::modify::DeferredMark;
+use crate::{Context, ddl};
 
 /// Bounds a transaction's memory, which the engine's own limit on writes does not.
 const MAX_SAVEPOINTS: usize = 100_000;
-/// The same for savepoints with DDL between them, each of which keeps a catalog of its own.
+/// What is charged for a savepoint and its name, in a list that doubles as it grows.
+const SAVEPOINT_BYTES: usize = 2 * size_of::<NamedSavepoint>() + 64;
+/// Bounds the catalog objects that savepoints keep. With DDL between them, each keeps a catalog of
+/// its own.
 const MAX_SAVED_OBJECTS: usize = 10_000_000;
 
 /// Where the client's transaction block stands.
@@ -30,7 +34,7 @@ pub enum Block {
 
 /// All that a rollback to a savepoint, or an exception handler, puts back.
 pub struct Savepoint {
-    /// Writes and locks.
+    /// The engine's own savepoint, which covers writes and locks.
     writes: engine::Savepoint,
     catalog: Arc<Catalog>,
     /// How many enum labels the transaction had added.
@@ -39,6 +43,8 @@ pub struct Savepoint {
     modes: Modes,
     deferred: DeferredMark,
     paused_queries: u64,
+    /// How many times the transaction had asked to listen, to stop or to notify.
+    pending_notify: usize,
 }
 
 pub(crate) struct RetryPoint {
@@ -53,6 +59,7 @@ pub(super) struct NamedSavepoint {
     portals: u64,
     /// The objects in all the distinct catalogs that it and the earlier savepoints keep.
     saved_objects: usize,
+    _memory: Charge,
 }
 
 impl Modes {
@@ -66,37 +73,54 @@ impl Modes {
 }
 
 impl Context {
-    /// The engine's transaction is begun afresh, so that it has this node's present role.
+    /// Begins a transaction with the session's default modes. The engine's transaction is
+    /// restarted, so that it knows whether this node is now the writer or a replica.
     pub(crate) fn begin(&mut self) {
         let session = &mut self.session;
         session.modes = session.settings.default_modes;
-        (session.in_transaction, session.has_queried) = (true, false);
+        session.in_transaction = true;
+        session.has_queried = false;
         self.txn.restart(session.modes.engine_isolation());
         self.exec.read_only = session.modes.read_only;
         self.env.transaction_time = self.env.statement_time;
     }
 
-    /// Returns once the commit has its place in the order; the clearance covers the rest.
+    /// Commits, or rolls back and fails. It returns once the commit is ordered, which is before it
+    /// is durable: the ticket is left in `session.owed`, and holds back the next replies (R2).
     pub(crate) async fn commit(&mut self) -> Result<()> {
+        // First do the work that SQL leaves for the commit: deferred constraints, temporary tables,
+        // and changes to the catalog. A failure here is a plain rollback.
         let mut checked = self.check_deferred().await;
         if checked.is_ok() && self.session.temporaries.is_some() && self.txn.has_writes() {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
+        let mut overlays = None;
         if checked.is_ok() && self.catalog.is_changed() {
-            checked = Box::pin(self.catalogs.seal(&mut self.txn)).await;
+            let prepared = Box::pin(self.prepare_catalog_commit()).await;
+            checked = prepared.map(|pending| overlays = Some(pending));
         }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
             return Err(error);
         }
+        // Then have the engine order the commit.
         let new_oids = self.catalog.objects_undone(None);
         self.end();
         let wrote = self.txn.has_writes();
         if wrote {
             self.session.backend.committing.store(true, Relaxed);
         }
-        let committed = self.txn.commit_in_place().await.sql();
+        let committed = match self.session.pending_notify.take() {
+            None => self.txn.commit_in_place().await.sql(),
+            Some(pending) => Box::pin(self.commit_and_notify(pending)).await,
+        };
+        if let Some(overlays) = overlays.filter(|_| committed.is_ok()) {
+            self.publish_overlays(*overlays);
+        }
+        self.settle_temporary_memory();
         let session = &mut self.session;
+        // Last, keep or undo what the transaction did to the session. Even a failure's reply must
+        // wait for what the transaction read.
         let result = match committed {
             Ok(ticket) => {
                 session.owed.ticket.merge(ticket);
@@ -118,6 +142,8 @@ impl Context {
     pub(crate) fn roll_back(&mut self) {
         self.exec.drawn.forget(&self.catalog.objects_undone(None));
         self.end();
+        self.settle_temporary_memory();
+        self.session.pending_notify = None;
         let ticket = self.txn.rollback_in_place();
         self.session.owed.ticket.merge(ticket);
         self.session.settings.roll_back();
@@ -126,7 +152,8 @@ impl Context {
 
     fn end(&mut self) {
         self.exec.reset();
-        self.catalog.expire();
+        self.expire_catalog();
+        self.session.catalog_memory.shrink_to(0);
         self.session.has_savepoint = false;
         self.env.holdings.forget();
         self.session.in_transaction = false;
@@ -143,7 +170,8 @@ impl Context {
         RetryPoint { savepoint: self.savepoint_at(writes), notices: self.session.notices.len() }
     }
 
-    /// Undoes all but the locks that were taken since. False, with nothing undone, if it cannot.
+    /// Rolls back to `point` in order to run a statement again, but keeps the locks taken since.
+    /// Returns false, with nothing undone, if the engine cannot do that.
     pub(crate) fn retry_from(&mut self, point: RetryPoint) -> bool {
         let Some(writes) = self.txn.prepare_retry(point.savepoint.writes) else { return false };
         self.return_to(&Savepoint { writes, ..point.savepoint });
@@ -152,7 +180,8 @@ impl Context {
     }
 
     fn savepoint_at(&mut self, writes: engine::Savepoint) -> Savepoint {
-        let (settings, modes) = (self.session.settings.mark(), self.session.modes);
+        let settings = self.session.settings.mark();
+        let modes = self.session.modes;
         Savepoint {
             writes,
             catalog: self.catalog.clone(),
@@ -161,16 +190,28 @@ impl Context {
             settings,
             modes,
             deferred: self.exec.deferred.mark(),
+            pending_notify: self.session.pending_notify.as_ref().map_or(0, |it| it.mark()),
         }
     }
 
     pub(crate) fn return_to(&mut self, savepoint: &Savepoint) {
-        let Savepoint { writes, catalog, new_labels, settings, modes: _, deferred, paused_queries } =
-            savepoint;
+        let Savepoint {
+            writes,
+            catalog,
+            new_labels,
+            settings,
+            modes: _,
+            deferred,
+            paused_queries,
+            pending_notify,
+        } = savepoint;
         self.txn.rollback_to(*writes);
         self.exec.paused_queries.undo_since(*paused_queries);
         self.exec.new_labels.truncate(*new_labels);
         self.exec.deferred.return_to(deferred);
+        if let Some(pending) = &mut self.session.pending_notify {
+            pending.return_to(*pending_notify);
+        }
         self.session.settings.return_to(settings.clone());
         // A committed catalog has nothing to undo, and may be newer than the savepoint's.
         if self.catalog.is_changed() && !Arc::ptr_eq(&self.catalog, catalog) {
@@ -190,6 +231,7 @@ impl Context {
 }
 
 impl Session {
+    /// Runs `BEGIN`, `COMMIT`, `ROLLBACK`, or a statement about a savepoint.
     pub(super) async fn control(&mut self, statement: &TransactionStmt) -> Result<Tag> {
         let name = &statement.savepoint_name;
         match statement.kind() {
@@ -254,17 +296,21 @@ impl Session {
             )
             .with_hint("Release the savepoints that are no longer needed."));
         }
-        let (savepoint, portals) = (self.cx.savepoint(), self.cx.session.portals.next_number());
+        let _memory = self.cx.account().charge_for(SAVEPOINT_BYTES)?;
+        let savepoint = self.cx.savepoint();
+        let portals = self.cx.session.portals.next_number();
         self.savepoints.push(NamedSavepoint {
             name: name.into(),
             savepoint,
             portals,
             saved_objects,
+            _memory,
         });
         self.cx.session.has_savepoint = true;
         Ok(())
     }
 
+    /// Commits or rolls back the block. With `chain`, it begins another with the same modes.
     async fn end_block(&mut self, commit: bool, chain: bool) -> Result<Tag> {
         let word = if commit { "COMMIT" } else { "ROLLBACK" };
         if chain {
@@ -289,6 +335,8 @@ impl Session {
         Ok(Tag::Plain(word))
     }
 
+    /// Commits as [`Context::commit`] does, and deals with the portals: a `WITH HOLD` cursor is
+    /// read to its end and kept, and the others are closed.
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.savepoints.clear();
         if self.cx.session.portals.first_unread_held().is_some() {
@@ -308,7 +356,9 @@ impl Session {
         }
     }
 
-    /// After an error. Locks are freed now and not at `ROLLBACK`, or a deadlock would go on.
+    /// Rolls back to the innermost savepoint, or the whole transaction if there is none. After an
+    /// error this is done at once and not at the client's `ROLLBACK`, or a deadlock's victim would
+    /// keep its locks.
     pub(super) fn undo_innermost(&mut self) {
         self.cx.reset_identity();
         match self.savepoints.last() {

@@ -1,14 +1,14 @@
 //! The system views that show sessions: `pg_stat_activity` and its kin.
 
+use ledgerline_catalog::DATABASE;
+use ledgerline_catalog::predefined::READ_ALL_STATS;
 use ledgerline_engine::{LockInfo, LockName};
 use ledgerline_value::{ObjectNames, Type, Value};
 
 use super::Backend;
 use super::settings::table::{self, DEFINITIONS, Definition, Kind};
 use crate::Context;
-use crate::catalog::DATABASE;
-use crate::catalog::predefined::READ_ALL_STATS;
-use crate::system::{SystemRelation, row};
+use crate::system_object::{SystemRelation, row};
 
 pub(crate) fn relations() -> Vec<SystemRelation> {
     vec![
@@ -60,8 +60,8 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              creation_time timestamptz",
             |cx| {
                 let rows = cx.session.portals.named().map(|(name, portal)| {
-                    let (cursor, text) =
-                        (portal.cursor, portal.statement.as_ref().map(|it| &*it.text));
+                    let cursor = portal.cursor;
+                    let text = portal.statement.as_ref().map(|it| &*it.text);
                     row![
                         &**name,
                         text,
@@ -163,7 +163,8 @@ fn prepared_statements(cx: &Context) -> Vec<Vec<Value>> {
     };
     let named = cx.session.prepared.iter().filter(|(name, _)| !name.is_empty());
     let rows = named.map(|(name, prepared)| {
-        let (statement, created) = (&prepared.statement, Value::TimestampTz(prepared.created));
+        let statement = &prepared.statement;
+        let created = Value::TimestampTz(prepared.created);
         let types = Value::array(statement.param_types.iter().map(regtype));
         row![&**name, &*statement.text, created, types, prepared.from_sql]
     });

@@ -2,18 +2,20 @@
 
 use std::time::Instant;
 
+use ledgerline_planner::bind::{Binder, Found};
+use ledgerline_planner::plan::{Actual, Explain, Step, Subject};
+use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, ExplainStmt};
 
-use super::{Body, Command, Plan, ResultColumn, compile_with};
+use super::{Plan, compile_finding};
 use crate::Context;
-use crate::bind::{Binder, Found};
-use crate::exec::{Actual, Run, Spool};
-use crate::plan::{Explain, Step, Subject};
+use crate::exec::{Run, Spool};
 
 pub(super) struct Request {
     analyze: bool,
+    verbose: bool,
     costs: bool,
     timing: bool,
     summary: bool,
@@ -31,11 +33,16 @@ fn setting(option: &DefElem) -> String {
 }
 
 pub(super) fn compile(cx: &Context, binder: Binder<'_>, statement: &ExplainStmt) -> Result<Plan> {
-    let (mut analyze, mut costs, mut timing, mut summary) = (false, true, true, None);
+    let mut analyze = false;
+    let mut verbose = false;
+    let mut costs = true;
+    let mut timing = true;
+    let mut summary = None;
     let mut as_json = false;
     for option in &statement.options {
         let Some(NodeEnum::DefElem(option)) = &option.node else { continue };
-        let (name, value) = (option.defname.as_str(), setting(option));
+        let name = option.defname.as_str();
+        let value = setting(option);
         let on = match value.as_str() {
             "text" | "json" if name == "format" => {
                 as_json = value == "json";
@@ -53,8 +60,9 @@ pub(super) fn compile(cx: &Context, binder: Binder<'_>, statement: &ExplainStmt)
             "costs" => costs = on,
             "timing" => timing = on,
             "summary" => summary = Some(on),
-            "verbose" | "buffers" | "wal" | "settings" if !on => {}
-            "verbose" | "buffers" | "wal" | "settings" => {
+            "verbose" => verbose = on,
+            "buffers" | "wal" | "settings" if !on => {}
+            "buffers" | "wal" | "settings" => {
                 return Err(SqlError::unsupported(format!("EXPLAIN option \"{name}\"")));
             }
             _ => bail!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{name}\""),
@@ -64,7 +72,7 @@ pub(super) fn compile(cx: &Context, binder: Binder<'_>, statement: &ExplainStmt)
     let Some(subject) = subject.filter(|subject| Plan::accepts(subject)) else {
         return Err(SqlError::unsupported("EXPLAIN of this kind of statement"));
     };
-    let (plan, Found { names, .. }) = compile_with(cx, binder, subject)?;
+    let (plan, names) = compile_finding(cx, binder, subject, |found: Found| found.names)?;
     let column = ResultColumn {
         name: "QUERY PLAN".into(),
         ty: if as_json { Type::Json } else { Type::Text },
@@ -77,6 +85,7 @@ pub(super) fn compile(cx: &Context, binder: Binder<'_>, statement: &ExplainStmt)
         modifies: plan.modifies.filter(|_| analyze),
         explain: Some(Request {
             analyze,
+            verbose,
             costs,
             timing,
             summary: summary.unwrap_or(analyze),
@@ -100,24 +109,18 @@ impl Request {
             plan.run_to_end(run, None).await?;
         }
         let elapsed = began.elapsed();
-        let mut text = Explain {
-            cx: run.cx,
-            names: self.names.clone(),
-
-            actuals: run.state.actuals.as_deref(),
-            steps: Vec::new(),
-            subplans: Vec::new(),
-        };
-        plan.writes.iter().for_each(|(_, write)| text.add(Subject::Write(write)));
-        text.add(match &plan.body {
-            Body::Query(node) => Subject::Query(node),
-            Body::Write(write) => Subject::Write(write),
-        });
+        let mut text =
+            Explain::new(run.cx.plan_env(), self.names.clone(), run.state.actuals.as_deref());
+        for (_, write) in &plan.writes {
+            text.add(Subject::Write(write));
+        }
+        text.add(plan.body.subject());
+        let steps = text.into_steps();
         let took = (self.summary && self.analyze).then_some(elapsed.as_secs_f64() * 1e3);
         if self.as_json {
-            return out.push(&[Value::Json(self.json(&text.steps, took).into())]);
+            return out.push(&[Value::Json(self.json(&steps, took).into())]);
         }
-        let lines = text.steps.iter().flat_map(|step| self.lines(step));
+        let lines = steps.iter().flat_map(|step| self.lines(step));
         let mut lines = lines.chain(took.map(|ms| format!("Execution Time: {ms:.3} ms")));
         lines.try_for_each(|line| out.push(&[Value::text(line)]))
     }
@@ -125,8 +128,11 @@ impl Request {
     fn lines(&self, step: &Step) -> Vec<String> {
         let indent = |columns: usize| " ".repeat(columns);
         let margin = (step.depth * 6).checked_sub(4).map(indent);
-        let mut heading =
-            margin.as_ref().map(|margin| format!("{margin}->  ")).unwrap_or_default() + &step.title;
+        let mut heading = margin.as_ref().map(|margin| format!("{margin}->  ")).unwrap_or_default();
+        heading += &match step.schema.as_ref().filter(|_| self.verbose) {
+            Some(schema) => step.title.replacen(" on ", &format!(" on {schema}."), 1),
+            None => step.title.clone(),
+        };
         if let Some((cost, rows, width)) = step.estimate.filter(|_| self.costs) {
             heading += &format!("  (cost=0.00..{cost:.2} rows={rows:.0} width={width})");
         }
@@ -138,11 +144,20 @@ impl Request {
             Some((_, rows)) => format!(" (actual rows={rows} loops={})", actual.loops),
         }));
         let subplan = step.subplan.map(|id| format!("{}SubPlan {id}", margin.unwrap_or_default()));
-        let details = step
-            .details
-            .iter()
+        let output = self.output(step).map(|output| ("Output", output.join(", ")));
+        let details = (output.iter().chain(self.details(step)))
             .map(|(label, text)| format!("{}{label}: {text}", indent(step.depth * 6 + 2)));
         subplan.into_iter().chain([heading]).chain(details).collect()
+    }
+
+    fn output<'s>(&self, step: &'s Step) -> Option<&'s [String]> {
+        (self.verbose && !step.output.is_empty()).then_some(&step.output)
+    }
+
+    /// A step that runs subqueries has its output among its details, which `VERBOSE` must not repeat.
+    fn details<'s>(&self, step: &'s Step) -> impl Iterator<Item = &'s (&'static str, String)> {
+        let verbose = self.verbose;
+        step.details.iter().filter(move |(label, _)| !verbose || *label != "Output")
     }
 
     /// It is written flat, since a plan may be deeper than a recursive writer could go.
@@ -175,6 +190,9 @@ impl Request {
         members.extend(step.subplan.map(|id| ("Subplan Name", format!("SubPlan {id}").into())));
         members.extend(index.map(|name| ("Index Name", name.into())));
         members.extend(table.map(|names| ("Relation Name", names.split(' ').next().into())));
+        if let Some(schema) = step.schema.as_deref().filter(|_| self.verbose) {
+            members.push(("Schema", schema.into()));
+        }
         if let Some((cost, rows, width)) = step.estimate.filter(|_| self.costs) {
             members.extend([("Startup Cost", 0.into()), ("Total Cost", cost.round().into())]);
             members.extend([("Plan Rows", (rows as u64).into()), ("Plan Width", width.into())]);
@@ -184,7 +202,8 @@ impl Request {
             members.extend(self.timing.then(|| ("Actual Total Time", ms.into())));
             members.extend([("Actual Rows", rows.into()), ("Actual Loops", actual.loops.into())]);
         }
-        members.extend(step.details.iter().map(|(label, text)| (*label, text.as_str().into())));
+        members.extend(self.output(step).map(|output| ("Output", output.into())));
+        members.extend(self.details(step).map(|(label, text)| (*label, text.as_str().into())));
         members
     }
 }

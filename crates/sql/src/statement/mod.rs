@@ -1,88 +1,47 @@
 //! Compiling a statement once, so that it can be run many times.
 
 mod explain;
-mod foresight;
+mod prefetch;
 mod run;
+mod validity;
 
 use std::sync::Arc;
 
-pub(crate) use foresight::Expectations;
+use ledgerline_catalog::{Oid, SearchPath};
 use ledgerline_engine::LockMode;
+use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::bind::{Binder, Found, Parameterization};
+use ledgerline_planner::plan::WritePlan;
+use ledgerline_planner::{
+    Body, Command, PlannedStatement, ResultColumn, Variables, plan_statement,
+};
 use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TypeName;
+pub(crate) use prefetch::{KeysToPrefetch, MAX_KEY_TEMPLATES};
 pub(crate) use run::execute_on_latest;
 pub use run::{Outcome, Portal, execute};
+pub(crate) use validity::Validity;
 
 use crate::Context;
-use crate::bind::{Binder, Found, Hoisting};
-use crate::catalog::{Oid, SearchPath};
-use crate::expr::Expr;
-use crate::logical::{Branch, Write};
-use crate::plan::{Company, Node, Planner, WritePlan};
-use crate::table::InUse;
+use crate::exec::modify::InUse;
 
-/// The names that a function's body can use beside columns.
-pub trait Variables: Sync {
-    /// `label` is the block or function name that qualified it, if any. A name that is both a
-    /// variable and a column is ambiguous, unless [`Variables::yields_to_columns`].
-    fn find(&self, label: Option<&str>, name: &str) -> Option<Variable>;
-    /// Whether the variable in this slot is a cursor's, which no expression can read.
-    fn is_cursor(&self, _slot: usize) -> bool {
-        false
-    }
-    /// True for SQL functions, and under `#variable_conflict use_column`.
-    fn yields_to_columns(&self) -> bool {
-        false
-    }
-}
-
-/// The binder takes `variable.field` and `variable.*` apart itself, so a record's type must be
-/// the `Type::Composite` of its present shape, and its value a `Value::Record` or null.
-#[derive(Clone, Debug)]
-pub struct Variable {
-    /// Its index in the parameters that the plan is run with, so a function can pass its frame.
-    pub slot: usize,
-    pub ty: Type,
-    /// Its value always fits this modifier.
-    pub typmod: i32,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct ResultColumn {
-    pub name: String,
-    pub ty: Type,
-    pub typmod: i32,
-    /// The table and `attnum` that it comes straight from, or zeros.
-    pub origin: (Oid, i16),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Command {
-    Select,
-    Insert,
-    Update,
-    Delete,
-    Merge,
-    Explain,
-    /// Only as what fires a trigger.
-    Truncate,
-}
-
-/// Immutable, and so fit to be shared by all sessions for which it [`Plan::is_current`].
+/// A compiled query or write. It is immutable, so all the sessions for which [`Plan::is_current`]
+/// holds can share it.
 pub struct Plan {
     pub command: Command,
     pub param_types: Vec<Type>,
-    /// `None` for a write without `RETURNING`.
+    /// The result's columns, or `None` for a write without `RETURNING`.
     pub columns: Option<Vec<ResultColumn>>,
     /// The relations, functions and types that it names.
     pub uses: Vec<Oid>,
-    /// Only from [`compile_view`].
-    pub(crate) references: Option<Box<crate::bind::References>>,
-    pub(crate) literals: Vec<crate::bind::LocalLiteral>,
-    /// Roughly the memory that it takes.
-    pub(crate) bytes: usize,
-    generation: u64,
+    /// What the query's names refer to. The binder records this only for SQL that will be stored,
+    /// as in [`compile_view`].
+    pub(crate) references: Option<Box<ledgerline_planner::bind::References>>,
+    pub(crate) literals: Vec<ledgerline_planner::bind::LocalLiteral>,
+    pub(crate) footprint: Footprint,
+    /// What it depends on. This is `None` only while it is being compiled.
+    validity: Option<Validity>,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
     /// The tables that it reads or writes.
@@ -95,22 +54,20 @@ pub struct Plan {
     /// See [`Found::denial`] and [`Found::failure`].
     failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
-    modifies: Option<&'static str>,
+    pub(crate) modifies: Option<&'static str>,
     /// The writes in `WITH`, each with its CTE's id, and each after those that it reads.
     writes: Vec<(usize, Arc<WritePlan>)>,
     body: Body,
-    recipes: Vec<foresight::Recipe>,
+    key_templates: Vec<prefetch::KeyTemplate>,
     explain: Option<explain::Request>,
 }
 
-enum Bound {
-    Query(Box<Branch>),
-    Write(Box<Write>),
-}
-
-enum Body {
-    Query(Box<Node>),
-    Write(Box<WritePlan>),
+/// What the query of a `CREATE TABLE … AS` can refer to when a routine runs it.
+#[derive(Clone, Copy, Default)]
+pub struct Arguments<'a> {
+    pub types: &'a [Option<Type>],
+    pub values: &'a [Value],
+    pub variables: Option<&'a dyn Variables>,
 }
 
 impl Plan {
@@ -128,8 +85,8 @@ impl Plan {
     }
 
     /// Whether its parameters tell of any key that it will touch.
-    pub(crate) fn is_foreseeable(&self) -> bool {
-        !self.recipes.is_empty()
+    pub(crate) fn has_keys_to_prefetch(&self) -> bool {
+        !self.key_templates.is_empty()
     }
 
     /// Whether it is a query whose locks or calls depend on how many of its rows are read.
@@ -141,72 +98,78 @@ impl Plan {
         cx.exec.tables_in_use.hold(&self.tables)
     }
 
-    /// Whether it was compiled against this catalog, role and search path.
+    /// Whether it was compiled for this role and search path, and all that it looked up is unchanged.
     #[inline]
     pub fn is_current(&self, cx: &Context) -> bool {
-        self.generation == cx.catalog.plan_generation(&cx.path) && self.path == cx.path
+        self.path.role == cx.path.role
+            && self.path.schemas == cx.path.schemas
+            && self.validity.as_ref().is_some_and(|validity| validity.holds_in_catalog_of(cx))
     }
 }
 
-/// Parameters given as `None`, or beyond those given, have their types inferred.
+/// Binds and plans a statement. Parameters given as `None`, or beyond those given, have their types
+/// inferred.
 pub fn compile(
     cx: &Context,
     node: &NodeEnum,
     params: &[Option<Type>],
     variables: Option<&dyn Variables>,
 ) -> Result<Plan> {
-    compile_statement(cx, Binder::new(cx, params, variables), node)
+    compile_statement(cx, Binder::new(cx.plan_env(), params, variables), node)
 }
 
-/// For a client's statement: see [`Binder::deferring_denials`].
+/// Compiles a client's statement. A missing privilege is reported when it runs: see
+/// [`Binder::deferring_denials`].
 pub(crate) fn compile_prepared(
     cx: &Context,
     node: &NodeEnum,
     params: &[Option<Type>],
 ) -> Result<Plan> {
-    compile_statement(cx, Binder::new(cx, params, None).deferring_denials(), node)
+    compile_statement(cx, Binder::new(cx.plan_env(), params, None).deferring_denials(), node)
 }
 
 fn compile_statement(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<Plan> {
     match node {
         NodeEnum::ExplainStmt(statement) => explain::compile(cx, binder, statement),
-        node => Ok(compile_with(cx, binder, node)?.0),
+        node => compile_with(cx, binder, node),
     }
 }
 
-/// For a materialized view's query or an unquoted function body: see [`Binder::for_stored_sql`].
+/// Compiles a materialized view's query or an unquoted function body, with a binder from
+/// [`Binder::for_stored_sql`].
 pub(crate) fn compile_bound(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<Plan> {
-    Ok(compile_with(cx, binder, node)?.0)
+    compile_with(cx, binder, node)
 }
 
-/// Binds literals as further parameters. Also gives [`Found::hoisted`] and [`Found::index_constants`].
-pub(crate) fn compile_hoisting(
+/// Binds literals as further parameters. Also gives [`Found::parameterized`] and [`Found::index_constants`].
+pub(crate) fn compile_parameterizing(
     cx: &Context,
     node: &NodeEnum,
     params: &[Option<Type>],
-    hoisting: Hoisting<'_>,
+    parameterizing: Parameterization<'_>,
 ) -> Result<(Plan, Vec<usize>, Vec<Value>)> {
     if matches!(node, NodeEnum::ExplainStmt(_)) {
         return Err(SqlError::internal("EXPLAIN shows its literals"));
     }
-    let (plan, found) = compile_with(cx, Binder::new(cx, params, None).hoisting(hoisting), node)?;
-    let constants = found.index_constants();
-    Ok((plan, found.hoisted, constants))
+    let binder = Binder::new(cx.plan_env(), params, None).parameterizing(parameterizing);
+    let findings = |found: Found| (found.index_constants(), found.parameterized);
+    let (plan, (constants, parameterized)) = compile_finding(cx, binder, node, findings)?;
+    Ok((plan, parameterized, constants))
 }
 
-/// For `CREATE VIEW`: privileges are checked when a view is read, and not before.
+/// Compiles the query of a `CREATE VIEW`. Privileges are checked when a view is read, and not now.
 pub(crate) fn compile_view(cx: &Context, node: &NodeEnum) -> Result<Plan> {
-    Ok(compile_with(cx, Binder::new(cx, &[], None).describing(), node)?.0)
+    compile_with(cx, Binder::new(cx.plan_env(), &[], None).describing(), node)
 }
 
-/// The same for a statement in a function's body.
+/// Compiles a statement in a function's body as [`compile_view`] does a view's query.
 pub(crate) fn compile_stored(
     cx: &Context,
     node: &NodeEnum,
     params: &[Option<Type>],
     variables: &dyn Variables,
 ) -> Result<Plan> {
-    Ok(compile_with(cx, Binder::new(cx, params, Some(variables)).describing(), node)?.0)
+    compile_with(cx, Binder::new(cx.plan_env(), params, Some(variables)).describing(), node)
 }
 
 /// Like [`compile`], but checks no privileges.
@@ -215,90 +178,54 @@ pub(crate) fn compile_trusted(
     node: &NodeEnum,
     params: &[Option<Type>],
 ) -> Result<Plan> {
-    Ok(compile_with(cx, Binder::new(cx, params, None).trusted(), node)?.0)
+    compile_with(cx, Binder::new(cx.plan_env(), params, None).trusted(), node)
 }
 
-/// Also gives what the plan does not keep of the binder's findings.
-fn compile_with(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
-    crate::panics::pure(|| bind_and_plan(cx, binder, node))
+fn compile_with(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<Plan> {
+    Ok(compile_finding(cx, binder, node, drop)?.0)
 }
 
-fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
-    let (bound, outputs) = match node {
-        NodeEnum::SelectStmt(select) => {
-            let query = binder.select(select)?;
-            let (branch, outputs) = binder.branch(query)?;
-            (Bound::Query(Box::new(branch)), Some(outputs))
-        }
-        statement => {
-            let (write, outputs) = binder.write(statement)?;
-            (Bound::Write(Box::new(write)), outputs)
-        }
-    };
-    let bytes = binder.bytes_built();
-    let mut found = binder.found;
-    let param_types = found.param_types()?;
-    let columns =
-        outputs.map(|all| all.into_iter().map(|output| describe(&found, output)).collect());
+/// Compiles a statement, and measures its memory. `select` may take what else the caller wants of
+/// the binder's findings.
+fn compile_finding<T>(
+    cx: &Context,
+    binder: Binder<'_>,
+    node: &NodeEnum,
+    select: impl FnOnce(Found) -> T,
+) -> Result<(Plan, T)> {
+    let ((plan, selected), footprint) = ledgerline_value::panics::metered(|| {
+        let ((plan, found), validity) = cx.compiling(|| bind_and_plan(cx, binder, node))?;
+        Ok((Plan { validity: Some(validity), ..plan }, select(found)))
+    })?;
+    Ok((Plan { footprint, ..plan }, selected))
+}
 
-    let mut planner = Planner::new(cx, found.names.len());
-    let side_writes = std::mem::take(&mut found.writes);
-    let (other_writes, routines) = (!side_writes.is_empty(), found.calls_routines);
-    let plan_write = |planner: &mut Planner<'_>, write: Write| {
-        let mentions =
-            found.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
-        let other_mentions = mentions.count() > 1;
-        planner.plan_write(write, Company { other_writes, routines, other_mentions })
-    };
-    let mut writes = Vec::new();
-    for (id, write) in side_writes {
-        writes.push((id, Arc::new(plan_write(&mut planner, write)?)));
-    }
-    let (command, body) = match bound {
-        Bound::Query(query) => {
-            (Command::Select, Body::Query(Box::new(planner.plan_branch(&query)?)))
-        }
-        Bound::Write(write) => {
-            (write.target.event, Body::Write(Box::new(plan_write(&mut planner, *write)?)))
-        }
-    };
-    let main_write = match &body {
-        Body::Write(write) => Some(&**write),
-        Body::Query(_) => None,
-    };
-    let mut all_writes = writes.iter().map(|(_, write)| &**write).chain(main_write);
-    let runs_routines = routines || all_writes.any(WritePlan::may_fire_triggers);
+fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
+    let PlannedStatement { command, param_types, columns, writes, body, runs_routines, mut found } =
+        plan_statement(binder, node)?;
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
         runs_routines,
-        bytes,
+        footprint: Footprint::default(),
         command,
         param_types,
         columns,
         uses: std::mem::take(&mut found.uses),
         literals: found.literals.take().unwrap_or_default(),
         references: found.references.take(),
-        generation: cx.catalog.plan_generation(&cx.path),
+        validity: None,
         path: cx.path.clone(),
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
         failure: found.denial.take().or(found.failure.take()),
         modifies: found.modifies,
-        recipes: foresight::recipes(&writes, &body),
+        key_templates: prefetch::key_templates(&writes, &body),
         writes,
         body,
         explain: None,
     };
     Ok((plan, found))
-}
-
-fn describe(found: &Found, (name, expr): (String, Expr)) -> ResultColumn {
-    let origin = found.tables.iter().find_map(|table| {
-        let at = table.columns.iter().position(|id| Some(*id) == expr.as_column())?;
-        (table.relation.columns[at].ty == expr.ty).then_some((table.relation.oid, at as i16 + 1))
-    });
-    ResultColumn { name, ty: expr.ty, typmod: expr.typmod, origin: origin.unwrap_or_default() }
 }
 
 /// The type and modifier that a name means.

@@ -6,14 +6,20 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{LockMode, LockName, Snapshot, Wait};
+use ledgerline_planner::Body;
+use ledgerline_planner::plan::{Op, PlanNode, WritePlan};
 use ledgerline_value::{Result, Value, bail};
 
-use super::{Body, Expectations, Plan};
-use crate::exec::{self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader};
-use crate::plan::{Node, Op, WritePlan};
-use crate::table::AfterQueue;
-use crate::{Context, EngineResult, Rows};
+use super::{KeysToPrefetch, Plan};
+use crate::Context;
+use crate::exec::modify::AfterQueue;
+use crate::exec::{
+    self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader, finish_write,
+    run_write, run_write_part,
+};
 
 pub enum Outcome {
     /// With the number of rows returned or written.
@@ -39,8 +45,8 @@ pub async fn execute(
         return Ok(Outcome::Stale);
     }
     // A routine has announced the keys of all its statements together.
-    if plan.recipes.len() > 1 && plan.explain.is_none() && cx.session.call_depth == 0 {
-        let mut expected = Expectations::default();
+    if plan.key_templates.len() > 1 && plan.explain.is_none() && cx.session.call_depth == 0 {
+        let mut expected = KeysToPrefetch::default();
         expected.add(cx, plan, params);
         expected.announce(cx);
     }
@@ -78,12 +84,13 @@ pub(crate) fn execute_on_latest<'a>(
         plan.write_all(&mut Run::new(cx, params, &mut state), after, None).await.map(Some)
     });
     Box::pin(std::future::poll_fn(move |task| {
-        crate::stack::with_stack(|| future.as_mut().poll(task))
+        ledgerline_value::stack::with_stack(|| future.as_mut().poll(task))
     }))
 }
 
 impl Plan {
-    /// Takes its locks, and then its snapshot. False if the catalog in that is not the plan's.
+    /// Checks that the plan may run, takes its table locks, and then its snapshot. Returns false if
+    /// the catalog has changed, so that the plan must be compiled again.
     async fn admit(&self, cx: &mut Context, state: &mut RunState) -> Result<bool> {
         if let Some(name) = self.modifies {
             if cx.exec.pinned.is_some() {
@@ -106,6 +113,8 @@ impl Plan {
         for &(oid, mode) in &self.locks {
             cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
         }
+        // The snapshot is taken under the locks, so it sees any DDL that they waited for. A stable
+        // function uses its caller's instead.
         if self.needs_snapshot {
             state.snapshot = cx.exec.pinned.clone();
             if let Some(pinned) = &state.snapshot
@@ -172,14 +181,16 @@ impl Plan {
     ) -> Result<u64> {
         run.state.after = Some(Box::new(std::mem::take(after)));
         run.open_writes(&self.writes);
-        let (mut count, mut main) = (0, None);
+        let mut count = 0;
+        let mut main = None;
         match &self.body {
             Body::Write(write) => {
-                count = write.run_as_part(run, result).await?;
+                count = run_write_part(write, run, result).await?;
                 main = Some(&**write);
             }
             Body::Query(node) => {
-                let (mut source, mut batch) = (Source::open(node), Rows::default());
+                let mut source = Source::open(node);
+                let mut batch = Rows::default();
                 while source.pull(run, &mut batch, BATCH_ROWS).await? {
                     count += batch.len() as u64;
                     if let Some(result) = &mut result {
@@ -201,13 +212,14 @@ impl Plan {
     }
 }
 
+/// Runs a write that returns at most one row, in pooled buffers and without a portal.
 async fn write_in_place(run: &mut Run<'_>, write: &WritePlan, out: &mut Rows) -> Result<u64> {
     if write.reads_in_bulk() {
         run.state.open = Some(run.cx.exec.open_statement());
     }
     let mut scratch = Scratch::take();
-    let count = write.run(run, &mut scratch, None).await?;
-    write.finish(run, &mut scratch).await?;
+    let count = run_write(write, run, &mut scratch, None).await?;
+    finish_write(write, run, &mut scratch).await?;
     if !scratch.rows.is_empty() {
         out.push(scratch.rows.take_row(0));
     }
@@ -215,8 +227,9 @@ async fn write_in_place(run: &mut Run<'_>, write: &WritePlan, out: &mut Rows) ->
     Ok(count)
 }
 
-/// False, having done nothing, unless the query is of a shape that gives at most one row.
-async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result<bool> {
+/// Runs a query without building operators, if it is one row of values or a read of one key.
+/// Returns false, having done nothing, for any other shape.
+async fn read_in_place(run: &mut Run<'_>, node: &PlanNode, out: &mut Rows) -> Result<bool> {
     let (op, outputs) = match &node.op {
         Op::Project(input, outputs) => (&input.op, Some(outputs)),
         op => (op, None),
@@ -251,6 +264,8 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
     Ok(true)
 }
 
+/// Runs a statement in the general way, and gives its first rows. A plain query is computed as it
+/// is fetched. One that writes, or an `EXPLAIN`, runs to its end now, and its rows are spooled.
 fn open_portal<'a>(
     cx: &'a mut Context,
     plan: &'a Arc<Plan>,
@@ -274,7 +289,8 @@ fn open_portal<'a>(
             state.in_use = Some(plan.hold_tables(cx));
             Remaining::Computed(operators)
         } else {
-            let (mut result, run) = (Spool::new(cx), &mut Run::new(cx, params, &mut state));
+            let mut result = Spool::new(cx);
+            let run = &mut Run::new(cx, params, &mut state);
             match &plan.explain {
                 Some(request) => Box::pin(request.answer(plan, run, &mut result)).await?,
                 None => {
@@ -345,9 +361,11 @@ impl Open {
         match &mut self.rows {
             Remaining::Stored(reader) => reader.read(out, want)?,
             Remaining::Computed(operators) => {
-                let (run, batch) = (&mut Run::new(cx, params, &mut self.state), &mut self.batch);
+                let run = &mut Run::new(cx, params, &mut self.state);
+                let batch = &mut self.batch;
                 while out.has_room(want) {
-                    let (run, rest) = (&mut *run, want - out.len());
+                    let run = &mut *run;
+                    let rest = want - out.len();
                     let pull = operators.with_dependent_mut(|_, source| -> BoxFuture<'_, _> {
                         Box::pin(source.pull(run, batch, rest))
                     });

@@ -8,12 +8,12 @@ use ledgerline_log::{Lsn, PageId};
 use rustc_hash::FxHashMap;
 
 use super::finish_file;
-use super::fold::{Folder, PageInput};
+use super::fold::{PageFolder, PageInput};
 use crate::layer::{Draft, Flushed, Output};
 use crate::segment::Segment;
-use crate::stack::Stack;
+use crate::segment::stack::Stack;
+use crate::segment::tail::{self, Tail};
 use crate::store::{Store, WRITE_RETRY};
-use crate::tail::{self, Tail};
 
 /// A flush writes this many bytes for each that is journaled meanwhile, so the journal and the tails
 /// grow by no more than that fraction while it runs.
@@ -43,14 +43,15 @@ async fn flush(store: &Store) -> io::Result<()> {
         return Ok(());
     }
     let crowded = || store.ring.lock().used() > store.identity.journal_bytes / 2;
-    let mut output = Output::new(store, &store.metrics.flush_written, crowded)
+    let mut output = store
+        .new_output(&store.metrics.flush_written, crowded)
         .metered(|| store.metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE);
     let drafts = write_layers(store, &mut output, known.durable).await;
     let additions = finish_file(output, drafts).await?;
     if frees_journal || !additions.is_empty() {
         store.install(additions, Some(replay_from)).await?;
     }
-    // Wishes that came while this flush ran have been met by it.
+    // Requests for a flush that came while this flush ran have been met by it.
     futures::FutureExt::now_or_never(store.flush_wanted.notified());
     Ok(())
 }
@@ -60,7 +61,8 @@ async fn write_layers(
     output: &mut Output<'_>,
     durable: Lsn,
 ) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
-    let (mut drafts, mut flushed) = (Vec::new(), FxHashMap::default());
+    let mut drafts = Vec::new();
+    let mut flushed = FxHashMap::default();
     let mut slices = Tail::default();
     for segment in store.segments().values() {
         let stack = {
@@ -69,6 +71,7 @@ async fn write_layers(
             contents.stack.clone()
         };
         if slices.end() > slices.base() {
+            assert!(slices.end() <= durable, "a layer holds only durable slices (R4)");
             let (draft, pages) = write_layer(store, output, &stack, &slices).await?;
             drafts.push((segment.clone(), draft));
             flushed
@@ -80,7 +83,7 @@ async fn write_layers(
     Ok(drafts)
 }
 
-/// Also gives the pages that the slices change, in order.
+/// Sorts one segment's slices by page into a new layer. Also gives those pages, in order.
 async fn write_layer(
     store: &Store,
     output: &mut Output<'_>,
@@ -98,8 +101,9 @@ async fn write_layer(
     order.sort_by_key(|&(page, _)| page);
 
     let mut folder =
-        Folder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
-    let (mut input, mut pages) = (PageInput::default(), Vec::new());
+        PageFolder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
+    let mut input = PageInput::default();
+    let mut pages = Vec::new();
     for of_page in order.chunk_by(|one, next| one.0 == next.0) {
         for &(_, at) in of_page {
             input.changes.push(records[at].0, records[at].1);
@@ -109,5 +113,5 @@ async fn write_layer(
         store.cache.extend_delta(page, (slices.base(), slices.end()), &input.changes);
         folder.add(page, &mut input).await?;
     }
-    Ok((folder.finish(slices.base(), slices.end()).await?, pages))
+    Ok((folder.finish(slices.base(), slices.end()).await?.flushed(), pages))
 }

@@ -7,14 +7,14 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, PageId};
 
-use crate::changes::{Changes, Version};
-use crate::layer::{Builder, Draft, Key, Layer, Output, SealedImage};
-use crate::rebuild::rebuild;
-use crate::stack::Stack;
+use crate::layer::changes::{Changes, Version};
+use crate::layer::{ALL_PAGES, Builder, Draft, Key, Layer, Output, SealedImage, Totals};
+use crate::segment::rebuild::rebuild;
+use crate::segment::stack::Stack;
 use crate::store::Store;
 
 /// A page that has this many times its due of records above the floor gets an image as well, so
@@ -33,7 +33,8 @@ pub struct PageInput {
     pub changes: Changes,
 }
 
-/// What becomes of one page. Images and records are named by their places in its [`PageInput`].
+/// Says what becomes of one page. Images and records are named by their places in its
+/// [`PageInput`].
 struct Verdict {
     page: PageId,
     /// The newest image that every reader can start from.
@@ -44,14 +45,15 @@ struct Verdict {
     kept: usize,
     /// Records before this one are at or below the horizon.
     foldable: usize,
-    /// Whether to make an image at the horizon, and one after the last record.
+    /// These two say whether to make an image at the horizon, and one after the last record.
     folds: bool,
     adds_head: bool,
-    /// If set, the first of those starts from the page as the layers below have it at this LSN.
+    /// If this is set, the first image that is made starts from the page as the layers below have
+    /// it at this LSN.
     reads_below: Option<Lsn>,
 }
 
-pub struct Folder<'a, 's> {
+pub struct PageFolder<'a, 's> {
     store: &'a Store,
     builder: Builder<'a, 's>,
     /// The layers before those that the new one replaces.
@@ -63,6 +65,9 @@ pub struct Folder<'a, 's> {
     folded: Lsn,
     backlog: u64,
     freed_pages: u64,
+    /// No layer below has a later page. Once one has been written, where in the layer that was.
+    last_old_page: PageId,
+    new_pages_from: Option<u64>,
 
     /// Pages that are not yet written, of which the first needs a read, and how many do.
     waiting: Vec<(Verdict, PageInput)>,
@@ -71,8 +76,8 @@ pub struct Folder<'a, 's> {
     spare: Vec<PageInput>,
 }
 
-impl<'a, 's> Folder<'a, 's> {
-    /// For a layer that will stand on the first `below` layers of `stack`, in place of the rest.
+impl<'a, 's> PageFolder<'a, 's> {
+    /// Starts a layer that will stand on the first `below` layers of `stack`, in place of the rest.
     pub fn new(
         store: &'a Store,
         output: &'a mut Output<'s>,
@@ -91,9 +96,22 @@ impl<'a, 's> Folder<'a, 's> {
             folded: replaced.iter().map(|layer| layer.info.folded).max().unwrap_or_default(),
             backlog: 0,
             freed_pages: 0,
+            last_old_page: *ALL_PAGES.end(),
+            new_pages_from: None,
             waiting: Vec::new(),
             waiting_reads: 0,
             spare: Vec::new(),
+        }
+    }
+
+    /// Has the layer say how much of it is for pages beyond all those below. If their indexes cannot be
+    /// read, it will say that none is.
+    pub async fn count_new_pages(&mut self) {
+        let access = self.store.background_access();
+        let last_pages =
+            try_join_all(self.below.iter().map(|it| it.last_page(access)).collect::<Vec<_>>());
+        if let Ok(Some(last)) = last_pages.await.map(|pages| pages.into_iter().max()) {
+            self.last_old_page = last;
         }
     }
 
@@ -120,13 +138,16 @@ impl<'a, 's> Folder<'a, 's> {
         let after = |image: Option<usize>| image.map_or(0, |at| changes.count_upto(images[at].lsn));
         let mut base = newest_upto(self.horizon);
         let extra = newest_upto(Lsn::MAX).filter(|&at| images[at].lsn > self.horizon);
-        let (mut kept, foldable, all) =
-            (after(base), changes.count_upto(self.horizon), changes.len());
+        let mut kept = after(base);
+        let foldable = changes.count_upto(self.horizon);
+        let all = changes.len();
 
         // A record that formats the page supersedes all before it, once no reader needs that.
         let fresh = (kept..foldable).rev().find(|&index| starts_afresh(changes.get(index).1));
         if let Some(index) = fresh.filter(|&index| index > 0 || base.is_some()) {
-            (base, kept, self.folded) = (None, index, self.folded.max(changes.get(index).0));
+            base = None;
+            kept = index;
+            self.folded = self.folded.max(changes.get(index).0);
         }
         let still_held = if self.below.is_empty() { foldable } else { kept };
         self.freed_pages += u64::from((still_held..all).any(|it| frees_page(changes.get(it).1)));
@@ -149,7 +170,8 @@ impl<'a, 's> Folder<'a, 's> {
     }
 
     async fn write_waiting(&mut self) -> io::Result<()> {
-        let (access, below) = (self.store.background_access(), self.below);
+        let access = self.store.background_access();
+        let below = self.below;
         let reads = self.waiting.iter().filter_map(|(verdict, _)| {
             let wanted = Key { page: verdict.page, lsn: verdict.reads_below? };
             Some(async move { Some(rebuild(access, below, wanted, None).await.ok()?.version) })
@@ -170,10 +192,15 @@ impl<'a, 's> Folder<'a, 's> {
     fn write(&mut self, verdict: &Verdict, input: &mut PageInput, below: Option<Version>) {
         let Verdict { page, mut kept, foldable, .. } = *verdict;
         let PageInput { images, changes } = &*input;
+        if page > self.last_old_page && self.new_pages_from.is_none() {
+            self.new_pages_from = Some(self.builder.position());
+        }
         let (base, extra) =
             (verdict.base.map(|at| &images[at]), verdict.extra.map(|at| &images[at]));
 
-        let (mut version, mut new_base) = (below, None);
+        // Make the images that the verdict asks for: one at the horizon, and one at the head.
+        let mut version = below;
+        let mut new_base = None;
         if verdict.folds {
             version = version.or_else(|| start(base, changes, kept));
             version = advance(page, version, changes, foldable);
@@ -187,6 +214,8 @@ impl<'a, 's> Folder<'a, 's> {
             head = advance(page, version, changes, changes.len()).map(|it| self.seal(&it));
         }
 
+        // Write the base image, then the upper image and the remaining records in the order of
+        // their LSNs.
         if new_base.is_some() {
             kept = foldable;
         }
@@ -218,12 +247,18 @@ impl<'a, 's> Folder<'a, 's> {
 
     pub async fn finish(mut self, after: Lsn, upto: Lsn) -> io::Result<Draft> {
         self.write_waiting().await?;
-        Ok(self.builder.finish((after, upto), self.folded, self.backlog, self.freed_pages))
+        let Self { folded, backlog, freed_pages, .. } = self;
+        let totals = Totals { folded, backlog, freed_pages, ..Totals::default() };
+        let draft = self.builder.finish((after, upto), totals);
+        Ok(match self.new_pages_from {
+            Some(offset) => draft.with_new_pages_from(offset),
+            None => draft,
+        })
     }
 }
 
-/// A version to which `changes` from `first` on can be applied, if the inputs have one.
-fn start(image: Option<&SealedImage>, changes: &Changes, first: usize) -> Option<Version> {
+/// Returns a version to which `changes` from `first` on can be applied, if the inputs have one.
+pub fn start(image: Option<&SealedImage>, changes: &Changes, first: usize) -> Option<Version> {
     if let Some(image) = image {
         return Some(Version { page: image.open().ok()?, lsn: image.lsn });
     }
@@ -232,7 +267,7 @@ fn start(image: Option<&SealedImage>, changes: &Changes, first: usize) -> Option
     starts_afresh(changes.get(first).1).then(|| Version { lsn, ..Version::unwritten() })
 }
 
-/// The page as it is after the first `end` records.
+/// Returns the page as it is after the first `end` records.
 fn advance(page: PageId, start: Option<Version>, changes: &Changes, end: usize) -> Option<Version> {
     let mut version = start?;
     if let Err(error) = version.advance(changes, end) {

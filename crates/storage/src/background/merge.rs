@@ -15,21 +15,22 @@ use ledgerline_protocol::SegmentId;
 use parking_lot::Mutex;
 
 use super::finish_file;
-use super::fold::{Folder, PageInput};
+use super::fold::{PageFolder, PageInput};
 use super::plan::{Merge, Planner};
-use crate::layer::{Cursor, Draft, Output};
+use crate::Limits;
+use crate::format::files;
+use crate::layer::{ALL_PAGES, Cursor, Draft, Output};
 use crate::queue::Queue;
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
-use crate::{Limits, files};
 
 /// The merges of one task.
 #[derive(Clone, Copy)]
 struct Class {
     /// The most input that it takes, in multiples of [`Limits::merge_bytes`].
     most: u64,
-    /// It may write this many bytes for each that is journaled. That is more than merges of its
-    /// size need; a segment that needs more falls behind, and is then hurried.
+    /// A merge of this class may write this many bytes for each that is journaled. That is more
+    /// than merges of its size need; a segment that needs more falls behind, and is then hurried.
     bytes_per_record_byte: u64,
 }
 
@@ -46,28 +47,33 @@ impl Class {
 }
 
 /// A task that makes one long merge at a time.
-struct Lane {
+struct MergeWorker {
     class: Class,
     merges: Queue<Merge>,
     /// The segment that is being merged, and where the inputs end. The planner sets this, and the
-    /// lane clears it.
+    /// worker clears it.
     claim: Mutex<Option<(SegmentId, Lsn)>>,
 }
 
-impl Lane {
+impl MergeWorker {
     fn spawn(store: &Arc<Store>, class: Class) -> Arc<Self> {
-        let lane = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
-        let task = Box::pin(lane.clone().run(store.clone()));
+        let worker = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
+        let task = Box::pin(worker.clone().run(store.clone()));
         store.host.runtime.spawn_dedicated("long-merger", Priority::Background, task);
-        lane
+        worker
     }
 
     async fn run(self: Arc<Self>, store: Arc<Store>) {
         while let Some(merge) = self.merges.pop().await {
-            if let Err(error) = fill_file(&store, vec![merge], self.class).await {
-                store.write_refused(&error);
-                store.host.sleep(5 * WRITE_RETRY).await;
+            store.metrics.long_merges_running.inc();
+            match fill_file(&store, vec![merge], self.class).await {
+                Ok(made) => _ = store.metrics.long_merges.inc_by(made),
+                Err(error) => {
+                    store.write_refused(&error);
+                    store.host.sleep(5 * WRITE_RETRY).await;
+                }
             }
+            store.metrics.long_merges_running.dec();
             *self.claim.lock() = None;
             store.stacks_changed.notify_one();
         }
@@ -75,7 +81,7 @@ impl Lane {
 }
 
 pub async fn run(store: Arc<Store>) {
-    let lanes = LONGER.map(|class| Lane::spawn(&store, class));
+    let workers = LONGER.map(|class| MergeWorker::spawn(&store, class));
     let mut predecessors_removed = false;
     let mut installed_ids = segment_ids(&store);
     while !store.is_stopped() {
@@ -87,7 +93,7 @@ pub async fn run(store: Arc<Store>) {
         let removed = !installed_ids.is_subset(&ids);
         let outcome = match removed {
             true => store.install(Vec::new(), None).await.map(|()| true),
-            false => merge_some(&store, &lanes).await,
+            false => merge_some(&store, &workers).await,
         };
         match outcome {
             Ok(busy) => {
@@ -105,8 +111,8 @@ pub async fn run(store: Arc<Store>) {
             }
         }
     }
-    for lane in lanes {
-        lane.merges.close();
+    for worker in workers {
+        worker.merges.close();
     }
 }
 
@@ -114,7 +120,8 @@ fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
     store.segments().values().map(|segment| segment.id).collect()
 }
 
-/// A condemned disk's files are kept for an operator until its successor has work of its own.
+/// Removes the files of other disks from the folder. A condemned disk's files are kept for an
+/// operator until its successor has work of its own.
 async fn remove_other_disks(store: &Store) -> io::Result<()> {
     for name in store.disk.list().await? {
         let foreign = files::owner(&name).is_some_and(|owner| owner != store.identity.id);
@@ -126,13 +133,16 @@ async fn remove_other_disks(store: &Store) -> io::Result<()> {
     Ok(())
 }
 
-/// Gives work to idle lanes, and fills one file with short merges. False if there were none.
-async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
+/// Gives work to idle workers, and fills one file with short merges. False if there were none.
+async fn merge_some(store: &Store, workers: &[Arc<MergeWorker>]) -> io::Result<bool> {
     let limits = &store.limits;
-    // Read before the stacks, so that a lane which is idle here has its output in those.
-    let claims: Vec<_> = lanes.iter().map(|lane| *lane.claim.lock()).collect();
-    let mut idle: Vec<_> =
-        lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
+    // Read before the stacks, so that a worker which is idle here has its output in those.
+    let claims: Vec<_> = workers.iter().map(|worker| *worker.claim.lock()).collect();
+    let mut idle: Vec<_> = workers
+        .iter()
+        .zip(&claims)
+        .filter_map(|(worker, it)| it.is_none().then_some(worker))
+        .collect();
     let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
     stacks.sort_by_key(|(_, stack)| std::cmp::Reverse(stack.layers().len()));
     let planner = Planner::new(&stacks, store.known().floor, store.identity.id.0, limits);
@@ -141,35 +151,41 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
     for (segment, stack) in stacks {
         let claimed = claims.iter().flatten().filter(|(id, _)| *id == segment.id);
         let claimed_upto = claimed.map(|&(_, upto)| upto).max().unwrap_or_default();
-        let most_bytes = idle.last().map_or(SHORT, |lane| lane.class).most_bytes(limits);
+        let most_bytes = idle.last().map_or(SHORT, |worker| worker.class).most_bytes(limits);
         let Some(merge) = planner.plan(segment, stack, claimed_upto, most_bytes) else { continue };
         let fits = |class: Class| merge.input_bytes() <= class.most_bytes(limits);
         if fits(SHORT) {
             short.push(merge);
-        } else if let Some(at) = idle.iter().position(|lane| fits(lane.class)) {
-            let lane = idle.remove(at);
-            *lane.claim.lock() = Some((merge.segment.id, merge.stack.upto()));
-            lane.merges.push(merge);
+        } else if let Some(at) = idle.iter().position(|worker| fits(worker.class)) {
+            let worker = idle.remove(at);
+            *worker.claim.lock() = Some((merge.segment.id, merge.stack.upto()));
+            worker.merges.push(merge);
         }
     }
     if short.is_empty() {
         return Ok(false);
     }
-    fill_file(store, short, SHORT).await.map(|()| true)
+    store.metrics.short_merges.inc_by(fill_file(store, short, SHORT).await?);
+    Ok(true)
 }
 
-/// Makes the first of `merges`, and more of them until the file is worth its fsyncs.
-async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<()> {
-    let (metrics, deepest) = (&store.metrics, merges[0].segment.clone());
+/// Makes the first of `merges`, and more of them until the file is worth its fsyncs. Says how many.
+async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<u64> {
+    let metrics = &store.metrics;
+    let deepest = merges[0].segment.clone();
     // One merge may last for many flushes.
     let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;
     let earned = || {
         metrics.record_bytes.get() * class.bytes_per_record_byte + store.read_credit.load(Relaxed)
     };
-    let mut output = Output::new(store, &metrics.merge_written, behind).metered(earned);
+    let mut output = store.new_output(&metrics.merge_written, behind).metered(earned);
     let drafts = write_layers(store, &mut output, merges).await;
     let additions = finish_file(output, drafts).await?;
-    if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
+    let made = additions.len() as u64;
+    if made > 0 {
+        store.install(additions, None).await?;
+    }
+    Ok(made)
 }
 
 async fn write_layers(
@@ -182,14 +198,18 @@ async fn write_layers(
         if output.position() >= store.limits.merge_bytes || store.is_stopped() {
             break;
         }
+        let start = output.position();
         let draft = write_layer(store, output, &merge).await?;
+        let merged = &store.metrics.merged_bytes[merge.reason as usize];
+        merged[usize::from(merge.from == 0)].inc_by(output.position() - start);
         store.check_for_damage(&merge.segment);
         drafts.extend(draft.map(|draft| (merge.segment, draft)));
     }
     Ok(drafts)
 }
 
-/// `None` if an input has a bad block, or the layer is no longer wanted.
+/// Writes the merge's new layer. Gives `None` if an input has a bad block, or the layer is no
+/// longer wanted.
 async fn write_layer(
     store: &Store,
     output: &mut Output<'_>,
@@ -199,12 +219,15 @@ async fn write_layer(
     const PAGES_PER_LOOK: u64 = 4096;
     let mut cursors = Vec::new();
     for layer in merge.inputs() {
-        let opened = Cursor::open(layer, store.background_access(), store.limits.step_bytes).await;
+        let access = store.background_access();
+        let step_bytes = store.limits.step_bytes;
+        let opened = Cursor::open(layer, access, step_bytes, ALL_PAGES).await;
         let Ok(cursor) = opened else { return Ok(None) };
         cursors.push(cursor);
     }
     let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
-    let mut folder = Folder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
+    let mut folder = PageFolder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
+    folder.count_new_pages().await;
     let mut input = PageInput::default();
     for count in 1.. {
         let Some(page) = cursors.iter().filter_map(Cursor::page).min() else { break };

@@ -1,10 +1,12 @@
 //! Work that no commit waits for: sorting the journal into layers, merging and folding those, and
 //! checking them.
 
+pub mod filters;
 pub mod flush;
 mod fold;
 pub mod merge;
-mod plan;
+pub mod plan;
+pub mod preload;
 pub mod room;
 pub mod scrub;
 

@@ -21,6 +21,7 @@ pub async fn run(store: Arc<Store>) {
             store.short_of_room.store(free < reserve, Relaxed);
             store.metrics.reserve_bytes.set(reserve as i64);
         }
+        store.measure_memory();
         store.host.sleep(CHECK_EVERY).await;
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_small, replace_small, synced};
+use crate::format::files::{read_small, replace_small, synced};
 use crate::layer::{Layer, LayerFile, ReadFrom, Unsound};
 use crate::store::Store;
 
@@ -30,16 +30,16 @@ pub struct ScrubPlace {
     pub stripe: u64,
     /// Files from this number on are left to the next pass. The pass is over once `file` reaches it.
     pub end_file: u64,
-    /// What the pass had to read when it began, which sets its pace.
+    /// This is what the pass had to read when it began, which sets its pace.
     pub bytes: u64,
 }
 
 struct Scrubber {
     store: Arc<Store>,
     place: ScrubPlace,
-    /// When the place was last saved, or else when the pass began or resumed.
+    /// This is when the place was last saved, or else when the pass began or resumed.
     saved: Instant,
-    /// When the next stripe should be read, if the pass is to keep its pace.
+    /// This is when the next stripe should be read, if the pass is to keep its pace.
     due: Instant,
     journal_checked: Instant,
 }
@@ -64,18 +64,22 @@ impl Scrubber {
             let bytes = files.values().map(|file| file.bytes).sum();
             self.place = ScrubPlace { file: 0, stripe: 0, end_file, bytes };
         }
-        let (began, resumed) = (self.store.host.now(), self.place.file > 0);
-        (self.saved, self.due) = (began, began);
+        let began = self.store.host.now();
+        let resumed = self.place.file > 0;
+        self.saved = began;
+        self.due = began;
         // A pass takes hours, and must not keep removed files alive. So each is looked up in turn.
         while let Some(file) = self.next_file() {
             if file.number != self.place.file {
-                (self.place.file, self.place.stripe) = (file.number, 0);
+                self.place.file = file.number;
+                self.place.stripe = 0;
             }
             self.scrub_file(&file).await;
             if self.store.is_stopped() {
                 return;
             }
-            (self.place.file, self.place.stripe) = (file.number + 1, 0);
+            self.place.file = file.number + 1;
+            self.place.stripe = 0;
         }
         self.place.file = self.place.end_file;
         // A pass that was too short to be saved has no place on the disk to be cleared.
@@ -146,7 +150,8 @@ impl Scrubber {
     /// Rests for what is left of the time that `bytes` of this pass may take.
     async fn pace(&mut self, bytes: usize) {
         let store = self.store.clone();
-        let (host, limits) = (&store.host, &store.limits);
+        let host = &store.host;
+        let limits = &store.limits;
         store.metrics.scrubbed_bytes.inc_by(bytes as u64);
         let needed = self.place.bytes as f64 / limits.scrub_period.as_secs_f64();
         let rate = needed.max(limits.least_scrub_bytes_per_second.max(1) as f64);
@@ -173,8 +178,8 @@ impl Scrubber {
         }
     }
 
-    /// A journal that is open can still be written and synced after it has been removed, but
-    /// nothing in it would be found again.
+    /// Halts the node if its journal has been removed. A journal that is open can still be written
+    /// and synced after it has been removed, but nothing in it would be found again.
     async fn check_journal(&mut self) {
         let store = &*self.store;
         self.journal_checked = store.host.now();

@@ -1,9 +1,9 @@
 //! One frame: all that one fsync saves.
 
 use ledgerline_log::{BatchHeader, Lsn, Malformed, varint};
-use ledgerline_protocol::{NodeId, SegmentId};
+use ledgerline_protocol::{JournalPosition, NodeId, SegmentId};
 
-use crate::files::DISK_VERSION;
+use crate::format::files::DISK_VERSION;
 
 pub const HEADER_BYTES: usize = 56;
 /// The most that an entry adds to a slice's records, with the entry for its batch.
@@ -14,20 +14,20 @@ const WHOLE_HEADER: u64 = 1;
 /// Higher tags are slices, and name their segment.
 const FIRST_SEGMENT: u64 = 2;
 
-/// What the node knew when it wrote a frame.
+/// Holds what the node knew when it wrote a frame.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stamp {
     pub durable: Lsn,
     pub floor: Lsn,
     /// What was acknowledged with this frame may rest on these generations of the other files, so
     /// an older one shows that the disk has been partly rolled back.
-    pub orders: u64,
+    pub hard_state: u64,
     pub manifest: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
-    pub position: u64,
+    pub position: JournalPosition,
     pub stamp: Stamp,
     pub body_bytes: u32,
     pub body_checksum: u32,
@@ -42,10 +42,10 @@ fn header_checksum(disk: NodeId, fields: &[u8]) -> u64 {
 
 impl Header {
     pub fn encode(&self, disk: NodeId) -> [u8; HEADER_BYTES] {
-        let Stamp { durable, floor, orders, manifest } = self.stamp;
+        let Stamp { durable, floor, hard_state, manifest } = self.stamp;
         let body = u64::from(self.body_bytes) << 32 | u64::from(self.body_checksum);
         let mut bytes = [0; HEADER_BYTES];
-        let words = [self.position, durable.0, floor.0, orders, manifest, body];
+        let words = [self.position.0, durable.0, floor.0, hard_state, manifest, body];
         for (slot, word) in bytes[8..].chunks_exact_mut(8).zip(words) {
             slot.copy_from_slice(&word.to_le_bytes());
         }
@@ -57,11 +57,11 @@ impl Header {
     pub fn decode(disk: NodeId, bytes: &[u8]) -> Option<Self> {
         let bytes = bytes.get(..HEADER_BYTES)?;
         let (words, _) = bytes.as_chunks();
-        let [checksum, position, durable, floor, orders, manifest, body] =
+        let [checksum, position, durable, floor, hard_state, manifest, body] =
             std::array::from_fn(|at| u64::from_le_bytes(words[at]));
         (checksum == header_checksum(disk, &bytes[8..])).then_some(Self {
-            position,
-            stamp: Stamp { durable: Lsn(durable), floor: Lsn(floor), orders, manifest },
+            position: JournalPosition(position),
+            stamp: Stamp { durable: Lsn(durable), floor: Lsn(floor), hard_state, manifest },
             body_bytes: (body >> 32) as u32,
             body_checksum: body as u32,
         })
@@ -90,7 +90,8 @@ impl Frame {
     pub(super) fn clear(&mut self, keep_bytes: usize) {
         self.bytes.truncate(HEADER_BYTES);
         self.bytes.shrink_to(keep_bytes);
-        (self.batch, self.highest) = (Lsn::ZERO, Lsn::ZERO);
+        self.batch = Lsn::ZERO;
+        self.highest = Lsn::ZERO;
     }
 
     #[inline]
@@ -103,7 +104,8 @@ impl Frame {
                 varint::put(out, header.previous.0);
                 varint::put(out, header.groups.into());
             }
-            (self.batch, self.highest) = (slice.lsn, self.highest.max(slice.lsn));
+            self.batch = slice.lsn;
+            self.highest = self.highest.max(slice.lsn);
         }
         varint::put(out, FIRST_SEGMENT + u64::from(segment.0));
         varint::put(out, slice.lsn.0 - slice.previous.0);
@@ -127,7 +129,8 @@ pub fn read_body(
 ) -> Result<(), Malformed> {
     const BAD: Malformed = Malformed("journal frame");
     let input = &mut body;
-    let (mut lsn, mut header) = (Lsn::ZERO, None);
+    let mut lsn = Lsn::ZERO;
+    let mut header = None;
     while !input.is_empty() {
         match varint::take(input)? {
             LSN_ONLY => (lsn, header) = (Lsn(varint::take(input)?), None),

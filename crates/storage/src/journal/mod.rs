@@ -7,103 +7,21 @@
 mod frame;
 mod replay;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 pub use frame::{ENTRY_OVERHEAD, Frame, Linked, Stamp};
 use frame::{HEADER_BYTES, Header};
 use ledgerline_host::File;
-use ledgerline_log::Lsn;
 pub use replay::{Replayed, replay};
-use serde::{Deserialize, Serialize};
 
-use crate::files::synced;
+use crate::format::files::synced;
 use crate::store::{Store, WRITE_RETRY};
 
 /// On the first lap a small frame is followed by this many blocks of zeros, so that the next ones
 /// are overwrites already.
 const BLOCKS_AHEAD: u64 = 256;
 const SMALL_FRAME_BLOCKS: u64 = 16;
-
-/// A frame's position, and where to look for it first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Place {
-    pub position: u64,
-    pub offset: u64,
-}
-
-impl Default for Place {
-    fn default() -> Self {
-        Self { position: 1, offset: 0 }
-    }
-}
-
-/// Which parts of the file are in use.
-pub struct Ring {
-    capacity: u64,
-    /// The synced frames that are still needed, each with its highest LSN.
-    frames: VecDeque<(Place, Lsn)>,
-    next: Place,
-}
-
-impl Ring {
-    /// That of the last synced frame.
-    pub fn position(&self) -> u64 {
-        self.next.position - 1
-    }
-
-    fn oldest(&self) -> Option<u64> {
-        self.frames.front().map(|(place, _)| place.offset)
-    }
-
-    /// The size of the largest frame that fits.
-    pub fn room(&self) -> u64 {
-        match self.oldest() {
-            None => self.capacity,
-            Some(oldest) if oldest < self.next.offset => {
-                oldest.max(self.capacity - self.next.offset)
-            }
-            Some(oldest) => oldest - self.next.offset,
-        }
-    }
-
-    pub fn used(&self) -> u64 {
-        match self.oldest() {
-            None => 0,
-            Some(oldest) if oldest < self.next.offset => self.next.offset - oldest,
-            Some(oldest) => self.capacity - oldest + self.next.offset,
-        }
-    }
-
-    fn place(&self, bytes: u64) -> Option<Place> {
-        let offset = if self.next.offset + bytes <= self.capacity { self.next.offset } else { 0 };
-        (bytes <= self.room()).then_some(Place { position: self.next.position, offset })
-    }
-
-    fn push(&mut self, place: Place, bytes: u64, highest: Lsn) {
-        self.frames.push_back((place, highest));
-        self.next = Place { position: place.position + 1, offset: place.offset + bytes };
-    }
-
-    /// The first frame whose highest LSN is not `settled`.
-    pub fn first_unsettled(&self, settled: impl Fn(Lsn) -> bool) -> Place {
-        let first = self.frames.iter().find(|&&(_, highest)| !settled(highest));
-        first.map_or(self.next, |&(place, _)| place)
-    }
-
-    pub fn needs_before(&self, place: Place) -> bool {
-        self.frames.front().is_some_and(|(oldest, _)| oldest.position < place.position)
-    }
-
-    /// Only once the manifest says that replay starts at `place`.
-    pub fn release_before(&mut self, place: Place) {
-        while self.needs_before(place) {
-            self.frames.pop_front();
-        }
-    }
-}
 
 pub struct Journal {
     file: Arc<dyn File>,
@@ -122,13 +40,11 @@ impl Journal {
         self.file_bytes
     }
 
-    /// The last frame that replay found may never have been synced. If its fsync failed, the kernel
-    /// even takes it for clean, and only writing it again gets it to the disk.
+    /// Makes the journal's last frame durable. The last frame that replay found may never have been
+    /// synced. If its fsync failed, the kernel even takes it for clean, and only writing it again
+    /// gets it to the disk.
     pub async fn secure_last_frame(&self, store: &Store) -> io::Result<()> {
-        let last = {
-            let ring = store.ring.lock();
-            ring.frames.back().map(|(place, _)| place.offset..ring.next.offset)
-        };
+        let last = store.ring.lock().last_frame();
         if let Some(last) = last {
             let mut bytes = vec![0; (last.end - last.start) as usize];
             self.file.read_at(last.start, &mut bytes).await?;
@@ -173,7 +89,10 @@ impl Journal {
         synced(&store.host, self.file.sync().await).await;
 
         saved();
-        store.ring.lock().push(place, padded, self.frame.highest);
+        let mut ring = store.ring.lock();
+        assert_eq!(ring.next().position, place.position, "only one frame is saved at a time");
+        ring.push(place, padded, self.frame.highest);
+        drop(ring);
         store.metrics.journal_written.inc_by(end - place.offset);
         self.file_bytes = self.file_bytes.max(end);
         self.frame.clear(4 * store.limits.step_bytes);

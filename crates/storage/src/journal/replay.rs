@@ -1,15 +1,16 @@
 //! Reads the journal at start, and tells a torn tail from damage (R9).
 
-use std::collections::VecDeque;
 use std::io;
 
 use ledgerline_host::{Disk, File};
 use ledgerline_log::{Lsn, Malformed};
-use ledgerline_protocol::SegmentId;
+use ledgerline_protocol::{JournalPosition, SegmentId};
 
 use super::frame::{HEADER_BYTES, Header, read_body};
-use super::{Frame, Journal, Linked, Place, Ring, Stamp};
-use crate::files::{Identity, LoadError};
+use super::{Frame, Journal, Linked, Stamp};
+use crate::format::files::{Identity, LoadError};
+use crate::format::manifest::FramePlace;
+use crate::store::Ring;
 
 /// How many blocks past a bad frame to look for later ones. Damage wider than this looks like a torn
 /// tail, and is left for the mark to catch.
@@ -18,7 +19,7 @@ const SEARCH_BLOCKS: u64 = 2048;
 pub struct Replayed {
     pub journal: Journal,
     pub ring: Ring,
-    /// That of the last frame, if any was read.
+    /// This is the stamp of the last frame, if any was read.
     pub stamp: Stamp,
     /// A frame was begun after the last whole one.
     pub torn: bool,
@@ -29,8 +30,8 @@ struct Reader<'a> {
     /// The part of the file that belongs to the ring.
     size: u64,
     identity: &'a Identity,
-    /// That of the frame at the start of the file.
-    first_position: Option<u64>,
+    /// This is the position of the frame at the start of the file.
+    first_position: Option<JournalPosition>,
     bytes: Vec<u8>,
 }
 
@@ -38,13 +39,13 @@ struct Reader<'a> {
 pub async fn replay(
     disk: &dyn Disk,
     identity: &Identity,
-    from: Place,
+    from: FramePlace,
     mut visit: impl FnMut(SegmentId, Linked<'_>) -> Result<(), Malformed>,
 ) -> Result<Replayed, LoadError> {
     let name = identity.journal_file();
     let file = disk.open_uncached(&name).await.map_err(|error| LoadError::of_file(&name, error))?;
     let size = file.size().await?.min(identity.journal_bytes);
-    if from.offset > size || from.position == 0 {
+    if from.offset > size || from.position == JournalPosition::ZERO {
         return Err(LoadError::Damaged(format!("{name} is cut short")));
     }
     let mut reader =
@@ -52,9 +53,9 @@ pub async fn replay(
     if reader.read(0, HEADER_BYTES as u64).await? {
         reader.first_position = Header::decode(identity.id, &reader.bytes).map(|it| it.position);
     }
-    let mut ring = Ring { capacity: identity.journal_bytes, frames: VecDeque::new(), next: from };
+    let mut ring = Ring::new(identity.journal_bytes, from);
     let mut stamp = Stamp::default();
-    while let Some((place, header)) = reader.frame(ring.next).await? {
+    while let Some((place, header)) = reader.frame(ring.next()).await? {
         let mut highest = Lsn::ZERO;
         let read = read_body(&reader.bytes, |segment, slice| {
             highest = highest.max(slice.lsn);
@@ -65,7 +66,7 @@ pub async fn replay(
         ring.push(place, reader.padded(&header), highest);
         stamp = header.stamp;
     }
-    let torn = reader.examine_end(ring.next).await?;
+    let torn = reader.examine_end(ring.next()).await?;
     let journal = Journal { file, file_bytes: size, frame: Frame::default() };
     Ok(Replayed { journal, ring, stamp, torn })
 }
@@ -76,7 +77,7 @@ impl Reader<'_> {
         bytes.next_multiple_of(self.identity.journal_block)
     }
 
-    /// False if the file ends first.
+    /// Reads a range of the file into `bytes`. Returns false if the file ends first.
     async fn read(&mut self, offset: u64, length: u64) -> io::Result<bool> {
         if offset + length > self.size {
             return Ok(false);
@@ -85,14 +86,18 @@ impl Reader<'_> {
         self.file.read_at(offset, &mut self.bytes).await.map(|()| true)
     }
 
-    async fn header(&mut self, offset: u64, position: u64) -> io::Result<Option<Header>> {
+    async fn header(
+        &mut self,
+        offset: u64,
+        position: JournalPosition,
+    ) -> io::Result<Option<Header>> {
         let present = self.read(offset, HEADER_BYTES as u64).await?;
         let header = Header::decode(self.identity.id, &self.bytes);
         Ok(header.filter(|header| present && header.position == position))
     }
 
     /// Finds the frame, and leaves its body in `bytes`.
-    async fn frame(&mut self, next: Place) -> io::Result<Option<(Place, Header)>> {
+    async fn frame(&mut self, next: FramePlace) -> io::Result<Option<(FramePlace, Header)>> {
         // A refused write may have been stored whole. If the frame then grew too large for that
         // place, the one that was acknowledged is at the start.
         let wrapped = self.first_position == Some(next.position);
@@ -102,15 +107,16 @@ impl Reader<'_> {
                 && self.read(offset + HEADER_BYTES as u64, header.body_bytes.into()).await?
                 && crc32c::crc32c(&self.bytes) == header.body_checksum
             {
-                return Ok(Some((Place { position: next.position, offset }, header)));
+                return Ok(Some((FramePlace { position: next.position, offset }, header)));
             }
         }
         Ok(None)
     }
 
-    /// A frame is begun only after the one before it is synced. So if any later header can be
-    /// found, the frame at `end` was once whole, and may have been acknowledged.
-    async fn examine_end(&mut self, end: Place) -> Result<bool, LoadError> {
+    /// Tells a torn end of the journal from a damaged one. A frame is begun only after the one
+    /// before it is synced. So if any later header can be found, the frame at `end` was once whole,
+    /// and may have been acknowledged.
+    async fn examine_end(&mut self, end: FramePlace) -> Result<bool, LoadError> {
         let mut starts = vec![end.offset, 0];
         for offset in [end.offset, 0] {
             let header = self.header(offset, end.position).await?;
@@ -122,7 +128,8 @@ impl Reader<'_> {
             let blocks = self.bytes.chunks(block as usize);
             let mut headers = blocks.filter_map(|bytes| Header::decode(self.identity.id, bytes));
             if let Some(later) = headers.find(|header| header.position > end.position) {
-                let (bad, later) = (end.position, later.position);
+                let bad = end.position;
+                let later = later.position;
                 return Err(LoadError::Damaged(format!(
                     "journal frame {bad} is bad, and frame {later} follows it"
                 )));
@@ -141,14 +148,15 @@ mod tests {
 
     const BLOCK: u64 = 512;
 
-    fn frame(disk: NodeId, position: u64, slices: u64) -> Vec<u8> {
+    fn frame(disk: NodeId, position: JournalPosition, slices: u64) -> Vec<u8> {
         let mut frame = Frame::default();
         for lsn in 1..=slices {
             let (lsn, previous) = (Lsn(lsn), Lsn(lsn - 1));
             frame.add(SegmentId(0), &Linked { lsn, previous, header: None, records: &[0; 300] });
         }
         let body = &frame.bytes[HEADER_BYTES..];
-        let (body_bytes, body_checksum) = (body.len() as u32, crc32c::crc32c(body));
+        let body_bytes = body.len() as u32;
+        let body_checksum = crc32c::crc32c(body);
         let header = Header { position, stamp: Stamp::default(), body_bytes, body_checksum };
         let mut bytes = [&header.encode(disk), body].concat();
         bytes.resize(bytes.len().next_multiple_of(BLOCK as usize), 0);
@@ -171,7 +179,7 @@ mod tests {
         };
         sim.run(async {
             // The second try had grown too large for the end of the ring.
-            let last = Place { position: 8, offset: 7 * BLOCK };
+            let last = FramePlace { position: JournalPosition(8), offset: 7 * BLOCK };
             let file = disk.create(&identity.journal_file()).await.unwrap();
             file.write_at(last.offset, &frame(id, last.position, 1)).await.unwrap();
             file.write_at(0, &frame(id, last.position, 3)).await.unwrap();

@@ -13,7 +13,10 @@ use super::{BadBlock, Cache, Layer};
 /// Bounds what a peer's description of a layer can make us allocate.
 const MAX_DIRECTORY_BYTES: u32 = 16 << 20;
 
-/// What reading a layer needs of its node.
+/// A page, and the bytes that are estimated to lie at it or just after it.
+type Sample = (PageId, u64);
+
+/// Holds what reading a layer needs of its node.
 #[derive(Clone, Copy)]
 pub struct Access<'a> {
     pub cache: &'a Cache,
@@ -32,18 +35,24 @@ impl Layer {
     ) -> Result<(), BadBlock> {
         let directory = self.directory(access).await?;
         let Some(place) = directory.find(page) else { return Ok(()) };
-        let key = (self.id(), place.extent.offset);
-        let index = match access.cache.index.get(key) {
-            Some(index) => index,
-            None => {
-                let read = Box::pin(self.read_index_page(access, directory, place));
-                let index = Arc::new(read.await?);
-                access.cache.index.insert(key, index.clone(), index.memory_bytes());
-                index
-            }
-        };
-        out.extend(index.runs_of(page));
+        out.extend(self.index_page(access, directory, place).await?.runs_of(page));
         Ok(())
+    }
+
+    /// Returns a page of the index, by way of the cache.
+    async fn index_page(
+        &self,
+        access: Access<'_>,
+        directory: &Directory,
+        place: &IndexPlace,
+    ) -> Result<Arc<IndexPage>, BadBlock> {
+        let key = (self.id(), place.extent.offset);
+        if let Some(index) = access.cache.index.get(key) {
+            return Ok(index);
+        }
+        let index = Arc::new(Box::pin(self.read_index_page(access, directory, place)).await?);
+        access.cache.index.insert(key, index.clone(), index.memory_bytes());
+        Ok(index)
     }
 
     /// Adds every page that the layer has, in order. It reads only the index.
@@ -60,23 +69,107 @@ impl Layer {
         Ok(())
     }
 
-    /// The run's whole block.
+    /// Estimates where the layer's bytes lie: pages in order, each standing for about `every` bytes. It
+    /// reads only the last page of the index, and takes the others' bytes to be spread evenly.
+    pub async fn sample(&self, access: Access<'_>, every: u64) -> Result<Vec<Sample>, BadBlock> {
+        let directory = self.directory(access).await?;
+        let last_runs = self.last_runs(access).await?;
+        let (Some(first), Some(last)) = (directory.pages.first(), last_runs.last()) else {
+            return Ok(Vec::new());
+        };
+        let starts = || directory.pages.iter().map(|place| (place.first_page.0, place.first_block));
+        let ends = starts().skip(1).chain([(last.page.0, last.block.end())]);
+        // A group has one page in every so many, and an estimate must not fall between two of them.
+        let known = starts().map(|(page, _)| page).chain(last_runs.iter().map(|run| run.page.0));
+        let distances = known.map(|page| page.abs_diff(first.first_page.0));
+        let stride = distances.fold(0, greatest_common_divisor).max(1);
+
+        let mut samples = Vec::new();
+        for ((page, offset), (end_page, end_offset)) in starts().zip(ends) {
+            let bytes = end_offset.saturating_sub(offset);
+            let count = bytes.div_ceil(every);
+            let strides = u128::from(end_page.saturating_sub(page) / stride);
+            let page = |at| page + (strides * u128::from(at) / u128::from(count)) as u64 * stride;
+            samples.extend((0..count).map(|at| (PageId(page(at)), bytes / count)));
+        }
+        Ok(samples)
+    }
+
+    /// Page zero if the layer is empty.
+    pub async fn last_page(&self, access: Access<'_>) -> Result<PageId, BadBlock> {
+        Ok(self.last_runs(access).await?.last().map_or(PageId(0), |run| run.page))
+    }
+
+    /// Returns the runs of the index's last page. Only an empty layer has none.
+    async fn last_runs(&self, access: Access<'_>) -> Result<Vec<Run>, BadBlock> {
+        let directory = self.directory(access).await?;
+        let Some(last_place) = directory.pages.last() else { return Ok(Vec::new()) };
+        let index = self.read_index_page(access, directory, last_place).await?;
+        let runs: Vec<_> = index.runs().collect();
+        if runs.is_empty() { Err(self.bad(())) } else { Ok(runs) }
+    }
+
+    /// Returns the run's whole block.
     pub async fn read_run(&self, access: Access<'_>, run: Run) -> Result<Vec<u8>, BadBlock> {
         self.read_block(access, self.directory(access).await?, run.block).await
     }
 
-    /// The records of the run's block, if they are in memory.
+    /// Returns the records of the run's block, if they are in memory.
     pub fn cached_records(&self, access: Access<'_>, run: Run) -> Option<Arc<[u8]>> {
         access.cache.records.get((self.id(), run.block.offset))
     }
 
     /// Reads the records of the run's block, and leaves them in the cache.
     pub async fn read_records(&self, access: Access<'_>, run: Run) -> Result<Arc<[u8]>, BadBlock> {
-        let block = self.read_run(access, run).await?;
-        let opened = block::parts(&block).and_then(|parts| block::open_section(parts.records));
+        self.keep_records(access, run.block, &self.read_run(access, run).await?)
+    }
+
+    /// Puts in the cache the records of every block that [`Self::read_records`] could be asked for. It reads
+    /// about `step_bytes` at a time, and passes over blocks that it cannot read.
+    pub async fn preload_records(
+        &self,
+        access: Access<'_>,
+        step_bytes: usize,
+    ) -> Result<(), BadBlock> {
+        let directory = self.directory(access).await?;
+        let mut blocks = Vec::new();
+        for place in &directory.pages {
+            let index = self.index_page(access, directory, place).await?;
+            blocks.extend(index.runs().filter(|run| !run.has_base).map(|run| run.block));
+            blocks.dedup();
+        }
+        let step_of = |block: &Extent| block.offset / step_bytes as u64;
+        for blocks in blocks.chunk_by(|one, next| step_of(one) == step_of(next)) {
+            let offset = blocks[0].offset;
+            let length = blocks[blocks.len() - 1].end().saturating_sub(offset) as u32;
+            let step = self.read_unchecked(access, Extent { offset, length }).await;
+            let step = step.unwrap_or_default();
+            for &block in blocks {
+                let start = block.offset.wrapping_sub(offset) as usize;
+                let stored = step.get(start..).and_then(|it| it.get(..block.length as usize));
+                if let Some(stored) = stored.filter(|it| directory.salt.is_sound(block.offset, it))
+                {
+                    self.keep_records(access, block, stored)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_records(
+        &self,
+        access: Access<'_>,
+        place: Extent,
+        block: &[u8],
+    ) -> Result<Arc<[u8]>, BadBlock> {
+        let opened = block::parts(block).and_then(|parts| block::open_section(parts.records));
         let records = Arc::<[u8]>::from(opened.map_err(|error| self.bad(error))?);
-        access.cache.records.insert((self.id(), run.block.offset), records.clone(), records.len());
+        access.cache.records.insert((self.id(), place.offset), records.clone(), records.len());
         Ok(records)
+    }
+
+    pub fn has_directory(&self) -> bool {
+        self.directory.get().is_some()
     }
 
     /// Read when it is first needed, so that a node starts without reading any layer.
@@ -158,7 +251,8 @@ impl Layer {
     ) -> io::Result<Vec<u8>> {
         access.disk_reads.inc();
         access.disk_bytes.inc_by(extent.length.into());
-        let (offset, length) = (self.offset + extent.offset, extent.length as usize);
+        let offset = self.offset + extent.offset;
+        let length = extent.length as usize;
         if let Some(reader) = self.file.random_reader(access.kernel_cache) {
             return reader.read(offset, length).await;
         }
@@ -166,4 +260,8 @@ impl Layer {
         self.file.handle.read_at(offset, &mut bytes).await?;
         Ok(bytes)
     }
+}
+
+fn greatest_common_divisor(one: u64, other: u64) -> u64 {
+    if other == 0 { one } else { greatest_common_divisor(other, one % other) }
 }

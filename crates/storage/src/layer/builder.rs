@@ -4,35 +4,46 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_log::page::starts_afresh;
-use ledgerline_log::{Lsn, PageId, varint};
+use ledgerline_log::{Lsn, PageId};
+use serde::{Deserialize, Serialize};
 
-use super::block::{Compressor, ItemWriter, Salt};
+use super::block::{Compressor, Extent, Salt};
 use super::index::{Directory, IndexWriter, Run};
+use super::packer::{BlockPacker, BlockSink};
 use super::{Key, Layer, LayerFile, LayerInfo, Output, SealedImage};
-use crate::changes::Version;
-
-/// A page's run is cut at this many blocks' worth. That is more than an image and the records that
-/// it takes to fold it, so only pages that a snapshot keeps from being folded have several runs.
-const BLOCKS_PER_RUN: usize = 4;
+use crate::layer::changes::Version;
 
 pub struct Builder<'o, 's> {
+    packer: BlockPacker<LayerSink<'o, 's>>,
+    image_compressor: Compressor,
+}
+
+/// Puts blocks in a layer's file, and their runs in its index.
+pub(super) struct LayerSink<'o, 's> {
     output: &'o mut Output<'s>,
-    /// Of the layer in its file.
+    /// The offset at which the layer starts in its file.
     start: u64,
     salt: Salt,
-    block_bytes: usize,
     index: IndexWriter,
-    image_count: u64,
-    image_compressor: Compressor,
-    record_compressor: Compressor,
+}
 
-    /// The block that is being filled.
-    images: ItemWriter,
-    records: ItemWriter,
-    runs: Vec<Run>,
-    /// How full the block was when its last run began.
-    last_run_start: usize,
+/// Holds what is counted while a layer is written. [`LayerInfo`] has the meaning of the last three.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Totals {
+    pub images: u64,
+    pub folded: Lsn,
+    pub backlog: u64,
+    pub freed_pages: u64,
+}
+
+impl Totals {
+    pub fn add(&mut self, other: Self) {
+        self.images = self.images.saturating_add(other.images);
+        self.folded = self.folded.max(other.folded);
+        self.backlog = self.backlog.saturating_add(other.backlog);
+        self.freed_pages = self.freed_pages.saturating_add(other.freed_pages);
+    }
 }
 
 /// A layer in a file that is still being written.
@@ -43,6 +54,15 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Notes that the pages which no lower layer has begin at this offset of the layer.
+    pub fn with_new_pages_from(self, offset: u64) -> Self {
+        Self { info: LayerInfo { new_bytes: self.info.bytes - offset, ..self.info }, ..self }
+    }
+
+    pub fn flushed(self) -> Self {
+        Self { info: LayerInfo { is_flushed: true, ..self.info }, ..self }
+    }
+
     pub fn into_layer(self, file: Arc<LayerFile>) -> Arc<Layer> {
         let layer = Layer::open(file, self.offset, self.info);
         layer.directory.get_or_init(|| self.directory);
@@ -53,21 +73,10 @@ impl Draft {
 impl<'o, 's> Builder<'o, 's> {
     /// `salt` is a random number.
     pub fn new(output: &'o mut Output<'s>, salt: u64) -> Self {
+        let start = output.position();
         let block_bytes = output.limits().block_bytes;
-        Self {
-            start: output.position(),
-            output,
-            salt: Salt(salt),
-            block_bytes,
-            index: IndexWriter::new(block_bytes),
-            image_count: 0,
-            image_compressor: Compressor::default(),
-            record_compressor: Compressor::default(),
-            images: ItemWriter::default(),
-            records: ItemWriter::default(),
-            runs: Vec::new(),
-            last_run_start: 0,
-        }
+        let packer = BlockPacker::new(LayerSink::new(output, start, Salt(salt)), block_bytes);
+        Self { packer, image_compressor: Compressor::default() }
     }
 
     pub fn seal_image(&mut self, version: &Version) -> SealedImage {
@@ -76,76 +85,48 @@ impl<'o, 's> Builder<'o, 's> {
         SealedImage { lsn: version.lsn, section: Bytes::from(section) }
     }
 
-    /// An image comes after the record whose LSN it bears, if that is kept too.
+    /// Adds an image of the page. An image comes after the record whose LSN it bears, if that is
+    /// kept too.
     pub fn add_image(&mut self, page: PageId, image: &SealedImage) {
-        let key = Key { page, lsn: image.lsn };
-        self.enter_run(key, true);
-        self.images.put(key, &image.section);
-        self.image_count += 1;
+        self.packer.add_image(page, image);
     }
 
     #[inline]
     pub fn add_record(&mut self, key: Key, change: &[u8]) {
-        self.enter_run(key, starts_afresh(change));
-        self.records.put(key, change);
+        self.packer.add_record(key, change);
     }
 
-    /// Begins a run, and perhaps a block, if the next item calls for one.
-    #[inline]
-    fn enter_run(&mut self, key: Key, is_base: bool) {
-        let filled = self.filled();
-        // A read that starts from a base should not have to fetch much that precedes it.
-        let longest_run = self.block_bytes * if is_base { 1 } else { BLOCKS_PER_RUN };
-        let start = match self.runs.last_mut().filter(|run| run.page == key.page) {
-            Some(run) if filled - self.last_run_start < longest_run => {
-                return run.has_base |= is_base;
-            }
-            Some(_) => key.lsn,
-            None => Lsn::ZERO,
-        };
-        if filled >= self.block_bytes {
-            self.close_block();
-        }
-        self.last_run_start = self.filled();
-        self.runs.push(Run { page: key.page, start, has_base: is_base, ..Run::default() });
-    }
-
-    #[inline]
-    fn filled(&self) -> usize {
-        self.images.bytes.len() + self.records.bytes.len()
-    }
-
-    fn close_block(&mut self) {
-        let offset = self.output.position() - self.start;
-        let block = self.salt.seal(offset, self.output.buffer(), |out| {
-            varint::put_bytes(out, &self.images.bytes);
-            self.record_compressor.put_section(&self.records.bytes, out);
-        });
-        for run in self.runs.drain(..) {
-            self.index.push(Run { block, ..run });
-        }
-        self.images.clear();
-        self.records.clear();
+    /// Returns the size of the blocks that have been closed.
+    pub fn position(&self) -> u64 {
+        self.packer.sink.output.position() - self.packer.sink.start
     }
 
     /// Lets the file catch up; to be called between pages.
     pub async fn spill(&mut self) -> io::Result<()> {
-        self.output.spill().await
+        self.packer.sink.output.spill().await
     }
 
-    pub fn finish(
-        mut self,
-        (after, upto): (Lsn, Lsn),
-        folded: Lsn,
-        backlog: u64,
-        freed_pages: u64,
-    ) -> Draft {
-        if !self.runs.is_empty() {
-            self.close_block();
-        }
+    /// Finishes the layer. The count of images in `totals` is replaced by the builder's own.
+    pub fn finish(self, range: (Lsn, Lsn), totals: Totals) -> Draft {
+        let (sink, images) = self.packer.finish();
+        sink.finish(range, Totals { images, ..totals })
+    }
+}
+
+impl<'o, 's> LayerSink<'o, 's> {
+    pub fn new(output: &'o mut Output<'s>, start: u64, salt: Salt) -> Self {
+        // An index page ends a few bytes past this. Just over a block's size, it would take a quarter
+        // more of the allocator's memory than just under.
+        let index = IndexWriter::new(output.limits().block_bytes * 63 / 64);
+        Self { output, start, salt, index }
+    }
+
+    /// Ends the layer with its index.
+    pub fn finish(self, (after, upto): (Lsn, Lsn), totals: Totals) -> Draft {
+        let Totals { images, folded, backlog, freed_pages } = totals;
         let index_start = self.output.position() - self.start;
         let (directory, encoded) =
-            self.index.finish((self.salt, self.image_count), index_start, self.output.buffer());
+            self.index.finish((self.salt, images), index_start, self.output.buffer());
         self.output.buffer().extend_from_slice(&encoded);
         let info = LayerInfo {
             after,
@@ -156,7 +137,20 @@ impl<'o, 's> Builder<'o, 's> {
             index_checksum: crc32c::crc32c(&encoded),
             backlog,
             freed_pages,
+            is_flushed: false,
+            new_bytes: 0,
         };
         Draft { offset: self.start, info, directory }
+    }
+}
+
+impl BlockSink for LayerSink<'_, '_> {
+    fn add_block(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        let offset = self.output.position() - self.start;
+        self.salt.seal(offset, self.output.buffer(), write)
+    }
+
+    fn add_run(&mut self, run: Run) {
+        self.index.push(run);
     }
 }

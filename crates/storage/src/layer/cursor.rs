@@ -1,7 +1,7 @@
-//! Reads a layer from end to end, in large steps, and leaves nothing in the node's cache.
+//! Reads a layer, or a range of its pages, in large steps, and leaves nothing in the node's cache.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use ledgerline_log::{Malformed, PageId};
@@ -9,7 +9,7 @@ use ledgerline_log::{Malformed, PageId};
 use super::block::{self, Extent, Items, Parts};
 use super::index::{Directory, IndexPlace};
 use super::{Access, BadBlock, Key, Layer, SealedImage};
-use crate::changes::Changes;
+use crate::layer::changes::Changes;
 
 /// Goes through a layer a page at a time.
 pub struct Cursor<'a> {
@@ -17,14 +17,17 @@ pub struct Cursor<'a> {
     access: Access<'a>,
     directory: &'a Directory,
     step_bytes: usize,
-    /// What is still to come: index pages, and before them the blocks that the last one named.
+    pages: RangeInclusive<PageId>,
+    /// This is what is still to come: index pages, and before them the blocks that the last one
+    /// named.
     index_pages: &'a [IndexPlace],
     blocks: VecDeque<Extent>,
     /// Bytes of the layer that have been read ahead.
     window: Bytes,
     window_start: u64,
 
-    /// What has not been taken from the open block. Both are empty only at the layer's end.
+    /// These hold what has not been taken from the open block. Both are empty only at the layer's
+    /// end.
     images: VecDeque<(PageId, SealedImage)>,
     records: VecDeque<(Key, Range<usize>)>,
     /// The open block's records, to which those ranges refer.
@@ -36,6 +39,7 @@ impl<'a> Cursor<'a> {
         layer: &'a Layer,
         access: Access<'a>,
         step_bytes: usize,
+        pages: RangeInclusive<PageId>,
     ) -> Result<Self, BadBlock> {
         let directory = layer.directory(access).await?;
         let mut cursor = Self {
@@ -43,7 +47,8 @@ impl<'a> Cursor<'a> {
             access,
             directory,
             step_bytes,
-            index_pages: &directory.pages,
+            index_pages: directory.covering(&pages),
+            pages,
             blocks: VecDeque::new(),
             window: Bytes::new(),
             window_start: 0,
@@ -101,18 +106,19 @@ impl<'a> Cursor<'a> {
             && let Some(place) = self.index_pages.split_off_first()
         {
             let index = self.layer.read_index_page(self.access, self.directory, place).await?;
-            self.blocks = index.blocks().into();
+            self.blocks = index.blocks(&self.pages).into();
         }
         Ok(self.blocks.pop_front())
     }
 
-    /// A block whose checksum holds.
+    /// Reads a block, and verifies its checksum.
     async fn read(&mut self, extent: Extent) -> Result<Bytes, BadBlock> {
         let Self { layer, access, directory, .. } = *self;
         if extent.offset < self.window_start
             || extent.end() > self.window_start + self.window.len() as u64
         {
-            let ahead = (layer.info.bytes - extent.offset).min(self.step_bytes as u64);
+            let last_wanted = self.blocks.back().unwrap_or(&extent);
+            let ahead = (last_wanted.end() - extent.offset).min(self.step_bytes as u64);
             let step = Extent { length: extent.length.max(ahead as u32), ..extent };
             self.window = layer.read_unchecked(access, step).await.unwrap_or_default().into();
             self.window_start = extent.offset;
@@ -129,13 +135,18 @@ impl<'a> Cursor<'a> {
     fn open_block(&mut self, block: &Bytes) -> Result<(), Malformed> {
         let Parts { mut images, records } = block::parts(block)?;
         while let Some((Key { page, lsn }, section)) = images.take()? {
-            self.images.push_back((page, SealedImage { lsn, section: block.slice_ref(section) }));
+            if self.pages.contains(&page) {
+                let image = SealedImage { lsn, section: block.slice_ref(section) };
+                self.images.push_back((page, image));
+            }
         }
         self.plain = block::open_section(records)?.into_owned();
         let mut records = Items::new(&self.plain);
         while let Some((key, change)) = records.take()? {
             let end = self.plain.len() - records.bytes_left();
-            self.records.push_back((key, end - change.len()..end));
+            if self.pages.contains(&key.page) {
+                self.records.push_back((key, end - change.len()..end));
+            }
         }
         Ok(())
     }

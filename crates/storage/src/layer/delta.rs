@@ -7,7 +7,7 @@ use ledgerline_log::{GroupId, Lsn, PageId};
 
 use super::Key;
 use super::block::ItemWriter;
-use crate::changes::Changes;
+use crate::layer::changes::Changes;
 
 /// Every record of one page in `after < lsn <= upto`. They are durable, so this stays true whatever
 /// happens to the layers that they came from.
@@ -21,18 +21,19 @@ pub struct Delta {
     last: Key,
 }
 
-/// What one flush took from one segment.
+/// Holds what one flush took from one segment.
 pub struct Flushed {
     pub after: Lsn,
     pub upto: Lsn,
-    /// Those that it had records for, in order.
+    /// These are the pages that the flush had records for, in order.
     pub pages: Vec<PageId>,
 }
 
 impl Delta {
     /// `changes` has every record of the page in that range.
     pub fn new(group: GroupId, page: PageId, (after, upto): (Lsn, Lsn), changes: &Changes) -> Self {
-        let (records, last) = (Arc::default(), Key::default());
+        let records = Arc::default();
+        let last = Key::default();
         Self { group, after, upto: after.0.into(), records, last }.with(page, upto, changes)
     }
 
@@ -48,19 +49,22 @@ impl Delta {
         self.after <= after && upto <= self.upto()
     }
 
-    /// Whether the slices in this range follow on from the delta, and go beyond it.
+    /// Says whether the slices in this range follow on from the delta, and go beyond it.
     pub fn is_continued_by(&self, after: Lsn, upto: Lsn) -> bool {
         (after..upto).contains(&self.upto())
     }
 
-    /// A longer delta. `changes` has every record from this one's end to `upto`.
+    /// Returns this delta extended to `upto`. `changes` must have every record from this delta's
+    /// end to `upto`.
     pub fn with(&self, page: PageId, upto: Lsn, changes: &Changes) -> Self {
         let added = changes.count_upto(self.upto())..changes.count_upto(upto);
         let mut writer = ItemWriter::resume(&self.records, self.last);
         for (lsn, change) in added.map(|index| changes.get(index)) {
             writer.put(Key { page, lsn }, change);
         }
-        let (group, after, last) = (self.group, self.after, writer.last());
+        let group = self.group;
+        let after = self.after;
+        let last = writer.last();
         Self { group, after, upto: upto.0.into(), records: writer.bytes.into(), last }
     }
 

@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_host::{Disk, File, KernelCache, RandomReader};
 use parking_lot::Mutex;
 
-use super::parity::{Stripe, StripeShape};
-use crate::files::{Identity, LoadError};
+use crate::format::files::{Identity, LoadError};
+use crate::format::parity::{Stripe, StripeShape};
 
 /// Holds the layers of one flush, merge or copy. It stays readable after it is removed.
 pub struct LayerFile {
@@ -30,16 +30,16 @@ pub struct LayerFile {
 
 #[derive(Clone, Copy)]
 pub enum ReadFrom {
-    /// What a page read would see.
+    /// Reads what a page read would see.
     Cache,
-    /// What will be there once the kernel has dropped its copy.
+    /// Reads what will be there once the kernel has dropped its copy.
     Medium,
 }
 
-/// Why some bytes of a file cannot be vouched for.
+/// Says why some bytes of a file cannot be vouched for.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Unsound {
-    /// Their stripe's record is missing or damaged, so only the layers' own checksums can tell.
+    /// The stripe's record is missing or damaged, so only the layers' own checksums can tell.
     NoRecord,
     /// These ranges of the file are bad, and could not be rebuilt.
     Unmendable(Vec<Range<u64>>),
@@ -52,8 +52,10 @@ impl LayerFile {
         (handle, bytes): (Arc<dyn File>, u64),
         parity: Option<Arc<dyn File>>,
     ) -> Arc<Self> {
-        let (parity, mended) = (Mutex::new(parity), AtomicU64::new(0));
-        let (shape, random_reader) = (identity.stripe, OnceLock::new());
+        let parity = Mutex::new(parity);
+        let mended = AtomicU64::new(0);
+        let shape = identity.stripe;
+        let random_reader = OnceLock::new();
         Arc::new(Self { number, handle, bytes, random_reader, shape, parity, mended })
     }
 
@@ -83,7 +85,7 @@ impl LayerFile {
         Stripe { length, ..whole }
     }
 
-    /// How many extents have been rebuilt since this was last called.
+    /// Returns how many extents have been rebuilt since this was last called.
     pub fn take_mended(&self) -> u64 {
         self.mended.swap(0, Relaxed)
     }
@@ -113,7 +115,8 @@ impl LayerFile {
         Ok(())
     }
 
-    /// False if some extent that holds `part` of the stripe is bad, and then `out` is as it was.
+    /// Reads `part` of the stripe and verifies its checksums. Gives false, and leaves `out` as it
+    /// was, if some extent that holds that part is bad.
     async fn try_read_checked(
         &self,
         stripe: Stripe,
@@ -151,7 +154,8 @@ impl LayerFile {
         let mut unmendable = Vec::new();
         for index in bad {
             stripe.rebuild(index, &mut data, &record);
-            let (extent, start) = (stripe.extent(index), stripe.offset());
+            let extent = stripe.extent(index);
+            let start = stripe.offset();
             let place = start + extent.start as u64..start + extent.end as u64;
             let rebuilt = checksums.mismatches(index, &data[extent.clone()]).is_empty();
             if rebuilt && overwrite(&*self.handle, place.start, &data[extent]).await.is_ok() {
@@ -172,7 +176,7 @@ impl LayerFile {
         Ok(())
     }
 
-    /// Also gives the extents that the disk would not read.
+    /// Gives the bytes of a stripe, and the extents of it that the disk would not read.
     async fn read_stripe(&self, stripe: Stripe, from: ReadFrom) -> (Vec<u8>, Vec<usize>) {
         let (mut data, mut unreadable) = (vec![0; stripe.length], Vec::new());
         if read(&*self.handle, from, stripe.offset(), &mut data).await.is_err() {
@@ -228,8 +232,8 @@ async fn read(file: &dyn File, from: ReadFrom, offset: u64, buffer: &mut [u8]) -
     }
 }
 
-/// A failed fsync does not halt the node here, as it does elsewhere: the only unsynced bytes are
-/// these, and the caller goes on taking them for bad.
+/// Writes over bad bytes of a file. A failed fsync does not halt the node here, as it does
+/// elsewhere: the only unsynced bytes are these, and the caller goes on taking them for bad.
 async fn overwrite(file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     file.write_at(offset, bytes).await?;
     file.sync().await

@@ -10,6 +10,8 @@
 //! run         | distance from the last page, has_base, starts a block | block's length? | start? |
 //! ```
 
+use std::ops::RangeInclusive;
+
 use ledgerline_log::{Lsn, Malformed, PageId, varint};
 
 use super::block::{Extent, MAX_BLOCK_BYTES, Salt};
@@ -23,15 +25,16 @@ const FAR: u64 = u64::MAX >> FLAG_BITS;
 const RUNS_PER_RESTART: usize = 64;
 const BAD_INDEX: Malformed = Malformed("index");
 
-/// What one block has for one page. Most pages have one run in a layer; one with very many records
-/// has several, each in a block of its own.
+/// Holds what one block has for one page. Most pages have one run in a layer; one with very many
+/// records has several, each in a block of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Run {
     pub page: PageId,
     /// Nothing in this run is earlier, and nothing in the page's earlier runs is later. Zero for
     /// the page's first run.
     pub start: Lsn,
-    /// It has an image, or a record that formats the page, which makes all before it needless.
+    /// This is true if the run has an image, or a record that formats the page, which makes all
+    /// before it needless.
     pub has_base: bool,
     pub block: Extent,
 }
@@ -39,19 +42,20 @@ pub struct Run {
 pub struct Directory {
     pub salt: Salt,
     pub images: u64,
-    /// In order. All the runs of one page, and of one block, are in one index page.
+    /// The index pages are listed in order. All the runs of one page, and of one block, are in one
+    /// index page.
     pub pages: Box<[IndexPlace]>,
 }
 
 #[derive(Clone, Copy)]
 pub struct IndexPlace {
-    first_page: PageId,
-    first_block: u64,
+    pub first_page: PageId,
+    pub first_block: u64,
     pub extent: Extent,
 }
 
 impl IndexPlace {
-    /// What the first run is written against.
+    /// Returns what the first run is written against.
     fn origin(&self) -> Run {
         let block = Extent { offset: self.first_block, length: 0 };
         Run { page: self.first_page, block, ..Run::default() }
@@ -59,7 +63,7 @@ impl IndexPlace {
 }
 
 impl Directory {
-    /// The index pages must lie within the first `bytes` of the layer.
+    /// Decodes a layer's directory. The index pages must lie within the first `bytes` of the layer.
     pub fn decode(mut input: &[u8], bytes: u64) -> Result<Self, Malformed> {
         let input = &mut input;
         let (salt, images) = (Salt(varint::take(input)?), varint::take(input)?);
@@ -78,7 +82,14 @@ impl Directory {
         Ok(Self { salt, images, pages: pages.into() })
     }
 
-    /// The one index page that may name `page`.
+    /// Returns the index pages that may name any of `pages`.
+    pub fn covering(&self, pages: &RangeInclusive<PageId>) -> &[IndexPlace] {
+        let count_upto = |page| self.pages.partition_point(|place| place.first_page <= page);
+        let first = count_upto(*pages.start()).saturating_sub(1);
+        &self.pages[first..count_upto(*pages.end()).max(first)]
+    }
+
+    /// Returns the one index page that may name `page`.
     pub fn find(&self, page: PageId) -> Option<&IndexPlace> {
         self.pages[..self.pages.partition_point(|place| place.first_page <= page)].last()
     }
@@ -117,7 +128,9 @@ impl Restart {
 
 impl IndexPage {
     pub fn decode(place: &IndexPlace, bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut rest, mut run, mut restarts) = (bytes, place.origin(), Vec::new());
+        let mut rest = bytes;
+        let mut run = place.origin();
+        let mut restarts = Vec::new();
         for count in 0.. {
             if count % RUNS_PER_RESTART == 0 {
                 restarts.push(Restart::after(run, bytes.len() - rest.len()));
@@ -139,17 +152,23 @@ impl IndexPage {
         self.runs_from(0)
     }
 
-    pub fn blocks(&self) -> Vec<Extent> {
-        let mut blocks: Vec<_> = self.runs().map(|run| run.block).collect();
+    /// Returns the blocks that have any of `pages`.
+    pub fn blocks(&self, pages: &RangeInclusive<PageId>) -> Vec<Extent> {
+        let mut blocks: Vec<_> = self.runs_in(pages.clone()).map(|run| run.block).collect();
         blocks.dedup();
         blocks
     }
 
-    /// Oldest first.
+    /// Returns the runs of `page`, oldest first.
     pub fn runs_of(&self, page: PageId) -> impl Iterator<Item = Run> {
-        let restart = self.restarts.partition_point(|restart| restart.page < page);
+        self.runs_in(page..=page)
+    }
+
+    fn runs_in(&self, pages: RangeInclusive<PageId>) -> impl Iterator<Item = Run> {
+        let (first, last) = pages.into_inner();
+        let restart = self.restarts.partition_point(|restart| restart.page < first);
         let runs = self.runs_from(restart.saturating_sub(1));
-        runs.skip_while(move |run| run.page < page).take_while(move |run| run.page == page)
+        runs.skip_while(move |run| run.page < first).take_while(move |run| run.page <= last)
     }
 
     fn runs_from(&self, restart: usize) -> impl Iterator<Item = Run> {
@@ -165,7 +184,7 @@ impl IndexPage {
 }
 
 #[inline]
-fn take_run(input: &mut &[u8], previous: Run, limit: u64) -> Result<Run, Malformed> {
+pub(super) fn take_run(input: &mut &[u8], previous: Run, limit: u64) -> Result<Run, Malformed> {
     let head = varint::take(input)?;
     let mut distance = head >> FLAG_BITS;
     if distance == FAR {
@@ -183,7 +202,7 @@ fn take_run(input: &mut &[u8], previous: Run, limit: u64) -> Result<Run, Malform
     })
 }
 
-fn put_run(out: &mut Vec<u8>, previous: Run, run: Run) {
+pub(super) fn put_run(out: &mut Vec<u8>, previous: Run, run: Run) {
     let distance = run.page.0 - previous.page.0;
     let starts_block = run.block != previous.block;
     let flags = (HAS_BASE * u64::from(run.has_base)) | (STARTS_BLOCK * u64::from(starts_block));
@@ -202,7 +221,7 @@ fn put_run(out: &mut Vec<u8>, previous: Run, run: Run) {
 /// Gathers a layer's runs while its blocks are written.
 pub struct IndexWriter {
     page_bytes: usize,
-    /// Their extents are not yet known.
+    /// These are the index pages so far. Their extents are not yet known.
     pages: Vec<(IndexPlace, Vec<u8>)>,
     previous: Run,
 }
@@ -216,7 +235,8 @@ impl IndexWriter {
     pub fn push(&mut self, run: Run) {
         let may_cut = run.page != self.previous.page && run.block != self.previous.block;
         if self.pages.last().is_none_or(|(_, bytes)| may_cut && bytes.len() >= self.page_bytes) {
-            let (first_page, first_block) = (run.page, run.block.offset);
+            let first_page = run.page;
+            let first_block = run.block.offset;
             let place = IndexPlace { first_page, first_block, extent: Extent::default() };
             self.previous = place.origin();
             self.pages.push((place, Vec::new()));
@@ -234,7 +254,8 @@ impl IndexWriter {
         mut offset: u64,
         out: &mut Vec<u8>,
     ) -> (Directory, Vec<u8>) {
-        let (mut pages, mut encoded) = (Vec::new(), Vec::new());
+        let mut pages = Vec::new();
+        let mut encoded = Vec::new();
         for number in [salt.0, images, offset] {
             varint::put(&mut encoded, number);
         }
@@ -257,7 +278,8 @@ mod tests {
     use super::super::block::{self, tests::bytes};
     use super::*;
 
-    /// Each step is a distance from the last page, a block's length if one starts, and `has_base`.
+    /// Makes runs from a list of steps. Each step is a distance from the last page, a block's
+    /// length if one starts, and `has_base`.
     fn runs(steps: Vec<(u64, Option<u32>, bool)>) -> Vec<Run> {
         let mut runs: Vec<Run> = Vec::new();
         for (distance, length, has_base) in steps {
@@ -283,7 +305,8 @@ mod tests {
             page_bytes in 1..600_usize,
         ) {
             let runs = runs(steps);
-            let (mut writer, mut stored) = (IndexWriter::new(page_bytes), Vec::new());
+            let mut writer = IndexWriter::new(page_bytes);
+            let mut stored = Vec::new();
             runs.iter().for_each(|&run| writer.push(run));
             let start = runs.last().map_or(0, |run| run.block.end());
             let (_, encoded) = writer.finish((Salt(7), 0), start, &mut stored);

@@ -9,55 +9,39 @@ mod access;
 pub mod block;
 mod builder;
 mod cache;
+pub mod changes;
 mod cursor;
 mod delta;
 mod file;
 mod index;
 mod output;
-mod parity;
+mod packer;
+mod piece;
 mod write_behind;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 pub use access::Access;
 use block::Extent;
 pub use block::Key;
-pub use builder::{Builder, Draft};
+pub use builder::{Builder, Draft, Totals};
 use bytes::Bytes;
-pub use cache::Cache;
+pub use cache::{Cache, ClockMap, Form, allocated};
 pub use cursor::Cursor;
 pub use delta::{Delta, Flushed};
 pub use file::{LayerFile, ReadFrom, Unsound};
 pub use index::Run;
 use index::{Directory, IndexPage};
-use ledgerline_log::{Lsn, Malformed, Page};
-use ledgerline_protocol::codec::is_default;
-pub use output::Output;
-pub use parity::StripeShape;
-use serde::{Deserialize, Serialize};
+use ledgerline_log::{Lsn, Malformed, Page, PageId};
+pub use output::{Destination, Output, remove_layer_file};
+pub use packer::BlockPacker;
+pub use piece::{CheckedPiece, Joined, Joiner, Piece, PieceSink};
 
-/// Says nothing of where the layer lies, so it means the same to a peer that copies it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LayerInfo {
-    /// Covers the slices in `after < lsn <= upto`.
-    pub after: Lsn,
-    pub upto: Lsn,
-    /// Pages cannot be rebuilt as they were before this slice.
-    pub folded: Lsn,
-    /// The blocks, and then the index.
-    pub bytes: u64,
-    /// These two are of the index's directory, which ends the layer.
-    pub index_bytes: u32,
-    pub index_checksum: u32,
-    /// Bytes of records that would have been folded, had the floor allowed it.
-    pub backlog: u64,
-    /// Pages that this layer frees, while it or the layers below may still hold their contents.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub freed_pages: u64,
-}
+use crate::format::manifest::LayerInfo;
+
+pub const ALL_PAGES: RangeInclusive<PageId> = PageId(0)..=PageId(u64::MAX);
 
 pub struct Layer {
     pub info: LayerInfo,
@@ -65,9 +49,11 @@ pub struct Layer {
     pub offset: u64,
     directory: OnceLock<Directory>,
     damaged: AtomicBool,
-    /// What page reads would have been spared, had this layer been merged with those above it. It
-    /// is in bytes that can be merged for the same cost.
+    /// This is what page reads would have been spared, had this layer been merged with those above
+    /// it. It is in bytes that can be merged for the same cost.
     read_debt: AtomicU64,
+    /// So many page reads have had to fetch records of this layer from the disk.
+    misses: AtomicU64,
 }
 
 /// A block could not be read, or failed its checks. Its layer is now marked as damaged.
@@ -89,11 +75,12 @@ impl SealedImage {
 impl Layer {
     /// Reads nothing, so any damage is found later.
     pub fn open(file: Arc<LayerFile>, offset: u64, info: LayerInfo) -> Self {
-        let (directory, damaged, read_debt) = Default::default();
-        Self { info, file, offset, directory, damaged, read_debt }
+        let (directory, damaged, read_debt, misses) = Default::default();
+        Self { info, file, offset, directory, damaged, read_debt, misses }
     }
 
-    /// A layer whose directory is bad, and cannot be mended, comes back marked as damaged.
+    /// Opens a layer that is on disk. A layer whose directory is bad, and cannot be mended, comes
+    /// back marked as damaged.
     pub async fn load(file: Arc<LayerFile>, offset: u64, info: LayerInfo) -> Self {
         let mut layer = Self::open(file, offset, info);
         let mut directory = layer.read_directory().await;
@@ -116,7 +103,8 @@ impl Layer {
         (self.file.number, self.offset)
     }
 
-    /// A damaged layer still serves its sound blocks, until it has been replaced from a peer.
+    /// Says whether the layer is marked as damaged. A damaged layer still serves its sound blocks,
+    /// until it has been replaced from a peer.
     pub fn is_damaged(&self) -> bool {
         self.damaged.load(Relaxed)
     }
@@ -130,7 +118,7 @@ impl Layer {
         BadBlock
     }
 
-    /// Whether the layer has any of these bytes of its file.
+    /// Says whether the layer has any of these bytes of its file.
     pub fn overlaps(&self, range: &Range<u64>) -> bool {
         range.start < self.offset + self.info.bytes && self.offset < range.end
     }
@@ -150,6 +138,11 @@ impl Layer {
 
     pub fn add_read_debt(&self, bytes: u64) {
         self.read_debt.fetch_add(bytes, Relaxed);
+    }
+
+    /// Returns the count so far.
+    pub fn count_miss(&self) -> u64 {
+        self.misses.fetch_add(1, Relaxed) + 1
     }
 
     pub async fn count_images(&self) -> Result<u64, BadBlock> {
@@ -184,7 +177,7 @@ impl Layer {
             let is_sound = |bytes: &[u8]| salt.is_sound(place.extent.offset, bytes);
             let stored = self.read_plainly(place.extent, is_sound).await?;
             let index = IndexPage::decode(place, block::body(&stored));
-            let blocks = index.map_err(|error| self.bad(error))?.blocks();
+            let blocks = index.map_err(|error| self.bad(error))?.blocks(&ALL_PAGES);
             let step_of = |block: &Extent| block.offset / step_bytes as u64;
             for blocks in blocks.chunk_by(|one, next| step_of(one) == step_of(next)) {
                 let offset = blocks[0].offset;

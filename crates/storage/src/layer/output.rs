@@ -3,21 +3,24 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use ledgerline_host::{Counter, File, Instant};
+use ledgerline_host::{Counter, Disk, File, Host, Instant};
 
 use super::LayerFile;
-use super::parity::{Encoder, Stripe};
-use super::write_behind::WriteBehind;
+use super::write_behind::{Secure, WriteBehind};
 use crate::Limits;
-use crate::files::synced;
-use crate::store::Store;
+use crate::format::files::{Identity, synced};
+use crate::format::parity::{Encoder, Stripe};
 
 const STEPS_PER_SYNC: u64 = 4;
-/// Work that has fallen behind does not rest, and syncs less often. It has the disk start on each
-/// step at once, so a sync still has little to wait for.
+/// Work that has fallen behind does not rest, and syncs less often. The disk starts on each step at
+/// once, so a sync still has little to wait for.
 const STEPS_PER_HURRIED_SYNC: u64 = 256;
+/// A copy's writes go around the kernel's cache, and only large ones keep the disk busy. So the urgent
+/// copies of a node together write about this many steps at a time.
+const STEPS_PER_URGENT_WRITE: usize = 32;
 /// After each sync the disk is left to the journal for as long as the sync took, up to this. So the
 /// busier the disk is, the less of it background work takes.
 const MAX_REST: Duration = Duration::from_millis(20);
@@ -33,17 +36,31 @@ struct Allowance<'s> {
     since: Instant,
 }
 
+/// The disk that a layer file is written to, and the boot that writes it.
+#[derive(Clone, Copy)]
+pub struct Destination<'s> {
+    pub host: &'s Host,
+    pub disk: &'s dyn Disk,
+    pub identity: &'s Identity,
+    pub limits: &'s Limits,
+    /// This is set once the boot has ended. Writes are then no longer paced.
+    pub stopped: &'s AtomicBool,
+}
+
 pub struct Output<'s> {
-    store: &'s Store,
+    to: Destination<'s>,
     written_metric: &'s Counter,
     hurried: Box<dyn Fn() -> bool + Send + Sync + 's>,
     allowance: Option<Allowance<'s>>,
     number: u64,
     /// Made by the first write.
     files: Option<Files>,
-    /// If set, it makes all writes to the layer file.
+    /// This is set if the file is resumable. It then makes all writes and syncs.
     behind: Option<WriteBehind>,
-    resumable: bool,
+    /// The handle for those writes, opened by the first. One thread cannot fill the kernel's cache as
+    /// fast as a good disk takes the bytes.
+    uncached: Option<Arc<dyn File>>,
+    steps_per_hurried_write: usize,
     encoder: Encoder,
     buffer: Vec<u8>,
     written: u64,
@@ -54,27 +71,28 @@ pub struct Output<'s> {
 #[derive(Clone)]
 struct Files {
     layers: Arc<dyn File>,
-    /// Has a stripe's record only once that stripe is synced.
+    /// The parity file has a stripe's record only once that stripe is synced.
     parity: Arc<dyn File>,
 }
 
 impl<'s> Output<'s> {
     pub fn new(
-        store: &'s Store,
+        to: Destination<'s>,
+        number: u64,
         written_metric: &'s Counter,
         hurried: impl Fn() -> bool + Send + Sync + 's,
     ) -> Self {
-        let number = store.new_file_number();
         Self {
-            store,
+            to,
             written_metric,
             hurried: Box::new(hurried),
             allowance: None,
             number,
             files: None,
             behind: None,
-            resumable: false,
-            encoder: Encoder::new(store.identity.stripe, number, 0),
+            uncached: None,
+            steps_per_hurried_write: 1,
+            encoder: Encoder::new(to.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
             synced: 0,
@@ -82,26 +100,29 @@ impl<'s> Output<'s> {
         }
     }
 
-    /// Unless hurried, writes no faster than `earned` rises, plus the least rate.
+    /// Limits the output's pace: unless hurried, it writes no faster than `earned` rises, plus the
+    /// least rate.
     pub fn metered(self, earned: impl Fn() -> u64 + Send + Sync + 's) -> Self {
-        let (earned_before, since) = (earned(), self.store.host.now());
+        let earned_before = earned();
+        let since = self.to.host.now();
         Self {
             allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
             ..self
         }
     }
 
-    /// For a large copy: has another thread do the writing, and keeps what is synced in a state
-    /// that [`Self::take_over`] will find after a loss of power.
-    pub fn make_resumable(&mut self) {
-        self.resumable = true;
-        self.behind = Some(WriteBehind::start(&self.store.host));
+    /// Prepares the output for a large copy, which is one of `copies` under way. Other threads do the
+    /// writing, and what is synced is kept in a state that [`Self::take_over`] will find after a loss
+    /// of power.
+    pub fn make_resumable(&mut self, copies: usize) {
+        self.steps_per_hurried_write = STEPS_PER_URGENT_WRITE / copies.max(1);
+        self.behind = Some(WriteBehind::start(self.to.host));
     }
 
     fn is_ahead(&self) -> bool {
         self.allowance.as_ref().is_some_and(|Allowance { earned, earned_before, since }| {
-            let seconds = self.store.host.now().since(*since).as_secs_f64();
-            let least = seconds * self.store.limits.least_background_bytes_per_second as f64;
+            let seconds = self.to.host.now().since(*since).as_secs_f64();
+            let least = seconds * self.to.limits.least_background_bytes_per_second as f64;
             self.written > least as u64 + (earned() - earned_before)
         })
     }
@@ -113,12 +134,12 @@ impl<'s> Output<'s> {
     /// Goes on, in place of a new file, with one that an earlier boot was writing. That is kept as
     /// far as it has parity records, which shows that it was synced.
     pub async fn take_over(&mut self, number: u64) -> io::Result<()> {
-        let Store { disk, identity, .. } = self.store;
+        let Destination { disk, identity, .. } = self.to;
         let layers = disk.open(&identity.layer_file(number)).await?;
         let parity = disk.open(&identity.parity_file(number)).await?;
         let whole_stripes = layers.size().await? / identity.stripe.stripe_bytes();
-        let (mut next, mut record) = (Stripe::whole(identity.stripe, number, 0), Vec::new());
-        record.resize(next.record_bytes(), 0);
+        let mut next = Stripe::whole(identity.stripe, number, 0);
+        let mut record = vec![0; next.record_bytes()];
         while next.number < whole_stripes
             && parity.read_at(next.record_offset(), &mut record).await.is_ok()
             && next.is_intact(&record)
@@ -141,9 +162,10 @@ impl<'s> Output<'s> {
         // The last stripe is written again, since its record is of more than it now holds.
         self.encoder.finish();
         self.sync(&files).await?;
-        let shape = self.store.identity.stripe;
+        let shape = self.to.identity.stripe;
         let last = Stripe::whole(shape, self.number, length / shape.stripe_bytes());
-        let (file, mut kept) = (self.layer_file(files.clone()), Vec::new());
+        let file = self.layer_file(files.clone());
+        let mut kept = Vec::new();
         let read = file.read_checked(last.offset()..length, &mut kept).await;
         read.map_err(|_| io::ErrorKind::InvalidData)?;
         self.rewind(files, last).await?;
@@ -156,9 +178,10 @@ impl<'s> Output<'s> {
         self.files = Some(files.clone());
         // The records go first, so that none outlives the bytes that it vouches for.
         files.parity.truncate(next.record_offset()).await?;
-        synced(&self.store.host, files.parity.sync().await).await;
+        synced(self.to.host, files.parity.sync().await).await;
         files.layers.truncate(next.offset()).await?;
-        (self.written, self.synced) = (next.offset(), next.offset());
+        self.written = next.offset();
+        self.synced = next.offset();
         self.parity_written = next.record_offset();
         self.encoder = Encoder::new(next.shape, self.number, next.number);
         self.buffer.clear();
@@ -166,39 +189,53 @@ impl<'s> Output<'s> {
     }
 
     pub fn limits(&self) -> &Limits {
-        &self.store.limits
+        self.to.limits
     }
 
     pub fn position(&self) -> u64 {
         self.written + self.buffer.len() as u64
     }
 
-    /// The bytes that end at [`Self::position`]; only to be added to.
+    /// Returns how much of the file [`Self::take_over`] would find after a loss of power.
+    pub fn resumable_bytes(&self) -> u64 {
+        let secured = self.behind.as_ref().map_or(0, WriteBehind::secured_bytes);
+        secured - secured % self.to.identity.stripe.stripe_bytes()
+    }
+
+    /// Returns the buffered bytes, which end at [`Self::position`]. The caller may only add to
+    /// them.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
         &mut self.buffer
     }
 
     /// Writes the buffer out if it holds a step's worth.
     pub async fn spill(&mut self) -> io::Result<()> {
-        let step = self.store.limits.step_bytes;
-        if self.buffer.len() < step {
+        let step = self.to.limits.step_bytes;
+        if self.buffer.len() < step
+            || self.buffer.len() < step * self.steps_per_hurried_write && (self.hurried)()
+        {
             return Ok(());
         }
-        while self.is_ahead() && !(self.hurried)() && !self.store.is_stopped() {
-            self.store.host.sleep(ALLOWANCE_TICK).await;
+        while self.is_ahead() && !(self.hurried)() && !self.to.stopped.load(SeqCst) {
+            self.to.host.sleep(ALLOWANCE_TICK).await;
         }
         let start = self.written;
         // Whole steps only, so that no block of the disk is written twice.
         let files = self.write(self.buffer.len() / step * step).await?;
         let hurried = (self.hurried)();
-        if hurried && self.behind.is_none() {
+        // The journal's writes then queue behind one step at most, and not behind all of a sync's.
+        if self.behind.is_none() {
             files.layers.write_back(start..self.written);
         }
         let steps = if hurried { STEPS_PER_HURRIED_SYNC } else { STEPS_PER_SYNC };
         if self.written - self.synced >= steps * step as u64 {
-            let host = &self.store.host;
+            let host = self.to.host;
             let started = host.now();
-            self.sync(&files).await?;
+            if hurried && self.behind.as_ref().is_some_and(|it| !it.has_failed()) {
+                self.begin_sync(&files).await?;
+            } else {
+                self.sync(&files).await?;
+            }
             if !hurried {
                 host.sleep(host.now().since(started).min(MAX_REST)).await;
             }
@@ -211,89 +248,101 @@ impl<'s> Output<'s> {
             Some(files) => files,
             None => self.create().await?,
         };
-        let started = self.store.host.now();
         if let Some(behind) = &self.behind {
+            let Destination { disk, identity, .. } = self.to;
+            let uncached = match self.uncached.clone() {
+                Some(file) => file,
+                None => disk.open_uncached(&identity.layer_file(self.number)).await?,
+            };
+            self.uncached = Some(uncached.clone());
             self.encoder.add(&self.buffer[..length]);
-            let rest = self.buffer.split_off(length);
-            let bytes = std::mem::replace(&mut self.buffer, rest);
-            behind.write(files.layers.clone(), self.written, bytes).await;
+            // The next write will be about as large, and its buffer should not have to grow.
+            let mut rest = Vec::with_capacity(self.buffer.len() + self.buffer.len() / 4);
+            rest.extend_from_slice(&self.buffer[length..]);
+            let mut bytes = std::mem::replace(&mut self.buffer, rest);
+            bytes.truncate(length);
+            behind.write(uncached, self.written, bytes).await;
         } else {
             files.layers.write_at(self.written, &self.buffer[..length]).await?;
             self.encoder.add(&self.buffer[..length]);
             self.buffer.drain(..length);
         }
-        self.time_disk(length, started);
         self.written += length as u64;
         self.written_metric.inc_by(length as u64);
         Ok(files)
     }
 
-    /// Writes that another thread makes take no time here, so they say nothing of the disk.
-    fn time_disk(&self, bytes: usize, started: Instant) {
-        if self.behind.is_none() {
-            self.store.layer_writes.add(bytes as u64, self.store.host.now().since(started));
-        }
-    }
-
     async fn create(&mut self) -> io::Result<Files> {
-        let Store { disk, identity, .. } = self.store;
+        let Destination { disk, identity, .. } = self.to;
         let layers = disk.create(&identity.layer_file(self.number)).await?;
         match disk.create(&identity.parity_file(self.number)).await {
             Ok(parity) => {
-                if self.resumable {
-                    synced(&self.store.host, disk.sync_names().await).await;
+                if self.behind.is_some() {
+                    synced(self.to.host, disk.sync_names().await).await;
                 }
                 Ok(self.files.insert(Files { layers, parity }).clone())
             }
             Err(error) => {
-                self.store.remove_layer_file(self.number).await;
+                remove_layer_file(self.to.disk, self.to.identity, self.number).await;
                 Err(error)
             }
         }
     }
 
-    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
-        let started = self.store.host.now();
-        if let Some(behind) = &self.behind {
-            behind.drain().await?;
+        self.begin_sync(files).await?;
+        match &self.behind {
+            Some(behind) => behind.drain().await,
+            None => Ok(()),
         }
-        synced(&self.store.host, files.layers.sync().await).await;
-        self.time_disk(0, started);
-        self.synced = self.written;
+    }
+
+    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it. If
+    /// other threads do that, it does not wait for them.
+    async fn begin_sync(&mut self, files: &Files) -> io::Result<()> {
         let records = self.encoder.take_records();
+        let start = self.parity_written;
+        self.synced = self.written;
+        self.parity_written += records.len() as u64;
+        self.written_metric.inc_by(records.len() as u64);
+        let Files { layers, parity } = files.clone();
+        if let Some(behind) = &self.behind {
+            let length = self.written;
+            behind.secure(Secure { layers, length, parity, records_offset: start, records }).await;
+            return Ok(());
+        }
+        synced(self.to.host, layers.sync().await).await;
         if !records.is_empty() {
-            files.parity.write_at(self.parity_written, &records).await?;
-            let start = self.parity_written;
-            self.parity_written += records.len() as u64;
-            if self.resumable {
-                synced(&self.store.host, files.parity.sync().await).await;
-            } else {
-                files.parity.write_back(start..self.parity_written);
-            }
-            self.written_metric.inc_by(records.len() as u64);
+            parity.write_at(start, &records).await?;
+            parity.write_back(start..self.parity_written);
         }
         Ok(())
     }
 
-    /// Makes the files' contents durable. [`Store::install`] does the same for their names.
+    /// Makes the files' contents durable. `Store::install` does the same for their names.
     pub async fn finish(&mut self) -> io::Result<Arc<LayerFile>> {
         let files = self.write(self.buffer.len()).await?;
         self.encoder.finish();
         self.sync(&files).await?;
-        synced(&self.store.host, files.parity.sync().await).await;
+        synced(self.to.host, files.parity.sync().await).await;
         Ok(self.layer_file(files))
     }
 
     fn layer_file(&self, files: Files) -> Arc<LayerFile> {
         let layers = (files.layers, self.written);
-        LayerFile::new(&self.store.identity, self.number, layers, Some(files.parity))
+        LayerFile::new(self.to.identity, self.number, layers, Some(files.parity))
     }
 
     /// Removes a file that will not be installed.
     pub async fn discard(self) {
         if self.files.is_some() {
-            self.store.remove_layer_file(self.number).await;
+            remove_layer_file(self.to.disk, self.to.identity, self.number).await;
         }
     }
+}
+
+/// Removes a layer file and its parity file. One that stays is removed at the next start.
+pub async fn remove_layer_file(disk: &dyn Disk, identity: &Identity, number: u64) {
+    disk.remove(&identity.layer_file(number)).await.ok();
+    disk.remove(&identity.parity_file(number)).await.ok();
 }

@@ -4,39 +4,47 @@ use std::collections::BTreeMap;
 
 use ledgerline_host::Link;
 use ledgerline_log::{BatchHeader, GroupId, Lsn, varint};
-use ledgerline_protocol::message::{Answer, Ask, Reply};
+use ledgerline_protocol::message::{Reply, ReplyBody, RequestBody};
 use ledgerline_protocol::{NodeId, View, codec};
 
-use super::Node;
+use super::StorageNode;
 use super::holes::Yield;
 use super::intake::Taken;
 use crate::journal::Linked;
-use crate::peer::{self, CopyStep, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
+use crate::peer::{self, CopyStep, Donation, Gift, PeerReply, PeerRequest, Pulled, donor};
 
 /// Bounds a reply to a pull, and so how long serving it or taking it keeps commits waiting.
 const STEPS_PER_PULL: usize = 4;
 
-impl Node {
+impl StorageNode {
     pub(super) fn handle_peer_ask(&mut self, link: Link, view: View, ask: &[u8]) {
         let store = &*self.store;
         if view.history_len < store.view().history_len {
-            return peer::answer(store, &link, &PeerAnswer::History(self.orders.history.clone()));
+            return peer::answer(
+                store,
+                &link,
+                &PeerReply::History(self.hard_state.history.clone()),
+            );
         }
         match codec::decode(ask) {
-            Ok(PeerAsk::Pull(groups)) => {
-                peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
+            Ok(PeerRequest::Pull(groups)) => {
+                peer::answer(store, &link, &PeerReply::Pulled(self.give(&groups)));
             }
-            Ok(PeerAsk::Copy { call, step }) => {
+            Ok(PeerRequest::Copy { call, step }) => {
                 if let CopyStep::Open { group, until, .. } = step {
                     self.hasten_flush(group, until);
                 }
-                store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
+                self.queues
+                    .donations
+                    .offer(Donation { link, call, step }, 1, donor::MAX_WAITING)
+                    .ok();
             }
-            Err(cause) => store.bad_frames.record::<PeerAsk>(&cause),
+            Err(cause) => store.bad_frames.record::<PeerRequest>(&cause),
         }
     }
 
-    /// A peer wants to replace a layer that ends at `until`, and ours may not reach there yet.
+    /// Asks for a flush if a peer wants to replace a layer that ends at `until`, and our layers do
+    /// not reach there yet.
     fn hasten_flush(&self, group: GroupId, until: Lsn) {
         let ours = self.store.segment(group);
         if ours.is_some_and(|it| it.stack().upto() < until && until <= it.complete()) {
@@ -71,28 +79,31 @@ impl Node {
 
     pub(super) async fn handle_peer_reply(&mut self, reply: Reply) {
         let answer = match reply.body {
-            Answer::Peer(bytes) => codec::decode(&bytes),
-            Answer::WrongNode { wanted } => return self.holes.suspect(wanted),
-            Answer::Behind => {
+            ReplyBody::Peer(bytes) => codec::decode(&bytes),
+            ReplyBody::WrongNode { wanted } => return self.holes.suspect(wanted),
+            ReplyBody::Behind => {
                 if let Some(peer) = self.holes.peer(reply.from) {
-                    peer.send(&self.store, Ask::Learn(self.orders.history.clone()));
+                    peer.send(&self.store, RequestBody::Learn(self.hard_state.history.clone()));
                 }
                 return;
             }
             _ => return,
         };
         match answer {
-            Err(cause) => self.store.bad_frames.record::<PeerAnswer>(&cause),
-            Ok(PeerAnswer::History(history)) => {
+            Err(cause) => self.store.bad_frames.record::<PeerReply>(&cause),
+            Ok(PeerReply::History(history)) => {
                 _ = self.learn(reply.view.epoch, Some(&history)).await
             }
             // We may hold slices that the peer knows to be annulled. Its next answer will say which.
             _ if reply.view.history_len > self.store.view().history_len => {}
-            Ok(PeerAnswer::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
-            Ok(offer @ PeerAnswer::Offer { call, durable, .. }) => {
+            Ok(PeerReply::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
+            Ok(
+                offer @ (PeerReply::Offer { call, durable, .. }
+                | PeerReply::PagesOffer { call, durable, .. }),
+            ) => {
                 // Before the layers come, since none may be above the node's durable point.
                 self.raise_durable(durable, Lsn::ZERO);
-                self.store.calls.complete(reply.from, call, offer);
+                self.queues.calls.complete(reply.from, call, offer);
             }
             _ => {}
         }
@@ -133,7 +144,7 @@ impl Node {
             let header = headers.get(&lsn).copied();
             let usable = lsn > previous
                 && (lsn <= durable || header.is_some())
-                && !self.orders.history.is_annulled(lsn);
+                && !self.hard_state.history.is_annulled(lsn);
             if !usable
                 || self.intake.take(group, &Linked { lsn, previous, header, records })
                     != Taken::Done
@@ -141,7 +152,8 @@ impl Node {
                 break;
             }
             self.store.metrics.pulled.inc();
-            (previous, result) = (lsn, Yield::Slices);
+            previous = lsn;
+            result = Yield::Slices;
         }
         result
     }

@@ -8,31 +8,40 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_host::{Inbox, Instant};
+use ledgerline_host::{Backoff, Host, Inbox, Instant, jitter};
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Assign, Want};
 
-use crate::peer::copy::CopyError;
-use crate::peer::{CopyJob, Peer, PeerAsk};
+use super::Queues;
+use crate::peer::{CopyJob, Peer, PeerRequest};
 use crate::segment::Segment;
-use crate::store::Store;
+use crate::store::{CopyError, Store};
 
 /// Time for a slice that was merely overtaken to arrive, and for gaps to be gathered.
 const GRACE: Duration = Duration::from_millis(3);
 /// A late answer is still used, so this can be short.
 const PULL_PATIENCE: Duration = Duration::from_millis(120);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
-const REPAIR_RETRY: Duration = Duration::from_millis(500);
+const REPAIRS: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 /// A peer that did not answer is asked last for this long.
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Peers flush at different moments, so the next one may still have the slices in memory.
 const PEERS_BEFORE_COPY: u32 = 3;
+/// The most peers that are asked at once for slices that no commit waits for. When a zone returns, every
+/// commit needs all the nodes of the other two. Were each of them dialled and asked by the whole zone
+/// at once, commits would wait for all those handshakes and replies.
+const MAX_PATIENT_PULLS: usize = 1;
+/// Such pulls also leave a pause between their dials, of this much for each peer that the node has. A
+/// handshake holds up the peer's commits, and the more peers, the more can come to one at the same moment.
+const DIAL_PAUSE_PER_PEER: Duration = Duration::from_millis(1);
+const LONGEST_DIAL_PAUSE: Duration = Duration::from_millis(50);
 const MAX_COPIES: usize = 8;
 const MAX_URGENT_COPIES: usize = 24;
 
 pub struct Holes {
     store: Arc<Store>,
+    queues: Queues,
     inbox: Inbox,
     /// Each group's other nodes, nearest first.
     peers: BTreeMap<GroupId, Vec<NodeId>>,
@@ -42,6 +51,8 @@ pub struct Holes {
     copying: BTreeSet<GroupId>,
     /// Nothing is to be done before this.
     due: Option<Instant>,
+    /// A pull that no commit waits for dials no peer before this.
+    next_dial: Instant,
 }
 
 struct Contact {
@@ -53,7 +64,7 @@ struct Contact {
 
 struct Hole {
     upto: Lsn,
-    /// Its place in the holder's last list, which starts with the most endangered.
+    /// This is the hole's place in the leader's last list, which starts with the most endangered.
     rank: usize,
     sources: Vec<NodeId>,
     /// Counts fruitless tries, and so picks the next peer.
@@ -66,10 +77,11 @@ struct Hole {
 
 struct Repair {
     tries: u32,
+    backoff: Backoff,
     due: Instant,
 }
 
-/// What came of asking a peer for one group.
+/// Holds what came of asking a peer for one group.
 #[derive(Clone, Copy)]
 pub enum Yield {
     Slices,
@@ -78,12 +90,16 @@ pub enum Yield {
 }
 
 impl Hole {
-    fn miss(&mut self, now: Instant) {
+    fn miss(&mut self, now: Instant, host: &Host) {
         self.misses += 1;
         self.asked = None;
         // Each peer is tried once without delay.
         let backoff = GRACE * (1 << self.misses.saturating_sub(4).min(8));
-        self.due = if self.misses < 5 { now } else { now + backoff.min(MAX_BACKOFF) };
+        self.due = if self.misses < 5 {
+            now
+        } else {
+            now + jitter(backoff.min(MAX_BACKOFF), host.random())
+        };
         if let Some((_, since)) = &mut self.donor {
             *since += 1;
         }
@@ -92,9 +108,20 @@ impl Hole {
 
 impl Holes {
     /// Peers' replies go to `inbox`.
-    pub fn new(store: Arc<Store>, inbox: Inbox) -> Self {
-        let (peers, contacts, holes, repairs, copying) = Default::default();
-        Self { store, inbox, peers, contacts, holes, repairs, copying, due: None }
+    pub fn new(store: Arc<Store>, queues: Queues, inbox: Inbox) -> Self {
+        let (peers, contacts, holes, repairs, copying, next_dial) = Default::default();
+        Self {
+            store,
+            queues,
+            inbox,
+            peers,
+            contacts,
+            holes,
+            repairs,
+            copying,
+            due: None,
+            next_dial,
+        }
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -119,7 +146,8 @@ impl Holes {
         self.wake_at(self.store.host.now());
     }
 
-    /// After a cut, what was wanted may no longer exist. The holder will ask again.
+    /// Forgets every hole, because after a cut what was wanted may no longer exist. The leader will
+    /// ask again.
     pub fn forget(&mut self) {
         self.holes.clear();
         self.store.segments().values().for_each(|it| it.urgent.store(false, Relaxed));
@@ -147,7 +175,8 @@ impl Holes {
         let Some(segment) = self.store.segment(want.group) else { return };
         segment.urgent.store(want.urgent, Relaxed);
         let hole = self.hole(want.group, want.upto, Duration::ZERO);
-        (hole.rank, hole.sources) = (rank, want.sources);
+        hole.rank = rank;
+        hole.sources = want.sources;
         self.wake_at(self.store.host.now());
     }
 
@@ -160,7 +189,7 @@ impl Holes {
             );
             self.store.metrics.bad_layers.inc();
             let due = self.store.host.now();
-            self.repairs.insert(group, Repair { tries: 0, due });
+            self.repairs.insert(group, Repair { tries: 0, backoff: REPAIRS, due });
             self.wake_at(due);
         }
     }
@@ -177,7 +206,7 @@ impl Holes {
             Yield::Nothing => {}
         }
         if hole.asked == Some(from) {
-            hole.miss(now);
+            hole.miss(now, &self.store.host);
         }
         self.wake_at(now);
     }
@@ -192,7 +221,7 @@ impl Holes {
                 // By a random step, or each round could come back to the same failing donor.
                 Err(_) => {
                     hole.misses += self.store.host.random() as u32 % 4;
-                    hole.miss(now);
+                    hole.miss(now, &self.store.host);
                     hole.due = hole.due.max(now + 4 * GRACE);
                 }
             }
@@ -211,7 +240,7 @@ impl Holes {
         for hole in self.holes.values_mut() {
             hole.donor.take_if(|(donor, _)| *donor == peer);
             if hole.asked == Some(peer) {
-                hole.miss(now);
+                hole.miss(now, &self.store.host);
             }
         }
         self.wake_at(now);
@@ -219,12 +248,21 @@ impl Holes {
 
     pub fn peer(&mut self, id: NodeId) -> Option<Peer> {
         let Contact { address, peer, .. } = self.contacts.get_mut(&id)?;
-        let dial = || Peer { id, link: self.store.host.network.dial(address, self.inbox.clone()) };
+        let dial = || Peer {
+            id,
+            link: self.store.host.network.dial(address, self.inbox.clone()),
+            calls: self.queues.calls.clone(),
+        };
         Some(peer.get_or_insert_with(dial).clone())
     }
 
-    /// The peer for a group's `turn`th try: those known to be complete come first, and those that
-    /// seem dead are passed over on the first rounds.
+    pub fn peers_of(&mut self, group: GroupId) -> Vec<Peer> {
+        let peers = self.peers.get(&group).cloned().unwrap_or_default();
+        peers.into_iter().filter_map(|id| self.peer(id)).collect()
+    }
+
+    /// Returns the peer for a group's `turn`th try: those known to be complete come first, and
+    /// those that seem dead are passed over on the first rounds.
     fn choose(
         &self,
         group: GroupId,
@@ -270,27 +308,52 @@ impl Holes {
 
         self.repair(now);
         let mut pulls = BTreeMap::<NodeId, Vec<(GroupId, Lsn)>>::new();
-        for (_, _, segment, end) in open {
-            if let Some(peer) = self.advance(segment, end, now) {
-                pulls.entry(peer).or_default().push((segment.group, end));
+        let pulling = self.holes.iter().filter(|(group, _)| !self.copying.contains(group));
+        let mut busy: BTreeSet<NodeId> = pulling.filter_map(|(_, hole)| hole.asked).collect();
+        self.wake_for_pulls();
+        for (patient, _, segment, end) in open {
+            let Some(peer) = self.advance(segment, now) else { continue };
+            // The answer of a busy peer, or the end of our patience with it, brings us back here.
+            if patient && busy.len() >= MAX_PATIENT_PULLS && !pulls.contains_key(&peer) {
+                continue;
             }
+            if patient && !self.dial_in_turn(peer, now) {
+                self.wake_at(self.next_dial);
+                continue;
+            }
+            busy.insert(peer);
+            self.await_pull(segment.group, Some(peer), now);
+            pulls.entry(peer).or_default().push((segment.group, end));
         }
         for (id, groups) in pulls {
             if let Some(peer) = self.peer(id) {
-                peer.ask(&self.store, &PeerAsk::Pull(groups));
+                peer.ask(&self.store, &PeerRequest::Pull(groups));
             }
         }
         self.store.metrics.holes.set((self.holes.len() + self.repairs.len()) as i64);
     }
 
+    /// Dials the peer if it has no link yet, unless the last dial was too recent. Says whether it has one.
+    fn dial_in_turn(&mut self, id: NodeId, now: Instant) -> bool {
+        if self.contacts.get(&id).is_some_and(|contact| contact.peer.is_some()) {
+            return true;
+        }
+        if now < self.next_dial {
+            return false;
+        }
+        let pause = LONGEST_DIAL_PAUSE.min(DIAL_PAUSE_PER_PEER * self.contacts.len() as u32);
+        self.next_dial = now + jitter(pause, self.store.host.random());
+        self.peer(id).is_some()
+    }
+
     /// Takes one hole a step further. Returns the peer to pull from, if that is the step.
-    fn advance(&mut self, segment: &Arc<Segment>, end: Lsn, now: Instant) -> Option<NodeId> {
+    fn advance(&mut self, segment: &Arc<Segment>, now: Instant) -> Option<NodeId> {
         let group = segment.group;
         if self.copying.contains(&group) {
             return None;
         }
         let hole = self.holes.get(&group)?;
-        let enough = if end == Lsn::ZERO { 1 } else { PEERS_BEFORE_COPY };
+        let enough = if segment.end() == Lsn::ZERO { 1 } else { PEERS_BEFORE_COPY };
         if let Some((donor, _)) = hole.donor.filter(|&(_, asked)| asked >= enough) {
             // If every place is taken, the end of a copy brings us back here.
             self.start_copy(segment, donor, None);
@@ -300,11 +363,25 @@ impl Holes {
             self.wake_at(hole.due);
             return None;
         }
-        let asked = self.choose(group, &hole.sources, hole.misses, now);
-        let hole = self.holes.get_mut(&group)?;
-        (hole.asked, hole.due) = (asked, now + PULL_PATIENCE);
+        let peer = self.choose(group, &hole.sources, hole.misses, now);
+        if peer.is_none() {
+            self.await_pull(group, None, now);
+        }
+        peer
+    }
+
+    fn wake_for_pulls(&mut self) {
+        let awaited = self.holes.values().filter(|hole| hole.asked.is_some());
+        if let Some(first) = awaited.map(|hole| hole.due).min() {
+            self.wake_at(first);
+        }
+    }
+
+    fn await_pull(&mut self, group: GroupId, asked: Option<NodeId>, now: Instant) {
+        let hole = self.holes.get_mut(&group).expect("it is open");
+        hole.asked = asked;
+        hole.due = now + PULL_PATIENCE;
         self.wake_at(now + PULL_PATIENCE);
-        asked
     }
 
     fn repair(&mut self, now: Instant) {
@@ -319,7 +396,7 @@ impl Holes {
                 if let Some(source) = self.choose(group, &[], repair.tries, now) {
                     repair.tries += u32::from(self.start_copy(&segment, source, Some(range)));
                 }
-                repair.due = now + REPAIR_RETRY;
+                repair.due = now + repair.backoff.pause(self.store.host.random());
             }
             self.wake_at(repair.due);
             self.repairs.insert(group, repair);
@@ -341,11 +418,10 @@ impl Holes {
             self.suspect(source);
             return false;
         };
-        let peers = self.peers.get(&segment.group).cloned().unwrap_or_default();
-        let others = peers.into_iter().filter(|&id| id != source.id);
-        let others = others.filter_map(|id| self.peer(id)).collect();
+        let mut others = self.peers_of(segment.group);
+        others.retain(|other| other.id != source.id);
         self.copying.insert(segment.group);
-        self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, others, damaged });
+        self.queues.copy_jobs.push(CopyJob { segment: segment.clone(), source, others, damaged });
         true
     }
 }

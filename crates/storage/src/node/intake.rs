@@ -11,23 +11,26 @@ use rustc_hash::FxHashMap;
 
 use crate::journal::{ENTRY_OVERHEAD, Journal, Linked, NotSaved, Stamp};
 use crate::segment::Segment;
+use crate::segment::tail;
 use crate::store::Store;
-use crate::tail;
 
 /// A flush copies a tail under its lock, so one may not take all the memory.
 const TAIL_SHARE_OF_FLUSH: u64 = 8;
 
+/// The journal task's side of the node's segments: what each has been sent, and what of that is on
+/// disk.
 pub struct Intake {
     store: Arc<Store>,
     pub journal: Journal,
+    /// One for each of the store's segments. `by_group` and `touched` hold indexes into it.
     slots: Vec<Slot>,
     by_group: FxHashMap<GroupId, usize>,
     /// The slots to acknowledge after the next fsync.
     touched: Vec<usize>,
-    /// Of every batch above the durable point that some segment has a slice of (R4).
+    /// The header of every batch above the durable point that some segment has a slice of (R4).
     pub headers: BTreeMap<Lsn, BatchHeader>,
     last_header: Lsn,
-    /// The frame has to be saved before the next acknowledgment.
+    /// This says whether the frame has to be saved before the next acknowledgment.
     pub unsaved: bool,
     /// The most that the frame may hold.
     room: usize,
@@ -39,7 +42,7 @@ pub struct Intake {
 
 struct Slot {
     segment: Arc<Segment>,
-    /// What the complete point will be once the frame is saved.
+    /// This is what the complete point will be once the frame is saved.
     linked: Lsn,
     touched: bool,
     ends: tail::Ends,
@@ -108,22 +111,25 @@ impl Intake {
         self.held_bytes = self.slots.iter().flat_map(|slot| &slot.held).map(Held::weight).sum();
     }
 
-    /// How much more the frame can take. Room only grows until the frame is saved.
+    /// Returns how much more the frame can take. Room only grows until the frame is saved.
     pub fn measure_room(&mut self) -> usize {
         self.room = self.store.ring.lock().room() as usize;
         self.room.saturating_sub(self.journal.frame.len())
     }
 
-    /// Asks for the memory that taking the slice will touch. A batch has a few bytes for each of
+    /// Prefetches the memory that taking the slice will touch. A batch has a few bytes for each of
     /// hundreds of tails, and each would otherwise be waited for in turn, under its lock.
     #[inline]
-    pub fn expect(&self, slice: &Slice<'_>) {
+    pub fn prefetch(&self, slice: &Slice<'_>) {
         if let Some(&at) = self.by_group.get(&slice.group) {
             prefetch::whole(&*self.slots[at].segment);
-            self.slots[at].ends.expect(slice.records);
+            self.slots[at].ends.prefetch(slice.records);
         }
     }
 
+    /// Adds a slice to its segment and to the journal's next frame. If slices before it are
+    /// missing, or the journal has no room, it is held in memory until it can be added.
+    ///
     /// The slice must not be annulled, and must have its header if it is above the durable point.
     #[inline]
     pub fn take(&mut self, group: GroupId, slice: &Linked<'_>) -> Taken {
@@ -140,6 +146,8 @@ impl Intake {
         taken
     }
 
+    /// Appends the slice if it follows the segment's last one. One that the segment already has is
+    /// only acknowledged again.
     #[inline]
     fn link(&mut self, at: usize, slice: &Linked<'_>) -> Taken {
         let slot = &mut self.slots[at];
@@ -158,7 +166,8 @@ impl Intake {
             self.tail_too_long |=
                 contents.tail.bytes() as u64 * TAIL_SHARE_OF_FLUSH > self.store.limits.flush_bytes;
             self.journal.frame.add(slot.segment.id, slice);
-            (slot.linked, self.unsaved) = (slice.lsn, true);
+            slot.linked = slice.lsn;
+            self.unsaved = true;
             self.slices += 1;
             self.record_bytes += slice.records.len() as u64;
             if let Some(header) = slice.header.filter(|it| it.lsn != self.last_header) {
@@ -226,15 +235,29 @@ impl Intake {
             slot.held = VecDeque::new();
         }
         self.headers.retain(|&lsn, _| !history.is_annulled(lsn));
-        (self.held_bytes, self.last_header) = (0, Lsn::ZERO);
+        self.held_bytes = 0;
+        self.last_header = Lsn::ZERO;
     }
 
     /// Journals the frame; only then do the complete points move.
     pub async fn save(&mut self, stamp: Stamp) -> Result<(), NotSaved> {
-        let (slots, touched) = (&self.slots, &self.touched);
-        let advance =
-            || touched.iter().for_each(|&at| slots[at].segment.set_complete(slots[at].linked));
+        let slots = &self.slots;
+        let touched = &self.touched;
+        for &at in touched {
+            let Slot { segment, linked, .. } = &slots[at];
+            assert!(segment.complete() <= *linked, "only a cut may move a complete point back");
+        }
+        let advance = || {
+            for &at in touched {
+                slots[at].segment.set_complete(slots[at].linked);
+            }
+        };
         self.journal.save(&self.store, stamp, advance).await?;
+        // This looks at every segment, which is too much for each fsync of a release build.
+        debug_assert!(
+            slots.iter().all(|slot| slot.linked == slot.segment.complete()),
+            "the fsync must complete every slice that was linked before it"
+        );
         self.unsaved = false;
         while self.headers.first_key_value().is_some_and(|(&lsn, _)| lsn <= stamp.durable) {
             self.headers.pop_first();
@@ -247,7 +270,8 @@ impl Intake {
         Ok(())
     }
 
-    /// The complete points to acknowledge.
+    /// Returns the complete points to acknowledge: those of every segment if `all`, and otherwise
+    /// those of the segments that were sent slices, once their frame has been saved.
     pub fn take_progress(&mut self, all: bool) -> Vec<Progress> {
         let of =
             |slot: &Slot| Progress { segment: slot.segment.id, complete: slot.segment.complete() };
@@ -262,7 +286,8 @@ impl Intake {
         progress
     }
 
-    /// For recovery: each segment's slices above `durable` that are on disk, and their headers.
+    /// Reports, for recovery, each segment's slices above `durable` that are on disk, and their
+    /// headers.
     pub fn report(&self, durable: Lsn) -> (Vec<SegmentReport>, Vec<BatchHeader>) {
         let mut batches = BTreeMap::new();
         let report = |Slot { segment, .. }: &Slot| {

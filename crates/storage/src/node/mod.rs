@@ -4,9 +4,11 @@
 //! epochs, history, assignments and slices. So an acknowledgment or a report can never straddle a
 //! fence.
 
+mod dispatcher;
 mod exchange;
 mod holes;
 mod intake;
+mod queues;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -14,20 +16,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use dispatcher::Dispatcher;
 use holes::Holes;
 use intake::Intake;
 use ledgerline_host::{Instant, Link};
-use ledgerline_log::{BatchHeader, GroupId, Lsn};
-use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
+use ledgerline_log::{BatchHeader, Lsn};
+use ledgerline_protocol::BootNumber;
+use ledgerline_protocol::message::{Ack, Boot, Health, ReplyBody, Report};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
+pub use queues::Queues;
 
-use crate::door;
+use crate::format::hard_state::{HardState, HardStateFiles};
 use crate::journal::{Journal, NotSaved, Stamp};
-use crate::orders::{Orders, OrdersFiles};
-use crate::peer::copy::CopyError;
-use crate::store::{Known, Store, WRITE_RETRY};
+use crate::store::{Event, Known, Store, WRITE_RETRY};
 
 /// A frame is saved once it holds this share of the journal, however much more has queued.
 const FRAMES_PER_JOURNAL: u64 = 32;
@@ -38,44 +40,28 @@ const RETIME_EVERY: Duration = Duration::from_millis(500);
 /// shows, after a restart, that a later cut lost the last commits (R13).
 const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
 
-/// Why a boot is over.
+/// Says why a boot is over.
 #[derive(Clone, Copy)]
 pub enum Ending {
-    /// The epoch's holder remembers more of the disk than it has (R9).
+    /// The epoch's leader remembers more of the disk than it has (R9).
     Condemned,
     /// By a message's history, the volume has gone on without some of the disk's durable log (R13).
     /// The next boot checks that against the metadata store.
     Contradicted(LostCommits),
 }
 
-pub enum Event {
-    Request {
-        link: Link,
-        request: Request,
-        /// When it was read, if it brings the writer's slices.
-        slices_read: Option<Instant>,
-    },
-    /// From a peer.
-    Reply(Reply),
-    Copied {
-        group: GroupId,
-        source: NodeId,
-        outcome: Result<(), CopyError>,
-    },
-    Damaged(GroupId),
-}
-
-pub struct Node {
-    store: Arc<Store>,
+pub struct StorageNode {
+    pub store: Arc<Store>,
+    pub queues: Queues,
     boot: Boot,
-    orders: Orders,
-    orders_files: OrdersFiles,
+    hard_state: HardState,
+    hard_state_files: HardStateFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
     admitted: bool,
     ending: Option<Ending>,
     intake: Intake,
     holes: Holes,
-    holder: OwedToHolder,
+    leader: OwedToLeader,
     heard: Instant,
     /// A flush is asked for when the journal holds this much. It is drawn again for each flush, so
     /// that nodes which get the same load do not all flush together.
@@ -83,7 +69,8 @@ pub struct Node {
     flush_asked: bool,
     fsync: Duration,
     last_save: Instant,
-    /// When each message of slices was read that has been taken since the last try at saving.
+    /// These are the times at which the messages of slices were read, for those taken since the
+    /// last try at saving.
     arrivals: Vec<Instant>,
     /// The durable point in the last frame, or at boot.
     stamped_durable: Lsn,
@@ -91,7 +78,7 @@ pub struct Node {
 
 /// A new epoch starts afresh.
 #[derive(Default)]
-struct OwedToHolder {
+struct OwedToLeader {
     /// The one that its latest message came on.
     link: Option<Link>,
     round: u64,
@@ -103,25 +90,27 @@ struct OwedToHolder {
     distrusted: bool,
 }
 
-impl Node {
+impl StorageNode {
     pub fn new(
         store: Arc<Store>,
-        boot: u64,
-        orders: Orders,
-        orders_files: OrdersFiles,
+        boot: BootNumber,
+        hard_state: HardState,
+        hard_state_files: HardStateFiles,
         journal: Journal,
         headers: BTreeMap<Lsn, BatchHeader>,
     ) -> Self {
         let position = store.ring.lock().position();
+        let queues = Queues::default();
+        let peer_inbox = dispatcher::peer_inbox(&store, queues.calls.clone());
         Self {
             boot: Boot { number: boot, position },
-            orders,
-            orders_files,
+            hard_state,
+            hard_state_files,
             admitted: false,
             ending: None,
             intake: Intake::new(store.clone(), journal, headers),
-            holes: Holes::new(store.clone(), door::peer_inbox(&store)),
-            holder: OwedToHolder::default(),
+            holes: Holes::new(store.clone(), queues.clone(), peer_inbox),
+            leader: OwedToLeader::default(),
             heard: store.host.now(),
             flush_at: draw_flush_size(&store),
             flush_asked: false,
@@ -130,9 +119,12 @@ impl Node {
             arrivals: Vec::new(),
             stamped_durable: store.known().durable,
             store,
+            queues,
         }
     }
 
+    /// Runs the journal's loop, and the storage node's group commit: it handles all that has
+    /// queued, saves it with one fsync, and only then acknowledges (R1).
     pub async fn run(mut self) -> Ending {
         let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
         loop {
@@ -148,12 +140,13 @@ impl Node {
             }
             self.fill_holes();
             self.save().await;
-            self.answer_holder();
+            self.answer_leader();
         }
     }
 
     async fn wait(&self) -> Option<Event> {
-        let (host, events) = (&self.store.host, &self.store.events);
+        let host = &self.store.host;
+        let events = &self.store.events;
         let retry = self.intake.unsaved.then(|| host.now() + WRITE_RETRY);
         match [retry, self.holes.due().filter(|_| self.admitted)].into_iter().flatten().min() {
             Some(due) => host.timeout(due.since(host.now()), events.pop()).await.flatten(),
@@ -173,21 +166,27 @@ impl Node {
                 self.holes.copied(group, source, outcome);
             }
             Event::Damaged(group) => self.holes.damaged(group),
+            Event::TrialDue(group) => self.queues.trial_sources.push(self.holes.peers_of(group)),
         }
     }
 
     fn fill_holes(&mut self) {
         let now = self.store.host.now();
         if self.admitted && self.holes.due().is_some_and(|due| due <= now) {
-            self.holes.groups().into_iter().for_each(|group| self.intake.resume(group));
+            for group in self.holes.groups() {
+                self.intake.resume(group);
+            }
             self.holes.act(now);
         }
     }
 
+    /// Writes and syncs the journal's frame, if anything calls for that, and asks for a flush if
+    /// the journal is filling up.
     async fn save(&mut self) {
         let store = &*self.store;
         let started = store.host.now();
         let idle = started.since(self.last_save) > RETIME_EVERY;
+        // An empty frame is saved too, to time a slow disk again or to record the durable point.
         self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
         self.intake.unsaved |= self.admitted
             && started.since(self.last_save) > STAMP_DURABLE_AFTER
@@ -195,16 +194,19 @@ impl Node {
             && self.intake.measure_room() > 0;
         if self.intake.unsaved {
             let Known { durable, floor, .. } = store.known();
-            let (orders, manifest) = (self.orders.generation, store.manifest_generation());
-            match self.intake.save(Stamp { durable, floor, orders, manifest }).await {
+            let hard_state = self.hard_state.generation;
+            let manifest = store.manifest_generation();
+            match self.intake.save(Stamp { durable, floor, hard_state, manifest }).await {
                 Ok(()) => {
-                    (self.last_save, self.stamped_durable) = (store.host.now(), durable);
+                    self.last_save = store.host.now();
+                    self.stamped_durable = durable;
                     let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
                     for &read in &self.arrivals {
                         store.metrics.commit_queue.observe(started.since(read));
                         store.metrics.commit_fsync.observe(took);
                     }
+                    // The fsync time is a moving average, which forgets faster after an idle spell.
                     let memory = if idle { 1 } else { 7 };
                     self.fsync = (self.fsync * memory + took) / (memory + 1);
                 }
@@ -223,25 +225,29 @@ impl Node {
         }
     }
 
-    fn answer_holder(&mut self) {
+    /// Sends the leader the report that its fence asked for, and the acknowledgment that is due.
+    fn answer_leader(&mut self) {
         let store = &*self.store;
         let position = store.ring.lock().position();
-        if let Some((link, attempt)) = self.holder.fence.take() {
-            let (boot, durable) = (self.boot, store.known().durable);
+        if let Some((link, attempt)) = self.leader.fence.take() {
+            let boot = self.boot;
+            let durable = store.known().durable;
             let (segments, batches) = self.intake.report(durable);
             let report = Report { attempt, boot, position, durable, batches, segments };
-            store.reply(&link, Answer::Report(report));
+            store.reply(&link, ReplyBody::Report(report));
         }
-        let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));
-        if (std::mem::take(&mut self.holder.wants_ack) || !segments.is_empty())
-            && let Some(link) = &self.holder.link
+        let segments = self.intake.take_progress(std::mem::take(&mut self.leader.wants_all));
+        if (std::mem::take(&mut self.leader.wants_ack) || !segments.is_empty())
+            && let Some(link) = &self.leader.link
         {
             let assignment =
-                self.orders.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
-            let (boot, round, health) = (self.boot, self.holder.round, self.health());
+                self.hard_state.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
+            let boot = self.boot;
+            let round = self.leader.round;
+            let health = self.health();
             store.reply(
                 link,
-                Answer::Ack(Ack { boot, position, round, assignment, segments, health }),
+                ReplyBody::Ack(Ack { boot, position, round, assignment, segments, health }),
             );
         }
     }
@@ -258,10 +264,8 @@ impl Node {
                 + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),
             live_bytes: store.metrics.live_bytes.get() as u64,
-            // Until there has been a real copy, the disk is taken for the limit, and not the link.
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
-                .or(store.layer_writes.bytes_per_second())
-                .unwrap_or(0),
+                .unwrap_or_else(|| store.trial_bytes_per_second.load(Relaxed)),
             short_of_room: store.short_of_room.load(Relaxed),
         }
     }

@@ -8,89 +8,112 @@ use std::time::Duration;
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
 use ledgerline_protocol::History;
-use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
+use ledgerline_protocol::archiving::{ArchiveOrder, ArchiveTask};
+use ledgerline_protocol::message::{
+    Append, Assign, CatchUp, Description, ReplyBody, Request, RequestBody,
+};
 use ledgerline_protocol::rollback::LostCommits;
 
 use super::intake::Taken;
-use super::{Ending, Node, OwedToHolder};
+use super::{Ending, OwedToLeader, StorageNode};
 
+use crate::archiver::Order;
+use crate::format::hard_state::HardState;
 use crate::journal::Linked;
-use crate::orders::Orders;
 use crate::read::{self, Query};
 use crate::segment::Segment;
-use crate::stack::Stack;
+use crate::segment::stack::Stack;
+use crate::store::Known;
 
 /// How long slices wait for a flush to make room, before they are dropped and left to be fetched.
 const ROOM_PATIENCE: Duration = Duration::from_millis(250);
+/// Bounds the orders that wait for the archiver. The leader repeats one that is dropped.
+const MAX_ARCHIVE_ORDERS: usize = 64;
 
-impl Node {
+impl StorageNode {
+    /// Handles one request on the journal's task. The sender's view is reconciled with ours first,
+    /// so that nothing is done for a deposed leader or under a history that we lack.
     pub(super) async fn handle_request(&mut self, link: Link, request: Request) {
         let Request { view, body, .. } = request;
         let history = match &body {
-            Ask::Describe => return self.describe(&link),
-            Ask::Fence(fence) => Some(&fence.history),
-            Ask::Assign(assign) => Some(&assign.history),
-            Ask::Learn(history) => Some(history),
+            RequestBody::Describe => return self.describe(&link),
+            RequestBody::Fence(fence) => Some(&fence.history),
+            RequestBody::Assign(assign) => Some(&assign.history),
+            RequestBody::Learn(history) => Some(history),
             _ => None,
         };
-        // Only the holder is believed if its history forks from ours: a peer may be the one astray.
-        let from_holder =
-            matches!(body, Ask::Fence(_) | Ask::Assign(_)) && view.epoch >= self.orders.epoch;
-        if history.is_some_and(|history| from_holder && self.is_contradicted_by(history)) {
+        // Only the leader is believed if its history forks from ours: a peer may be the one astray.
+        let from_leader = matches!(body, RequestBody::Fence(_) | RequestBody::Assign(_))
+            && view.epoch >= self.hard_state.epoch;
+        if history.is_some_and(|history| from_leader && self.is_contradicted_by(history)) {
             return;
         }
-        // Our reply shows the holder the fork. A history would only be sent again and again.
+        // Our reply shows the leader the fork. A history would only be sent again and again.
         if view.forks_from(self.store.view()) {
             if history.is_none() {
-                self.store.reply(&link, Answer::Behind);
+                self.store.reply(&link, ReplyBody::Behind);
             }
             return;
         }
+        // Take in the sender's epoch and history. If it still knows of more cuts, ask for them.
         if !self.learn(view.epoch, history).await {
             return;
         }
         if view.history_len > self.store.view().history_len {
-            return self.store.reply(&link, Answer::Behind);
+            return self.store.reply(&link, ReplyBody::Behind);
         }
-        if let Ask::Append(_)
-        | Ask::Fence(_)
-        | Ask::Assign(_)
-        | Ask::CatchUp(_)
-        | Ask::Condemn { .. } = body
+        // Only the leader sends these, so one from an older epoch is refused. A new message of the
+        // leader's must be listed here.
+        if let RequestBody::Append(_)
+        | RequestBody::Fence(_)
+        | RequestBody::Assign(_)
+        | RequestBody::Archive(_)
+        | RequestBody::CatchUp(_)
+        | RequestBody::Condemn { .. } = body
         {
-            if view.epoch < self.orders.epoch {
-                return self.store.reply(&link, Answer::Fenced);
+            if view.epoch < self.hard_state.epoch {
+                return self.store.reply(&link, ReplyBody::Fenced);
             }
-            self.holder.link = Some(link.clone());
+            self.leader.link = Some(link.clone());
         }
         match body {
-            Ask::Append(append) => self.append(append).await,
-            Ask::Fence(fence) if self.is_outdated(view.epoch, fence.layout_version) => {}
-            Ask::Assign(assign) if self.is_outdated(view.epoch, assign.id.layout_version) => {}
-            Ask::Fence(fence) => self.holder.fence = Some((link, fence.attempt)),
-            Ask::Assign(assign) => self.assign(assign).await,
-            Ask::CatchUp(catch_up) => self.catch_up(catch_up),
-            Ask::Condemn { boot } => {
+            RequestBody::Append(append) => self.append(append).await,
+            RequestBody::Fence(fence) if self.is_outdated(view.epoch, fence.layout_version) => {}
+            RequestBody::Assign(assign)
+                if self.is_outdated(view.epoch, assign.id.layout_version) => {}
+            RequestBody::Fence(fence) => self.leader.fence = Some((link, fence.attempt)),
+            RequestBody::Assign(assign) => self.assign(assign).await,
+            RequestBody::CatchUp(catch_up) => self.catch_up(catch_up),
+            RequestBody::Archive(order) => self.order_archiving(link, *order),
+            RequestBody::Condemn { boot } => {
                 self.ending = (boot == self.boot.number).then_some(Ending::Condemned);
             }
-            Ask::ReadPage(page) => read::enqueue(&self.store, Query::Page(link, page)),
-            Ask::ListChanges(list) => read::enqueue(&self.store, Query::Changes(link, list)),
-            Ask::Inquire { id } => {
-                let silent_for = self.store.host.now().since(self.heard);
-                let seen = self.orders.revision();
-                self.store.reply(&link, Answer::Hearing { id, silent_for, seen });
+            RequestBody::ReadPage(page) => {
+                read::enqueue(&self.store, &self.queues.queries, Query::Page(link, page))
             }
-            Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
-            Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
+            RequestBody::Probe(page, key) => {
+                read::enqueue(&self.store, &self.queues.queries, Query::Probe(link, page, key))
+            }
+            RequestBody::ListChanges(list) => {
+                read::enqueue(&self.store, &self.queues.queries, Query::Changes(link, list))
+            }
+            RequestBody::Inquire { id } => {
+                let silent_for = self.store.host.now().since(self.heard);
+                let seen = self.hard_state.revision();
+                self.store.reply(&link, ReplyBody::Hearing { id, silent_for, seen });
+            }
+            RequestBody::Peer(ask) => self.handle_peer_ask(link, view, &ask),
+            RequestBody::Learn(_) | RequestBody::Describe | RequestBody::Relay(_) => {}
         }
     }
 
-    /// Whether the holder's layout is older than ours. Within one epoch that is a late message.
+    /// Says whether the leader's layout is older than ours. Within one epoch that is a late
+    /// message.
     fn is_outdated(&mut self, epoch: Epoch, layout_version: u64) -> bool {
-        let outdated = layout_version < self.orders.layout_version();
+        let outdated = layout_version < self.hard_state.layout_version();
         let assigned_earlier =
-            self.orders.assignment.as_ref().is_some_and(|it| it.id.epoch < epoch);
-        if outdated && assigned_earlier && !std::mem::replace(&mut self.holder.distrusted, true) {
+            self.hard_state.assignment.as_ref().is_some_and(|it| it.id.epoch < epoch);
+        if outdated && assigned_earlier && !std::mem::replace(&mut self.leader.distrusted, true) {
             tracing::error!(
                 "epoch {} was claimed on an old copy of the metadata; rebuild it from the disks",
                 epoch.0
@@ -101,8 +124,9 @@ impl Node {
 
     /// Ends this boot if the volume's history leaves out some of what we know to be durable (R13).
     fn is_contradicted_by(&mut self, history: &History) -> bool {
-        let (disk, durable) = (self.store.identity.id, self.store.known().durable);
-        let lost = LostCommits::find(disk, durable, &self.orders.history, history);
+        let disk = self.store.identity.id;
+        let durable = self.store.known().durable;
+        let lost = LostCommits::find(disk, durable, &self.hard_state.history, history);
         self.ending = lost.map(Ending::Contradicted).or(self.ending);
         lost.is_some()
     }
@@ -110,7 +134,7 @@ impl Node {
     /// Stores a newer epoch and a longer history, and only then acts on them. False if the disk
     /// refused or contradicts them, in which case the message that brought them must be dropped.
     pub(super) async fn learn(&mut self, epoch: Epoch, history: Option<&History>) -> bool {
-        let ours = self.orders.history.cuts();
+        let ours = self.hard_state.history.cuts();
         let longer =
             history.filter(|it| it.cuts().len() > ours.len() && it.cuts().starts_with(ours));
         if longer.is_some_and(|history| self.is_contradicted_by(history)) {
@@ -118,36 +142,37 @@ impl Node {
         }
         let epoch =
             longer.and_then(|it| it.cuts().last()).map_or(epoch, |cut| cut.epoch.max(epoch));
-        let rises = epoch > self.orders.epoch;
+        let rises = epoch > self.hard_state.epoch;
         if !rises && longer.is_none() {
             return true;
         }
-        let mut orders = self.orders.clone();
-        orders.epoch = orders.epoch.max(epoch);
-        orders.history = longer.cloned().unwrap_or(orders.history);
-        if !self.store_orders(orders).await {
+        let mut hard_state = self.hard_state.clone();
+        hard_state.epoch = hard_state.epoch.max(epoch);
+        hard_state.history = longer.cloned().unwrap_or(hard_state.history);
+        if !self.store_hard_state(hard_state).await {
             return false;
         }
         if rises {
-            (self.holder, self.heard) = (OwedToHolder::default(), self.store.host.now());
+            self.leader = OwedToLeader::default();
+            self.heard = self.store.host.now();
         }
         if let Some(history) = longer {
             self.intake.annul(history);
             self.holes.forget();
-            self.holder.wants_all = true;
+            self.leader.wants_all = true;
         }
         let mut known = self.store.known.lock();
-        known.epoch = self.orders.epoch;
-        known.history = Arc::new(self.orders.history.clone());
-        known.durable = known.durable.max(self.orders.history.last_cut());
+        known.epoch = self.hard_state.epoch;
+        known.history = Arc::new(self.hard_state.history.clone());
+        known.durable = known.durable.max(self.hard_state.history.last_cut());
         true
     }
 
-    async fn store_orders(&mut self, mut orders: Orders) -> bool {
+    async fn store_hard_state(&mut self, mut hard_state: HardState) -> bool {
         let store = &*self.store;
-        orders.generation += 1;
-        match self.orders_files.write(&store.host, &orders).await {
-            Ok(()) => self.orders = orders,
+        hard_state.generation += 1;
+        match self.hard_state_files.write(&store.host, &hard_state).await {
+            Ok(()) => self.hard_state = hard_state,
             Err(error) => {
                 store.write_refused(&error);
                 return false;
@@ -156,7 +181,8 @@ impl Node {
         true
     }
 
-    /// The teller's history must be no longer than ours, or an annulled slice could pass for durable.
+    /// Raises the durable point and the floor that this node knows. The teller's history must be no
+    /// longer than ours, or an annulled slice could pass for durable.
     pub(super) fn raise_durable(&self, durable: Lsn, floor: Lsn) -> Lsn {
         let mut known = self.store.known.lock();
         // A peer that has yet to learn of a cut which lost commits still calls them durable.
@@ -167,10 +193,11 @@ impl Node {
         known.durable
     }
 
+    /// Takes in the leader's durable point and floor, and gives each slice to its segment.
     async fn append(&mut self, append: Append) {
-        self.holder.round = self.holder.round.max(append.round);
-        self.holder.wants_ack = true;
-        self.holder.wants_all |= append.ack_all;
+        self.leader.round = self.leader.round.max(append.round);
+        self.leader.wants_ack = true;
+        self.leader.wants_all |= append.ack_all;
         if append.hears_you {
             self.heard = self.store.host.now();
         }
@@ -180,12 +207,13 @@ impl Node {
         }
         self.wait_for_room(append.batches.iter().map(|batch| batch.slices.len()).sum()).await;
         for batch in &append.batches {
-            let (lsn, header) = (batch.header.lsn, Some(batch.header));
-            if lsn.epoch() > self.orders.epoch || self.orders.history.is_annulled(lsn) {
+            let lsn = batch.header.lsn;
+            let header = Some(batch.header);
+            if lsn.epoch() > self.hard_state.epoch || self.hard_state.history.is_annulled(lsn) {
                 continue;
             }
             let slices = || Slices::new(lsn, &batch.slices).map_while(Result::ok);
-            slices().for_each(|slice| self.intake.expect(&slice));
+            slices().for_each(|slice| self.intake.prefetch(&slice));
             for slice in slices() {
                 let linked =
                     Linked { lsn, previous: slice.previous, header, records: slice.records };
@@ -202,8 +230,8 @@ impl Node {
             return;
         }
         self.save().await;
-        self.answer_holder();
-        self.holder.wants_ack = true;
+        self.answer_leader();
+        self.leader.wants_ack = true;
         let store = self.store.clone();
         let known = store.known();
         let flush_would_help = || {
@@ -221,8 +249,9 @@ impl Node {
     }
 
     async fn assign(&mut self, assign: Assign) {
-        (self.holder.wants_ack, self.holder.wants_all) = (true, true);
-        let stored = self.orders.assignment.as_ref().map(|stored| stored.id);
+        self.leader.wants_ack = true;
+        self.leader.wants_all = true;
+        let stored = self.hard_state.assignment.as_ref().map(|stored| stored.id);
         let stale = stored > Some(assign.id) || (self.admitted && stored == Some(assign.id));
         let groups: BTreeSet<_> = assign.segments.iter().map(|it| it.group).collect();
         let ids: BTreeSet<_> = assign.segments.iter().map(|it| it.segment).collect();
@@ -230,14 +259,15 @@ impl Node {
         if assign.boot != self.boot.number || stale || !distinct {
             return;
         }
-        let orders = Orders { assignment: Some(assign.clone()), ..self.orders.clone() };
-        if !self.store_orders(orders).await {
+        let hard_state = HardState { assignment: Some(assign.clone()), ..self.hard_state.clone() };
+        if !self.store_hard_state(hard_state).await {
             return;
         }
         let old = self.store.segments();
         let mut segments = BTreeMap::new();
         for assigned in &assign.segments {
-            let (group, id) = (assigned.group, assigned.segment);
+            let group = assigned.group;
+            let id = assigned.segment;
             let kept = old.get(&group).filter(|segment| segment.id == id).cloned();
             segments
                 .insert(group, kept.unwrap_or_else(|| Segment::new(id, group, Stack::default())));
@@ -254,12 +284,23 @@ impl Node {
         self.store.copy_bytes_per_second.store(catch_up.bytes_per_second, Relaxed);
         for (rank, want) in catch_up.wants.into_iter().enumerate() {
             match self.store.segment(want.group) {
-                _ if !self.admitted || self.orders.history.is_annulled(want.upto) => {}
+                _ if !self.admitted || self.hard_state.history.is_annulled(want.upto) => {}
                 // The acknowledgment must have been lost.
-                Some(segment) if segment.complete() >= want.upto => self.holder.wants_all = true,
+                Some(segment) if segment.complete() >= want.upto => self.leader.wants_all = true,
                 _ => self.holes.want(rank, want),
             }
         }
+    }
+
+    fn order_archiving(&self, link: Link, order: ArchiveOrder) {
+        let assignment = self.hard_state.assignment.as_ref().filter(|_| self.admitted);
+        let Some(geometry) = assignment.map(|it| it.geometry) else { return };
+        if let ArchiveTask::Pack { durable, .. } = order.task {
+            self.raise_durable(durable, Lsn::ZERO);
+        }
+        let Known { epoch, history, .. } = self.store.known();
+        let order = Order { link, epoch, history, geometry, order };
+        self.queues.archive_orders.offer(order, 1, MAX_ARCHIVE_ORDERS).ok();
     }
 
     fn describe(&self, link: &Link) {
@@ -268,9 +309,9 @@ impl Node {
             cluster: identity.cluster,
             name: identity.name.clone(),
             zone: identity.zone.clone(),
-            history: self.orders.history.clone(),
-            assignment: self.orders.assignment.clone(),
+            history: self.hard_state.history.clone(),
+            assignment: self.hard_state.assignment.clone(),
         };
-        self.store.reply(link, Answer::Description(Box::new(description)));
+        self.store.reply(link, ReplyBody::Description(Box::new(description)));
     }
 }

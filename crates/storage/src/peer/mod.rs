@@ -2,25 +2,28 @@
 
 pub mod copy;
 pub mod donor;
+pub mod snapshot;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub use copy::CopyJob;
 pub use donor::Donation;
 use ledgerline_host::Link;
-use ledgerline_log::{BatchHeader, GroupId, Lsn};
-use ledgerline_protocol::message::{Answer, Ask, Request};
+use ledgerline_log::{BatchHeader, GroupId, Lsn, PageId};
+use ledgerline_protocol::message::{ReplyBody, Request, RequestBody};
 use ledgerline_protocol::{History, NodeId, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::layer::LayerInfo;
+use crate::format::manifest::LayerInfo;
+use crate::layer::Piece;
 use crate::store::Store;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerAsk {
+pub enum PeerRequest {
     /// The slices after each segment's end, the most urgent first.
     Pull(Vec<(GroupId, Lsn)>),
     Copy {
@@ -35,13 +38,17 @@ pub enum CopyStep {
     Open { pin: u64, group: GroupId, after: Lsn, until: Lsn },
     /// Bytes of one pinned layer, by their place in the source's file.
     Read { pin: u64, file: u64, offset: u64, length: u32 },
-    /// Has no answer.
+    /// Releases the pin. This step has no answer.
     Close { pin: u64 },
+    /// Pin all that the segment has after `after`, to be read in pieces of about this size.
+    OpenPages { pin: u64, group: GroupId, after: Lsn, piece_bytes: u32 },
+    /// Asks for what the slices in `after < lsn <= upto` did to the pages from `first` to `last`.
+    ReadPages { pin: u64, after: Lsn, upto: Lsn, first: PageId, last: PageId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum PeerAnswer {
-    /// In place of any other answer to a peer whose history is shorter (R5).
+pub enum PeerReply {
+    /// The node's history is sent in place of any other answer to a peer whose own is shorter (R5).
     History(History),
     Pulled(Pulled),
     Offer {
@@ -58,6 +65,27 @@ pub enum PeerAnswer {
     Declined {
         call: u64,
     },
+    PagesOffer {
+        call: u64,
+        durable: Lsn,
+        offer: PagesOffer,
+    },
+    Piece {
+        call: u64,
+        piece: Piece,
+    },
+}
+
+/// Holds what a source can give to a copy by pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PagesOffer {
+    /// The source can give pages as of any slice in `folded <= lsn <= upto`. `upto` is a slice.
+    pub folded: Lsn,
+    pub upto: Lsn,
+    /// The source would have to read this many bytes to give every page.
+    pub bytes: u64,
+    /// Pieces that start at these pages, which are in order, have about the size asked for.
+    pub starts: Vec<PageId>,
 }
 
 /// A layer, and where its source has it. Two offers of one source that are equal are of the same
@@ -73,14 +101,14 @@ pub struct Offered {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pulled {
     pub durable: Lsn,
-    /// Of the batches above `durable`.
+    /// The headers of the batches above `durable`, which recovery may need (R4).
     pub headers: Vec<BatchHeader>,
     pub gifts: Vec<(GroupId, Gift)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Gift {
-    /// As [`crate::tail::Tail::encode_after`] writes them, as far as the reply had room.
+    /// The gift is as many slices as the reply had room for, encoded by `Tail::encode_after`.
     Slices {
         after: Lsn,
         slices: Bytes,
@@ -90,33 +118,35 @@ pub enum Gift {
     Nothing,
 }
 
-impl codec::Message for PeerAsk {}
-impl codec::Message for PeerAnswer {}
+impl codec::Message for PeerRequest {}
+impl codec::Message for PeerReply {}
 
 #[derive(Clone)]
 pub struct Peer {
     pub id: NodeId,
     pub link: Link,
+    /// The peer's answers to the steps of copies arrive here. All the peers of one boot share this.
+    pub calls: Arc<Calls>,
 }
 
 impl Peer {
-    pub fn send(&self, store: &Store, body: Ask) -> bool {
+    pub fn send(&self, store: &Store, body: RequestBody) -> bool {
         self.link.send(codec::encode(&Request { to: self.id, view: store.view(), body }))
     }
 
-    pub fn ask(&self, store: &Store, ask: &PeerAsk) -> bool {
-        self.send(store, Ask::Peer(codec::encode(ask)))
+    pub fn ask(&self, store: &Store, ask: &PeerRequest) -> bool {
+        self.send(store, RequestBody::Peer(codec::encode(ask)))
     }
 }
 
-pub fn answer(store: &Store, link: &Link, answer: &PeerAnswer) {
-    store.reply(link, Answer::Peer(codec::encode(answer)));
+pub fn answer(store: &Store, link: &Link, answer: &PeerReply) {
+    store.reply(link, ReplyBody::Peer(codec::encode(answer)));
 }
 
 /// The steps of copies that are waiting for an answer.
 #[derive(Default)]
 pub struct Calls {
-    waiting: Mutex<BTreeMap<u64, oneshot::Sender<PeerAnswer>>>,
+    waiting: Mutex<BTreeMap<u64, oneshot::Sender<PeerReply>>>,
     /// How many steps each peer has answered, which tells a busy one from a silent one.
     answers: Mutex<BTreeMap<NodeId, u64>>,
 }
@@ -131,13 +161,13 @@ impl Drop for OpenCall<'_> {
 }
 
 impl Calls {
-    fn open(&self, call: u64) -> (OpenCall<'_>, oneshot::Receiver<PeerAnswer>) {
+    fn open(&self, call: u64) -> (OpenCall<'_>, oneshot::Receiver<PeerReply>) {
         let (sender, receiver) = oneshot::channel();
         self.waiting.lock().insert(call, sender);
         (OpenCall(self, call), receiver)
     }
 
-    fn close(&self, call: u64) -> Option<oneshot::Sender<PeerAnswer>> {
+    fn close(&self, call: u64) -> Option<oneshot::Sender<PeerReply>> {
         self.waiting.lock().remove(&call)
     }
 
@@ -145,7 +175,7 @@ impl Calls {
         self.answers.lock().get(&peer).copied().unwrap_or(0)
     }
 
-    pub fn complete(&self, from: NodeId, call: u64, answer: PeerAnswer) {
+    pub fn complete(&self, from: NodeId, call: u64, answer: PeerReply) {
         if let Some(caller) = self.close(call) {
             *self.answers.lock().entry(from).or_default() += 1;
             caller.send(answer).ok();

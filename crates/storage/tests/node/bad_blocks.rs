@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::BootNumber;
 use ledgerline_storage::inspect;
 
 use crate::fleet::{Fleet, simulate};
@@ -114,7 +115,7 @@ fn damage_that_parity_cannot_mend_is_repaired_by_a_peer_at_no_cost_of_a_vote() {
             assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
             let head = fleet.durable;
             fleet.check_pages(0, head).await;
-            assert_eq!(fleet.registration(0).await.boot, 1);
+            assert_eq!(fleet.registration(0).await.boot, BootNumber(1));
         });
     }
 }

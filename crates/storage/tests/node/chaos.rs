@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_log::{Lsn, PageId};
-use ledgerline_protocol::message::{Ask, Refusal};
+use ledgerline_protocol::message::{Refusal, RequestBody};
 use ledgerline_simhost::{NetConditions, Rng};
 
 use crate::fleet::{Fleet, simulate};
-use crate::holder::{TICK, segment_of};
+use crate::leader::{TICK, segment_of};
 use crate::model::{PAGES, groups};
 
 const NODES: usize = 3;
@@ -46,6 +46,17 @@ fn the_same_holds_while_long_merges_overlap_and_the_cache_holds_almost_nothing()
     }
 }
 
+#[test]
+fn no_key_is_wrongly_called_absent_under_random_faults() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            fleet.model.has_keys = true;
+            suffer_random_faults(fleet).await;
+        });
+    }
+}
+
 async fn suffer_random_faults(fleet: &mut Fleet) {
     let mut rng = fleet.sim.rng();
     fleet.sim.net().set_conditions(NetConditions {
@@ -59,6 +70,9 @@ async fn suffer_random_faults(fleet: &mut Fleet) {
         write(fleet, &mut rng).await;
         fault(fleet, &mut rng).await;
         read(fleet, &mut rng).await;
+        if fleet.model.has_keys {
+            probe(fleet, &mut rng).await;
+        }
     }
     for node in 0..NODES {
         fleet.assign(node).await;
@@ -138,7 +152,7 @@ async fn fault(fleet: &mut Fleet, rng: &mut Rng) {
                 fleet.assign(node).await;
             }
             if rng.chance(0.5) {
-                fleet.send(other, Ask::Learn(fleet.history.clone()));
+                fleet.send(other, RequestBody::Learn(fleet.history.clone()));
             }
         }
     }
@@ -175,5 +189,19 @@ async fn read(fleet: &mut Fleet, rng: &mut Rng) {
         let pages = *rng.pick(&[1, PAGES, PAGES]);
         let read = fleet.read(rng.below(NODES), PageId(rng.range(0..pages)), at).await;
         assert!(read != Err(Refusal::TooOld) || at < fleet.floor, "folded above the floor");
+    }
+}
+
+/// Asks for keys that a few pages have, mostly their latest.
+async fn probe(fleet: &mut Fleet, rng: &mut Rng) {
+    for _ in 0..30 {
+        let durable =
+            fleet.model.batches.iter().map(|it| it.lsn()).filter(|&it| it <= fleet.durable);
+        let Some(at) = durable.rev().nth(rng.below(4).pow(3)) else { continue };
+        let page = PageId(rng.range(0..4));
+        let key = fleet.model.page(page, at).key_hashes().nth(rng.below(4).pow(2));
+        if let Some(key) = key {
+            _ = fleet.probe(rng.below(NODES), (page, key), at).await;
+        }
     }
 }

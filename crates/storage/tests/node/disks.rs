@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::message::RequestBody;
+use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_simhost::FailedSync;
 use ledgerline_storage::{Limits, StartError, inspect};
 
@@ -20,7 +21,7 @@ async fn condemned_at_start(fleet: &mut Fleet) -> bool {
 /// Ten frames of one block each, which stay in the journal since none is durable.
 async fn stop_with_ten_frames(fleet: &mut Fleet, marked: bool) -> impl Fn(u64, u64) + use<> {
     fleet.ship(10, &[0]).await;
-    assert_eq!(fleet.last_ack(0).position, 10);
+    assert_eq!(fleet.last_ack(0).position, JournalPosition(10));
     if marked {
         fleet.record_mark(0).await;
     }
@@ -39,7 +40,7 @@ fn an_empty_disk_is_a_new_node() {
         fleet.machines[0].drive().wipe();
         fleet.start(0).await;
         assert_ne!(fleet.id(0), old);
-        assert_eq!(fleet.nodes[0].registration.boot, 2);
+        assert_eq!(fleet.nodes[0].registration.boot, BootNumber(2));
     });
 }
 
@@ -103,9 +104,9 @@ fn a_condemned_node_carries_on_empty_and_keeps_the_old_files_until_it_has_a_segm
     simulate(6, 2, async |fleet| {
         fleet.churn(100, &[0, 1]).await;
         let old = fleet.id(0);
-        fleet.send(0, Ask::Condemn { boot: 7 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(7) });
         fleet.fresh_ack(0).await;
-        fleet.send(0, Ask::Condemn { boot: 1 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
         while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
         assert_eq!(fleet.nodes[0].registration.condemned, [old]);
@@ -129,7 +130,7 @@ fn the_position_does_not_move_before_this_boot_is_admitted() {
         fleet.machines[0].kill();
         fleet.start(0).await;
         fleet.commit(1, &[1]).await;
-        fleet.send(0, Ask::Assign(stale));
+        fleet.send(0, RequestBody::Assign(stale));
         fleet.send(0, fleet.append(vec![fleet.model.batches[5].shipment.clone()]));
         fleet.catch_up(0, fleet.durable, true);
         fleet.sim.sleep(Duration::from_secs(2)).await;
@@ -193,7 +194,7 @@ fn a_full_disk_can_still_be_fenced_and_drained() {
 }
 
 #[test]
-fn orders_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
+fn hard_state_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
     simulate(11, 1, async |fleet| {
         fleet.ship(1, &[0]).await;
         fleet.machines[0].power_off();

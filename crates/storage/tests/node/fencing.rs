@@ -1,14 +1,14 @@
 //! Epochs, reports and cuts (R1, R4, R5).
 
 use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Answer, Request};
+use ledgerline_protocol::message::{ReplyBody, Request};
+use ledgerline_protocol::{JournalPosition, NodeId};
 
 use crate::fleet::simulate;
-use crate::holder::segment_of;
+use crate::leader::segment_of;
 use crate::model::{HOT_PAGE, group_of, groups};
 
-fn is(wanted: Answer) -> impl Fn(&Answer) -> Option<()> {
+fn is(wanted: ReplyBody) -> impl Fn(&ReplyBody) -> Option<()> {
     move |answer| (*answer == wanted).then_some(())
 }
 
@@ -21,14 +21,14 @@ fn a_fenced_node_takes_nothing_from_the_old_writer_even_after_a_restart() {
         // Not recorded, so that the node has only its own disk to remember it by.
         fleet.epoch = Epoch(2);
         let before = fleet.fence(0).await;
-        fleet.call(0, late.clone(), is(Answer::Fenced)).await;
+        fleet.call(0, late.clone(), is(ReplyBody::Fenced)).await;
         fleet.machines[0].power_off();
         let stored = ledgerline_storage::inspect(&*fleet.machines[0].start().disk(), false).await;
         assert_eq!(stored.unwrap().epoch, Epoch(2));
         fleet.machines[0].kill();
         fleet.record().await;
         fleet.start_and_admit(0).await;
-        fleet.call(0, late, is(Answer::Fenced)).await;
+        fleet.call(0, late, is(ReplyBody::Fenced)).await;
         assert_eq!(fleet.fence(0).await.position, before.position);
     });
 }
@@ -63,10 +63,10 @@ fn a_node_behind_on_history_or_at_anothers_address_does_nothing() {
         fleet.cut(Lsn::ZERO).await;
         let batch = fleet.model.extend();
         let append = fleet.request(0, fleet.append(vec![batch]));
-        fleet.call(0, append.clone(), is(Answer::Behind)).await;
+        fleet.call(0, append.clone(), is(ReplyBody::Behind)).await;
         let wanted = NodeId(7);
-        fleet.call(0, Request { to: wanted, ..append }, is(Answer::WrongNode { wanted })).await;
-        assert_eq!(fleet.fence(0).await.position, 0);
+        fleet.call(0, Request { to: wanted, ..append }, is(ReplyBody::WrongNode { wanted })).await;
+        assert_eq!(fleet.fence(0).await.position, JournalPosition(0));
     });
 }
 

@@ -1,4 +1,4 @@
-//! Simulated machines that run storage nodes, with a holder to drive them.
+//! Simulated machines that run storage nodes, with a leader to drive them.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use ledgerline_meta::embedded;
 use ledgerline_simhost::{Machine, Sim};
 use ledgerline_storage::{Config, Limits, StartError};
 
-use crate::holder::{Holder, node_name};
+use crate::leader::{Leader, node_name};
 
 pub const META: &str = "meta:1";
 
@@ -16,20 +16,20 @@ pub struct Fleet {
     pub machines: Vec<Machine>,
     /// For the nodes that are started from now on.
     pub limits: Limits,
-    holder: Holder,
+    leader: Leader,
 }
 
 impl Deref for Fleet {
-    type Target = Holder;
+    type Target = Leader;
 
-    fn deref(&self) -> &Holder {
-        &self.holder
+    fn deref(&self) -> &Leader {
+        &self.leader
     }
 }
 
 impl DerefMut for Fleet {
-    fn deref_mut(&mut self) -> &mut Holder {
-        &mut self.holder
+    fn deref_mut(&mut self) -> &mut Leader {
+        &mut self.leader
     }
 }
 
@@ -41,6 +41,8 @@ pub fn config(name: &str, address: &str) -> Config {
         advertise: address.into(),
         http_address: None,
         limits: usual_limits(),
+        archive: None,
+        origins: None,
     }
 }
 
@@ -78,10 +80,10 @@ pub fn simulate(seed: u64, nodes: usize, test: impl AsyncFnOnce(&mut Fleet)) {
         for machine in &machines {
             start_as(machine, machine.name(), META).await.unwrap();
         }
-        let host = sim.machine("holder").start().host();
+        let host = sim.machine("leader").start().host();
         let meta = Arc::new(embedded::Client::new(&host, META));
-        let holder = Holder::open(host, meta, nodes, sim.rng()).await;
-        test(&mut Fleet { sim: sim.clone(), machines, limits: usual_limits(), holder }).await;
+        let leader = Leader::open(host, meta, nodes, sim.rng()).await;
+        test(&mut Fleet { sim: sim.clone(), machines, limits: usual_limits(), leader }).await;
     });
     sim.shut_down();
 }

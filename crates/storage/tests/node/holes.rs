@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
+use ledgerline_protocol::JournalPosition;
 
 use crate::fleet::simulate;
 
@@ -93,7 +94,7 @@ fn a_copy_is_acknowledged_with_a_new_position() {
         fleet.until_flushed(0).await;
         fleet.until_caught_up(1, false).await;
         assert_eq!(fleet.metric(1, "storage_slices"), 0);
-        assert!(fleet.last_ack(1).position > 0);
+        assert!(fleet.last_ack(1).position > JournalPosition(0));
     });
 }
 

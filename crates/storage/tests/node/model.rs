@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_log::page::{Change, sample_change};
+use ledgerline_log::page::{Cell, Change, sample_change};
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, Page, PageId, Record, Slice};
 use ledgerline_protocol::message::Shipment;
 use ledgerline_simhost::Rng;
@@ -15,6 +15,8 @@ pub const HOT_PAGE: PageId = PageId(0);
 pub struct Model {
     rng: Rng,
     pub batches: Vec<Batch>,
+    /// Each new cell gets a random key, in place of a random value.
+    pub has_keys: bool,
     next: Lsn,
     pages: BTreeMap<PageId, Page>,
 }
@@ -40,7 +42,7 @@ pub fn group_of(page: PageId) -> GroupId {
 
 impl Model {
     pub fn new(rng: Rng) -> Self {
-        Self { rng, batches: Vec::new(), next: Lsn::ZERO, pages: BTreeMap::new() }
+        Self { rng, batches: Vec::new(), has_keys: false, next: Lsn::ZERO, pages: BTreeMap::new() }
     }
 
     pub fn head(&self) -> Lsn {
@@ -67,6 +69,11 @@ impl Model {
         page
     }
 
+    pub fn record_bytes(&self, group: GroupId) -> u64 {
+        let changes = self.batches.iter().flat_map(|batch| &batch.changes);
+        changes.filter(|(page, _)| group_of(**page) == group).map(|(_, it)| it.len() as u64).sum()
+    }
+
     pub fn changed(&self, group: GroupId, after: Lsn, upto: Lsn) -> Vec<PageId> {
         let batches = self.upto(upto).iter().filter(|batch| batch.lsn() > after);
         let pages = batches.flat_map(|batch| batch.changes.keys().copied());
@@ -89,7 +96,13 @@ impl Model {
         for id in pages.into_iter().chain([HOT_PAGE]) {
             let page = self.pages.entry(id).or_insert_with(Page::zeroed);
             let payload = self.rng.next_u64().to_le_bytes();
-            let change = sample_change(page.used() > 7000, &payload[self.rng.below(8)..]);
+            let mut change = sample_change(page.used() > 7000, &payload[self.rng.below(8)..]);
+            if self.has_keys {
+                // Some records also take the last key out again.
+                let removes = page.used() <= 7000 && !page.is_empty() && self.rng.chance(0.2);
+                Change(&mut change).remove(0..1 + usize::from(removes));
+                Change(&mut change).insert(0, [Cell::new(&payload, &[])].into_iter());
+            }
             page.apply(lsn, &change).unwrap();
             changes.insert(id, change);
         }

@@ -1,7 +1,7 @@
 //! Page reads through flushes, merges and folding (R4, R6).
 
 use ledgerline_log::{Lsn, PageId};
-use ledgerline_protocol::message::{Answer, Ask, ListChanges, Refusal};
+use ledgerline_protocol::message::{ListChanges, Refusal, ReplyBody, RequestBody};
 
 use crate::fleet::simulate;
 use crate::model::{HOT_PAGE, groups};
@@ -80,10 +80,10 @@ fn changed_pages_are_listed_from_memory_and_from_layers() {
         for back in [2, 20, 60, 199] {
             let after = fleet.model.batches[199 - back].lsn();
             let tails = groups().map(|group| (group, fleet.model.tail(group, head))).collect();
-            let list =
-                fleet.request(0, Ask::ListChanges(ListChanges { id: 1, after, groups: tails }));
-            let pick = |answer: &Answer| match answer {
-                Answer::Changes { groups, .. } => Some(groups.clone()),
+            let list = fleet
+                .request(0, RequestBody::ListChanges(ListChanges { id: 1, after, groups: tails }));
+            let pick = |answer: &ReplyBody| match answer {
+                ReplyBody::Changes { groups, .. } => Some(groups.clone()),
                 _ => None,
             };
             for (group, pages) in fleet.call(0, list, pick).await {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ledgerline_log::PageId;
-use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal};
+use ledgerline_protocol::message::{ReadPage, Refusal, ReplyBody, RequestBody};
+use ledgerline_simhost::Machine;
 
 use crate::fleet::{Fleet, simulate};
 use crate::model::{GROUPS, PAGES, group_of};
@@ -14,8 +15,15 @@ const BACKGROUND_READS: &str = r#"storage_disk_reads_total{for="background"}"#;
 /// Leaves node 0 just started, with several layers in each segment and no merge to do.
 async fn fill_and_restart(fleet: &mut Fleet) {
     fleet.churn(1500, &[0]).await;
-    fleet.until_flushed(0).await;
-    fleet.sim.sleep(Duration::from_secs(3)).await;
+    loop {
+        fleet.until_flushed(0).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        // Merges may just have left the segments with a layer or two.
+        if fleet.metric(0, "storage_layers") > 2 * u64::from(GROUPS) {
+            break;
+        }
+        fleet.churn(50, &[0]).await;
+    }
     fleet.machines[0].kill();
     fleet.limits.cache_bytes = 4 << 20;
     fleet.start_and_admit(0).await;
@@ -28,12 +36,12 @@ async fn read_at_once(fleet: &Fleet, count: u64) -> Vec<Result<(), Refusal>> {
     for id in 0..count {
         let (page, group) = (PageId(id % PAGES), group_of(PageId(id % PAGES)));
         let upto = fleet.model.tail(group, fleet.durable);
-        fleet.send(0, Ask::ReadPage(ReadPage { id, group, page, upto }));
+        fleet.send(0, RequestBody::ReadPage(ReadPage { id, group, page, upto }));
     }
     let all = || (heard.lock().others.len() as u64 == count).then_some(());
     fleet.until("an answer to every read", || {}, all).await;
-    let outcome = |answer: &Answer| match answer {
-        Answer::Page { page, .. } => page.clone().map(drop),
+    let outcome = |answer: &ReplyBody| match answer {
+        ReplyBody::Page { page, .. } => page.clone().map(drop),
         other => panic!("{other:?}"),
     };
     heard.lock().others.iter().map(|reply| outcome(&reply.body)).collect()
@@ -52,6 +60,20 @@ fn a_node_starts_without_reading_a_layer_and_then_reads_one_block_for_a_page() {
         let before = fleet.metric(0, PAGE_READS);
         fleet.check_pages(0, head).await;
         assert!(fleet.metric(0, PAGE_READS) - before <= PAGES);
+    });
+}
+
+#[test]
+fn a_layer_is_preloaded_only_once_reads_have_missed_its_records() {
+    simulate(1, 1, async |fleet| {
+        fill_and_restart(fleet).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        assert_eq!(fleet.metric(0, "storage_preloaded_layers"), 0);
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+        fleet.sim.sleep(Duration::from_secs(1)).await;
+        let preloaded = fleet.metric(0, "storage_preloaded_layers");
+        assert!((1..=fleet.metric(0, "storage_layers")).contains(&preloaded), "{preloaded}");
     });
 }
 
@@ -123,16 +145,32 @@ fn reads_wait_for_the_disk_side_by_side_and_those_that_have_waited_too_long_are_
     });
 }
 
+/// Damages the first block, and its parity, in the largest file in which that block is still in use.
+/// A file's first layer may have been merged away while its others stay.
+async fn damage_a_live_block(machine: &Machine) {
+    machine.power_off();
+    let (drive, sound) = (machine.drive(), machine.drive().image());
+    let mut files = drive.files();
+    files.retain(|(name, _)| name.contains("layers"));
+    files.sort_by_key(|&(_, size)| size);
+    for (name, _) in files.iter().rev() {
+        drive.flip_bit(name, 10, 0);
+        drive.flip_bit(&name.replace("layers", "parity"), 0, 0);
+        let inspection = ledgerline_storage::inspect(&*machine.start().disk(), true).await;
+        machine.power_off();
+        if inspection.unwrap().bad_layers() == 1 {
+            return;
+        }
+        drive.restore(&sound);
+    }
+    panic!("no file begins with a block that is in use");
+}
+
 #[test]
 fn a_block_that_cannot_be_mended_costs_only_its_own_pages_and_stops_no_merge_above_it() {
     simulate(3, 1, async |fleet| {
         fill_and_restart(fleet).await;
-        fleet.machines[0].power_off();
-        let drive = fleet.machines[0].drive();
-        let layer_files = drive.files().into_iter().filter(|(name, _)| name.contains("layers"));
-        let (largest, _) = layer_files.max_by_key(|&(_, size)| size).unwrap();
-        drive.flip_bit(&largest, 10, 0);
-        drive.flip_bit(&largest.replace("layers", "parity"), 0, 0);
+        damage_a_live_block(&fleet.machines[0]).await;
         fleet.start_and_admit(0).await;
 
         for _ in 0..2 {

@@ -9,7 +9,7 @@ use ledgerline_meta::embedded;
 use ledgerline_simhost::Rng;
 
 use crate::fleet::config;
-use crate::holder::{Holder, node_name};
+use crate::leader::{Leader, node_name};
 use crate::model::groups;
 
 fn free_address() -> String {
@@ -17,7 +17,7 @@ fn free_address() -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
+async fn a_learner_copies_real_files_and_they_can_be_inspected() {
     // Nodes run until the process ends, and halt if their files go, so the next run cleans up.
     let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("storage-real-files");
     std::fs::remove_dir_all(&root).ok();
@@ -32,13 +32,13 @@ async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
             .unwrap();
     }
 
-    let mut holder = Holder::open(host, meta, 2, Rng::new(1)).await;
-    holder.churn(300, &[0]).await;
-    holder.until_caught_up(1, false).await;
-    holder.churn(100, &[0, 1]).await;
-    let head = holder.durable;
-    holder.check_pages(0, head).await;
-    holder.check_pages(1, head).await;
+    let mut leader = Leader::open(host, meta, 2, Rng::new(1)).await;
+    leader.churn(300, &[0]).await;
+    leader.until_caught_up(1, false).await;
+    leader.churn(100, &[0, 1]).await;
+    let head = leader.durable;
+    leader.check_pages(0, head).await;
+    leader.check_pages(1, head).await;
 
     // The node is still running, so a merge may remove a file from under the first tries.
     let disk = Folder::read_only(&root.join(node_name(1))).unwrap();
@@ -47,12 +47,12 @@ async fn a_newcomer_copies_real_files_and_they_can_be_inspected() {
         if inspection.is_ok() {
             break;
         }
-        holder.host.sleep(100 * crate::holder::TICK).await;
+        leader.host.sleep(100 * crate::leader::TICK).await;
         inspection = ledgerline_storage::inspect(&disk, true).await;
     }
     let inspection = inspection.unwrap();
     assert_eq!(inspection.bad_layers(), 0);
     for (group, segment) in groups().zip(&inspection.segments) {
-        assert_eq!(segment.complete, holder.model.tail(group, head));
+        assert_eq!(segment.complete, leader.model.tail(group, head));
     }
 }

@@ -25,7 +25,7 @@ pub(super) struct List {
     gather: Gather,
     values: Vec<Value>,
     bytes: usize,
-    /// One, or an array of them.
+    /// The fraction that a percentile asks for, or an array of fractions.
     fraction: Value,
 }
 

@@ -16,7 +16,7 @@ pub struct Aggregate(Kind);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Count,
-    /// Of integers. 128 bits cannot overflow, so only the result is checked.
+    /// A sum or a mean of integers. 128 bits cannot overflow, so only the result is checked.
     Integers(Total),
     Fold(Fold),
     Moments(Statistic),
@@ -76,8 +76,9 @@ impl Aggregate {
 }
 
 impl Accumulator {
-    /// `count(*)` is the `count` with no parameters. `percentile_cont`, `percentile_disc` and `mode`
-    /// take each value in sorted order, followed by the direct argument if there is one.
+    /// Adds one row's arguments to the aggregate. `count(*)` is the `count` with no parameters.
+    /// `percentile_cont`, `percentile_disc` and `mode` take each value in sorted order, followed by
+    /// the direct argument if there is one.
     #[inline]
     pub fn update(&mut self, _context: &Context, args: &[Value]) -> Result<()> {
         self.rows += 1;
@@ -94,7 +95,8 @@ impl Accumulator {
         Ok(())
     }
 
-    /// May be called between updates, as a window does.
+    /// Returns the aggregate of the rows so far. It may be called between updates, as a window
+    /// does.
     pub fn finish(&self, context: &Context) -> Result<Value> {
         let rows = self.rows;
         Ok(match &self.state {
@@ -160,6 +162,7 @@ pub(crate) fn register(r: &mut Registry) {
     let mut add = |declaration: &str, kind| {
         r.aggregate(declaration, Aggregate(kind));
     };
+    // Register counts, sums, means and bitwise folds.
     add("count() int8", Kind::Count);
     add("count(any) int8", Kind::Count);
     add("sum(int2) int8", Kind::Integers(Total::BigInt));
@@ -182,6 +185,7 @@ pub(crate) fn register(r: &mut Registry) {
             _ => add(&format!("avg({ty}) {ty}"), Kind::Fold(Fold::Mean)),
         }
     }
+    // Register the extremes. The boolean aggregates are the extremes of `bool`.
     let ordered = "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval inet anyarray anyenum";
     for ty in ordered.split(' ') {
         add(&format!("min({ty}) {ty}"), Kind::Fold(Fold::Min));
@@ -190,6 +194,7 @@ pub(crate) fn register(r: &mut Registry) {
     add("bool_and,every(bool) bool", Kind::Fold(Fold::Min));
     add("bool_or(bool) bool", Kind::Fold(Fold::Max));
 
+    // Register the statistical aggregates.
     for ty in ["int2", "int4", "int8", "numeric", "float4", "float8"] {
         let result = if ty.starts_with("float") { "float8" } else { "numeric" };
         for (names, sample, root) in [
@@ -208,6 +213,7 @@ pub(crate) fn register(r: &mut Registry) {
     for (name, estimate) in regression::NAMED {
         add(&format!("{name}(float8, float8) float8"), Kind::Regression(estimate));
     }
+    // Register the aggregates that collect their inputs in a list.
     add("mode(anyelement) anyelement", Kind::List(Gather::Mode));
     let percentile = |continuous| Kind::List(Gather::Percentile { continuous });
     add("percentile_disc(anyelement, float8) anyelement", percentile(false));

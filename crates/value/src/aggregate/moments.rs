@@ -5,7 +5,7 @@ use crate::{Numeric, Result, Value, bail};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Statistic {
-    /// Of floats only.
+    /// The mean, which is computed this way only for floats.
     Mean,
     Spread {
         sample: bool,
@@ -38,7 +38,7 @@ impl Moments {
         Moments { statistic, sums: Sums::None }
     }
 
-    /// `rows` counts this value too.
+    /// Adds one value. `rows` counts this value too.
     pub fn add(&mut self, value: &Value, rows: i64) -> Result<()> {
         let exact = match value {
             Value::Int(number) => Some(Numeric::from(*number)),
@@ -54,7 +54,8 @@ impl Moments {
                 Sums::Float { sum: x + 0.0, deviations: if x.is_finite() { 0.0 } else { f64::NAN } }
             }
             (&Sums::Float { sum, deviations }, _, Some(x)) => {
-                let (sum, n) = (add_floats(sum, x)?, rows as f64);
+                let sum = add_floats(sum, x)?;
+                let n = rows as f64;
                 let deviations = deviations + (x * n - sum).powi(2) / (n * (n - 1.0));
                 if deviations.is_infinite() && sum.is_finite() {
                     bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");

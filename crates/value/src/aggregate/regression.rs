@@ -42,11 +42,12 @@ pub(super) struct Pairs {
 }
 
 impl Pairs {
-    /// `rows` counts this pair too.
+    /// Adds one pair of values. `rows` counts this pair too.
     pub fn add(&mut self, y: f64, x: f64, rows: i64) -> Result<()> {
         let n = rows as f64;
         (self.x, self.y) = (add_floats(self.x, x)?, add_floats(self.y, y)?);
-        let (dx, dy) = (x * n - self.x, y * n - self.y);
+        let dx = x * n - self.x;
+        let dy = y * n - self.y;
         let scale = if rows > 1 { 1.0 / (n * (n - 1.0)) } else { 0.0 };
         for (sum, a, b) in [(&mut self.xx, dx, dx), (&mut self.yy, dy, dy), (&mut self.xy, dx, dy)]
         {

@@ -4,12 +4,13 @@ use crate::{Array, Interval, Jsonb, Numeric, Result, Value};
 
 macro_rules! accessors {
     ($($name:ident -> $ty:ty { $($pattern:pat => $result:expr),* })*) => {
-        /// Each fails with an internal error if the argument is not what the signature promised.
+        /// Typed accessors for a function's arguments. Each fails with an internal error if the
+        /// argument is not what the signature promised.
         pub(crate) trait Args {
             $(fn $name(&self, index: usize) -> Result<$ty>;)*
-            /// An optional boolean.
+            /// Reads an optional boolean argument, which is `default` if it was not given.
             fn flag(&self, index: usize, default: bool) -> bool;
-            /// Optional text, or text that may be null.
+            /// Reads a text argument that is optional, or that may be null.
             fn optional_str(&self, index: usize) -> Option<&str>;
         }
 

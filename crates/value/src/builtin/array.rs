@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::series::rows;
 use super::{Args, MAX_SCANNED, Registry, text};
 use crate::array::{MAX_ITEMS, too_large};
+use crate::interrupt::checkpoint;
 use crate::{Array, Dimension, Result, Value, bail, wire};
 
 pub(super) fn register(r: &mut Registry) {
@@ -16,7 +17,8 @@ pub(super) fn register(r: &mut Registry) {
             bail!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
         }
         // Thresholds that are out of order give what this very search gives in PostgreSQL.
-        let (mut low, mut high) = (0, thresholds.items().len());
+        let mut low = 0;
+        let mut high = thresholds.items().len();
         while low < high {
             let middle = low.midpoint(high);
             (low, high) =
@@ -24,17 +26,22 @@ pub(super) fn register(r: &mut Registry) {
         }
         Ok((low as i64).into())
     });
-    r.scalar("cardinality(anyarray) int4", |_, a| Ok((a.array(0)?.items().len() as i64).into()));
+    r.scalar("cardinality(anyarray) int4", |_, a| Ok((a.array(0)?.items().len() as i64).into()))
+        .constant_time();
     r.scalar("array_length(anyarray, int4) int4", |_, a| {
         Ok(dimension(a)?.map(|d| d.length).into())
-    });
-    r.scalar("array_lower(anyarray, int4) int4", |_, a| Ok(dimension(a)?.map(|d| d.lower).into()));
+    })
+    .constant_time();
+    r.scalar("array_lower(anyarray, int4) int4", |_, a| Ok(dimension(a)?.map(|d| d.lower).into()))
+        .constant_time();
     r.scalar("array_upper(anyarray, int4) int4", |_, a| {
         Ok(dimension(a)?.map(Dimension::upper).into())
-    });
+    })
+    .constant_time();
     r.scalar("array_ndims(anyarray) int4", |_, a| {
         Ok(Some(a.array(0)?.dimensions().len() as i64).filter(|&n| n > 0).into())
-    });
+    })
+    .constant_time();
     r.scalar("array_dims(anyarray) text", |_, a| {
         let shown: String = a
             .array(0)?
@@ -97,9 +104,12 @@ pub(super) fn register(r: &mut Registry) {
         Ok(a[0].as_array().map(|array| array.map(replace)).transpose()?.into())
     })
     .takes_nulls();
-    r.scalar("array_fill(anyelement, int4[]) anyarray", |_, a| fill(a)).takes_nulls();
+    r.scalar("array_fill(anyelement, int4[]) anyarray", |_, a| fill(a))
+        .takes_nulls()
+        .working_through(filled_bytes);
     r.scalar("trim_array(anyarray, int4) anyarray", |_, a| {
-        let (array, count) = (a.array(0)?, a.int(1)?);
+        let array = a.array(0)?;
+        let count = a.int(1)?;
         let outer =
             array.dimensions().first().copied().unwrap_or(Dimension { lower: 1, length: 0 });
         if !(0..=outer.length.into()).contains(&count) {
@@ -136,18 +146,20 @@ pub(super) fn register(r: &mut Registry) {
 
 /// Stops at the most items that an array may have.
 pub(super) fn collect(items: impl Iterator<Item = Value>) -> Result<Vec<Value>> {
-    let items: Vec<_> = items.take(MAX_ITEMS + 1).collect();
+    let items: Vec<_> = items.take(MAX_ITEMS + 1).inspect(|_| checkpoint()).collect();
     if items.len() > MAX_ITEMS { Err(too_large()) } else { Ok(items) }
 }
 
-/// The dimension of the first argument that the second names.
+/// Returns the dimension of the first argument that the second names.
 pub(super) fn dimension(args: &[Value]) -> Result<Option<Dimension>> {
-    let (array, index) = (args.array(0)?, usize::try_from(args.int(1)? - 1));
+    let array = args.array(0)?;
+    let index = usize::try_from(args.int(1)? - 1);
     Ok(index.ok().and_then(|index| array.dimensions().get(index).copied()))
 }
 
 fn found_in(wanted: &Array, among: &Array) -> impl Iterator<Item = bool> {
-    let (wanted, among) = (wanted.items(), among.items());
+    let wanted = wanted.items();
+    let among = among.items();
     let set = (wanted.len().min(among.len()) > MAX_SCANNED).then(|| BTreeSet::from_iter(among));
     wanted.iter().map(move |item| {
         !item.is_null()
@@ -155,7 +167,7 @@ fn found_in(wanted: &Array, among: &Array) -> impl Iterator<Item = bool> {
     })
 }
 
-/// Other items, in one dimension that starts where the original's does.
+/// Returns other items, in one dimension that starts where the original's does.
 fn relisted(original: &Array, items: Vec<Value>) -> Result<Value> {
     let lower = original.dimensions().first().map_or(1, |dimension| dimension.lower);
     Array::shaped(vec![Dimension { lower, length: items.len() as i32 }], items).map(Value::from)
@@ -171,7 +183,8 @@ fn insert(array: &Value, item: &Value, in_front: bool) -> Result<Value> {
     relisted(array, if in_front { [item, array.items()] } else { [array.items(), item] }.concat())
 }
 
-/// Arrays of equal rank join along their outer dimension; one of a rank less becomes an element.
+/// Concatenates two arrays. Arrays of equal rank join along their outer dimension; one of a rank
+/// less becomes an element.
 fn concat(args: &[Value]) -> Result<Value> {
     let (a, b) = match (args[0].as_array(), args[1].as_array()) {
         (Some(a), Some(b)) if !a.items().is_empty() && !b.items().is_empty() => (a, b),
@@ -206,6 +219,11 @@ fn positions(args: &[Value]) -> Result<Option<Vec<i64>>> {
     ))
 }
 
+fn filled_bytes(args: &[Value]) -> usize {
+    let lengths = args[1].as_array().map_or(&[][..], Array::items).iter().filter_map(Value::as_int);
+    lengths.fold(size_of::<Value>(), |bytes, length| bytes.saturating_mul(length.max(0) as usize))
+}
+
 fn fill(args: &[Value]) -> Result<Value> {
     let lengths = args[1]
         .as_array()
@@ -219,7 +237,7 @@ fn fill(args: &[Value]) -> Result<Value> {
     Array::shaped(dimensions, items).map(Value::from)
 }
 
-/// A null separator splits between all characters.
+/// Splits text into an array's items. A null separator splits between all characters.
 fn split(args: &[Value]) -> Result<Option<Vec<Value>>> {
     let item = |part: &str| Some(part).filter(|_| args.optional_str(2) != Some(part)).into();
     match (args.optional_str(0), args.optional_str(1)) {

@@ -15,13 +15,16 @@ const BASE64_LINE_BYTES: usize = 57;
 
 pub(super) fn register(r: &mut Registry) {
     r.scalar("||(bytea, bytea) bytea", |_, a| concat(&[a.bytes(0)?, a.bytes(1)?]));
-    r.scalar("length,octet_length(bytea) int4", |_, a| Ok((a.bytes(0)?.len() as i64).into()));
-    r.scalar("bit_length(bytea) int4", |_, a| Ok((8 * a.bytes(0)?.len() as i64).into()));
+    r.scalar("length,octet_length(bytea) int4", |_, a| Ok((a.bytes(0)?.len() as i64).into()))
+        .constant_time();
+    r.scalar("bit_length(bytea) int4", |_, a| Ok((8 * a.bytes(0)?.len() as i64).into()))
+        .constant_time();
     r.scalar("substr,substring(bytea, int4, int4?) bytea", |_, a| {
         concat(&[slice(a.bytes(0)?, wanted_range(a)?)])
     });
     r.scalar("overlay(bytea, bytea, int4, int4?) bytea", |_, a| {
-        let (bytes, replaced) = (a.bytes(0)?, overlaid_range(a, a.bytes(1)?.len() as i64)?);
+        let bytes = a.bytes(0)?;
+        let replaced = overlaid_range(a, a.bytes(1)?.len() as i64)?;
         concat(&[
             slice(bytes, 0..replaced.start),
             a.bytes(1)?,
@@ -29,15 +32,15 @@ pub(super) fn register(r: &mut Registry) {
         ])
     });
     r.scalar("position(bytea, bytea) int4", |_, a| {
-        let (bytes, wanted) = (a.bytes(0)?, a.bytes(1)?);
-        Ok((0..=bytes.len())
-            .find(|&at| bytes[at..].starts_with(wanted))
-            .map_or(0, |at| at as i64 + 1)
-            .into())
+        let bytes = a.bytes(0)?;
+        let wanted = a.bytes(1)?;
+        Ok(memchr::memmem::find(bytes, wanted).map_or(0, |at| at as i64 + 1).into())
     });
-    r.scalar("get_byte(bytea, int4) int4", |_, a| Ok(i64::from(a.bytes(0)?[index(a)?]).into()));
+    r.scalar("get_byte(bytea, int4) int4", |_, a| Ok(i64::from(a.bytes(0)?[index(a)?]).into()))
+        .constant_time();
     r.scalar("set_byte(bytea, int4, int4) bytea", |_, a| {
-        let (bytes, at) = (a.bytes(0)?, index(a)?);
+        let bytes = a.bytes(0)?;
+        let at = index(a)?;
         concat(&[&bytes[..at], &[a.int(2)? as u8], &bytes[at + 1..]])
     });
 
@@ -93,7 +96,9 @@ fn lookup3(bytes: &[u8], seed: u64) -> u64 {
     }
     // The last word's lowest byte stays empty.
     let mut last = [0; 12];
-    tail.iter().enumerate().for_each(|(at, &byte)| last[at + at / 8] = byte);
+    for (at, &byte) in tail.iter().enumerate() {
+        last[at + at / 8] = byte;
+    }
     absorb(&mut state, &last);
     for turn in [14, 11, 25, 16, 4, 14, 24] {
         let [a, b, c] = state;
@@ -113,7 +118,8 @@ fn slice(bytes: &[u8], range: Range<i64>) -> &[u8] {
 }
 
 fn index(args: &[Value]) -> Result<usize> {
-    let (length, index) = (args.bytes(0)?.len() as i64, args.int(1)?);
+    let length = args.bytes(0)?.len() as i64;
+    let index = args.int(1)?;
     if !(0..length).contains(&index) {
         bail!(ARRAY_SUBSCRIPT_ERROR, "index {index} out of valid range, 0..{}", length - 1);
     }

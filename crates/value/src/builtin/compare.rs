@@ -3,7 +3,7 @@
 use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
-/// Within a family, any two types compare without a cast.
+/// The families of comparable types. Within a family, any two types compare without a cast.
 const FAMILIES: [&[&str]; 21] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],

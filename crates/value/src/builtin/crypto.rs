@@ -6,7 +6,7 @@ use sha2::Digest;
 use super::{Args, Registry};
 use crate::{Result, SqlError, Value, bail};
 
-/// `pgcrypto`'s limit.
+/// The most random bytes that one call may ask for, which is `pgcrypto`'s limit.
 const MAX_RANDOM_BYTES: i64 = 1024;
 
 pub(super) fn register(r: &mut Registry) {
@@ -38,7 +38,7 @@ pub(super) fn register(r: &mut Registry) {
     });
 }
 
-/// With a key, the HMAC.
+/// Hashes `data` with the named algorithm, or computes its HMAC if there is a key.
 fn digest(data: &[u8], algorithm: &str, key: Option<&[u8]>) -> Result<Value> {
     macro_rules! by {
         ($hash:ty) => {

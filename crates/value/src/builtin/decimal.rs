@@ -4,6 +4,7 @@ use super::{Args, Registry, ScalarFn, out_of_range};
 use crate::{Numeric, Result, Value, bail};
 
 pub(super) fn register(r: &mut Registry) {
+    // Register the operators and functions of two numbers.
     let mut binary = |names: &str, body: ScalarFn| {
         r.scalar(format!("{names}(numeric, numeric) numeric"), body);
     };
@@ -16,7 +17,8 @@ pub(super) fn register(r: &mut Registry) {
     binary("^,pow,power", |_, a| a.numeric(0)?.pow(a.numeric(1)?).map(Value::from));
     binary("gcd", |_, a| gcd(a.numeric(0)?, a.numeric(1)?).map(Value::from));
     binary("lcm", |_, a| {
-        let (x, y) = (a.numeric(0)?, a.numeric(1)?);
+        let x = a.numeric(0)?;
+        let y = a.numeric(1)?;
         let divisor = gcd(x, y)?;
         let multiple = if divisor.signum() == 0 {
             divisor.clone()
@@ -27,6 +29,7 @@ pub(super) fn register(r: &mut Registry) {
     });
     binary("log", |_, a| a.numeric(1)?.log(a.numeric(0)?).map(Value::from));
 
+    // Register the operators and functions of one number.
     let mut unary = |names: &str, body: ScalarFn| {
         r.scalar(format!("{names}(numeric) numeric"), body);
     };
@@ -45,6 +48,7 @@ pub(super) fn register(r: &mut Registry) {
         Ok(if number.is_nan() { Numeric::NAN } else { number.signum().into() }.into())
     });
 
+    // Register the functions that take or return other types too.
     r.scalar("round(numeric, int4?) numeric", |_, a| {
         a.numeric(0)?.round(digits(a)).map(Value::from)
     });
@@ -74,7 +78,8 @@ fn digits(args: &[Value]) -> i32 {
 
 fn gcd(a: &Numeric, b: &Numeric) -> Result<Numeric> {
     let (Some(a_scale), Some(b_scale)) = (a.scale(), b.scale()) else { return Ok(Numeric::NAN) };
-    let (mut a, mut b) = (a.abs(), b.abs());
+    let mut a = a.abs();
+    let mut b = b.abs();
     while b.signum() != 0 {
         (b, a) = (a.rem(&b)?, b);
     }

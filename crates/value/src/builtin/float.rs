@@ -48,7 +48,8 @@ pub(crate) fn check_power(base: f64, exponent: f64, exponent_is_whole: bool) -> 
     Ok(())
 }
 
-/// The result is `real` if every argument is. Rounding twice does no harm at these two widths.
+/// Gives a result its width, which is `real` if every argument's is. Rounding twice does no harm at
+/// these two widths.
 fn sized(args: &[Value], result: f64) -> Result<Value> {
     match args.iter().all(|arg| matches!(arg, Value::Float4(_))) {
         true => narrow_float(result).map(Value::Float4),
@@ -71,12 +72,13 @@ fn logarithm(x: f64, function: fn(f64) -> f64) -> Result<Value> {
     check_logarithm(x).map(|()| function(x).into())
 }
 
-/// For a function that is defined only up to a magnitude.
+/// Applies a function that is defined only for arguments of magnitude up to `limit`.
 fn within(x: f64, limit: f64, function: fn(f64) -> f64) -> Result<Value> {
     if x.abs() > limit { Err(out_of_range("input is")) } else { Ok(function(x).into()) }
 }
 
 pub(super) fn register(r: &mut Registry) {
+    // Register arithmetic for both widths. Mixed operands give the wider type.
     let arithmetic: [(&str, ScalarFn); 4] = [
         ("+", |_, a| sized(a, add_floats(a.float(0)?, a.float(1)?)?)),
         ("-", |_, a| sized(a, add_floats(a.float(0)?, -a.float(1)?)?)),
@@ -94,6 +96,7 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("@,abs({ty}) {ty}"), |_, a| sized(a, a.float(0)?.abs()));
     }
 
+    // Register the functions of one `float8`.
     let mut unary = |names: &str, body: ScalarFn| {
         r.scalar(format!("{names}(float8) float8"), body);
     };
@@ -125,10 +128,12 @@ pub(super) fn register(r: &mut Registry) {
     unary("degrees", |_, a| divide(a.float(0)?, 1f64.to_radians()).map(Value::from));
     unary("radians", |_, a| multiply(a.float(0)?, 1f64.to_radians()).map(Value::from));
 
+    // Register the remaining functions, of which only the random ones are volatile.
     r.scalar("pi() float8", |_, _| Ok(std::f64::consts::PI.into()));
     r.scalar("atan2(float8, float8) float8", |_, a| Ok(a.float(0)?.atan2(a.float(1)?).into()));
     r.scalar("^,pow,power(float8, float8) float8", |_, a| {
-        let (x, y) = (a.float(0)?, a.float(1)?);
+        let x = a.float(0)?;
+        let y = a.float(1)?;
         check_power(x, y, y.is_nan() || y.floor() == y)?;
         let infinite = x.is_infinite() || y.is_infinite();
         checked(x.powf(y), infinite, infinite || x == 0.0).map(Value::from)

@@ -60,7 +60,8 @@ pub fn quote_literal(text: &str) -> String {
     format!("{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
-/// Specifiers are `%[position$][-][width]type`, where a width of `*[position$]` is an argument.
+/// Fills in a template as SQL's `format` does. Specifiers are `%[position$][-][width]type`, where a
+/// width of `*[position$]` is an argument.
 fn format(context: &Context, template: &str, args: &[Value]) -> Result<Value> {
     let mut out = String::new();
     let mut specifier = Specifier { rest: template, args, next: 0 };

@@ -99,8 +99,9 @@ fn register_width<const BITS: u8>(r: &mut Registry, ty: &str, narrower: &[&str])
         }
     }
 
-    let (unary, binary, shift) =
-        (format!("({ty}) {ty}"), format!("({ty}, {ty}) {ty}"), format!("({ty}, int4) {ty}"));
+    let unary = format!("({ty}) {ty}");
+    let binary = format!("({ty}, {ty}) {ty}");
+    let shift = format!("({ty}, int4) {ty}");
     r.scalar(format!("+{unary}"), |_, a| Ok(a[0].clone()));
     r.scalar(format!("-{unary}"), |_, a| fit(a.int(0)?.checked_neg(), BITS).map(Value::Int));
     r.scalar(format!("@,abs{unary}"), |_, a| fit(a.int(0)?.checked_abs(), BITS).map(Value::Int));
@@ -120,26 +121,30 @@ fn register_width<const BITS: u8>(r: &mut Registry, ty: &str, narrower: &[&str])
             fit(gcd(a.int(0)?, a.int(1)?).try_into().ok(), BITS).map(Value::Int)
         });
         r.scalar(format!("lcm{binary}"), |_, a| {
-            let (x, y) = (a.int(0)?, a.int(1)?);
+            let x = a.int(0)?;
+            let y = a.int(1)?;
             let multiple = (x.unsigned_abs() / gcd(x, y).max(1)).checked_mul(y.unsigned_abs());
             fit(multiple.and_then(|multiple| multiple.try_into().ok()), BITS).map(Value::Int)
         });
     }
 }
 
-/// In the smallest unit that keeps the number under 10,240.
+/// Writes a size in the smallest unit that keeps the number under 10,240.
 fn pretty_size(bytes: i64) -> String {
-    let (mut size, mut unit) = (bytes, "bytes");
+    let mut size = bytes;
+    let mut unit = "bytes";
     for (power, larger) in (1..).zip(["kB", "MB", "GB", "TB", "PB"]) {
         if size.unsigned_abs() >= 10_240 {
-            (size, unit) = ((bytes / (1 << (10 * power - 1)) + bytes.signum()) / 2, larger);
+            size = (bytes / (1 << (10 * power - 1)) + bytes.signum()) / 2;
+            unit = larger;
         }
     }
     format!("{size} {unit}")
 }
 
 fn gcd(a: i64, b: i64) -> u64 {
-    let (mut a, mut b) = (a.unsigned_abs(), b.unsigned_abs());
+    let mut a = a.unsigned_abs();
+    let mut b = b.unsigned_abs();
     while b != 0 {
         (a, b) = (b, a % b);
     }

@@ -5,6 +5,7 @@ use crate::json::{self, Edit, Quoted};
 use crate::{Context, Dimension, Jsonb, Result, Value, bail};
 
 pub(super) fn register(r: &mut Registry) {
+    // Register the functions that build a document from SQL values.
     for (name, ty) in
         [("to_json", "anyelement"), ("row_to_json", "record"), ("array_to_json", "anyarray")]
     {
@@ -30,6 +31,7 @@ pub(super) fn register(r: &mut Registry) {
         });
     }
 
+    // Register the operators and functions that return an edited copy of a `jsonb`.
     r.scalar("||(jsonb, jsonb) jsonb", |_, a| {
         a.jsonb(0)?.concat(a.jsonb(1)?).bounded().map(Value::from)
     });
@@ -107,7 +109,8 @@ pub(crate) fn jsonb_object(context: &Context, flat: &[Value]) -> Result<Value> {
     Jsonb::object(pairs(flat)?.iter().map(pair).collect::<Result<_>>()?).bounded().map(Value::from)
 }
 
-/// From one array of alternating keys and values, or from an array of each.
+/// Makes a flat list of keys and values, from one array in which they alternate or from an array of
+/// each.
 fn keys_and_values(args: &[Value]) -> Result<Vec<Value>> {
     let first = args.array(0)?;
     let flat = match (first.dimensions(), args.get(1).and_then(Value::as_array)) {

@@ -29,7 +29,8 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// By key or by index. A `jsonb` scalar is stored as an array of one, and indexes like one.
+    /// Selects a member by key or by index. A `jsonb` scalar is stored as an array of one, and
+    /// indexes like one.
     fn child(self, selector: &Value) -> Result<Option<Node<'a>>> {
         let key = selector.as_str().unwrap_or("");
         Ok(match (self, selector) {
@@ -41,7 +42,8 @@ impl<'a> Node<'a> {
         })
     }
 
-    /// A `json` object may have a key twice. The last that leads anywhere counts.
+    /// Follows a path into the document. A `json` object may have a key twice. The last that leads
+    /// anywhere counts.
     fn descend(self, path: &[Value]) -> Result<Option<Node<'a>>> {
         let mut untried = vec![(self, path)];
         while let Some((node, path)) = untried.pop() {
@@ -85,7 +87,7 @@ impl<'a> Node<'a> {
     }
 }
 
-/// A node as a value of its own type, or as text.
+/// Returns a node as a value of its own type, or as text.
 fn output<const AS_TEXT: bool>(node: Option<Node>) -> Result<Value> {
     Ok(match node {
         None => Value::Null,
@@ -158,7 +160,7 @@ pub(super) fn register(r: &mut Registry) {
         write_without_nulls(Raw::new(a.str(0)?), &mut out)?;
         Ok(Value::Json(out.into()))
     });
-    r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(format!("{:#}", a.jsonb(0)?).into()));
+    r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(a.jsonb(0)?.pretty()?.into()));
 }
 
 fn register_extraction<const AS_TEXT: bool>(r: &mut Registry, ty: &str) {
@@ -228,8 +230,8 @@ fn write_without_nulls(json: Raw, out: &mut String) -> Result<()> {
     Ok(())
 }
 
-/// The binder adds `shape`: a record with the result's fields. A column that the object
-/// lacks is taken from `base`.
+/// Converts a JSON object to a record. The binder adds `shape`: a record with the result's fields.
+/// A column that the object lacks is taken from `base`.
 fn to_record(
     context: &Context,
     object: Node,

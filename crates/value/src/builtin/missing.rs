@@ -13,7 +13,8 @@ const OF_EXTENSIONS: &str = "armor crypt dearmor decrypt decrypt_iv encrypt encr
     pgp_sym_encrypt_bytea uuid_generate_v1 uuid_generate_v1mc";
 const OPERATORS: &str = "<-> @? @@ ~<=~ ~<~ ~>=~ ~>~ *= *<> *< *> *<= *>=";
 
-/// Only for a name that has no overloads here.
+/// Tells whether `name` is a function or operator of PostgreSQL's that is not implemented. Call it
+/// only for a name that has no overloads here.
 pub(crate) fn is_missing(name: &str) -> bool {
     let bare = name.strip_prefix("pg_catalog.").or(name.strip_prefix("information_schema."));
     let mut built_in = FUNCTIONS.split_whitespace().chain(OPERATORS.split(' '));
@@ -21,7 +22,7 @@ pub(crate) fn is_missing(name: &str) -> bool {
         || OF_EXTENSIONS.split(' ').any(|known| name.rsplit('.').next() == Some(known))
 }
 
-/// Overloads of names that do exist here.
+/// Registers the missing overloads of names that do exist here.
 pub(super) fn register(r: &mut Registry) {
     for declaration in [
         "~~,!~~(bytea, bytea) bool",

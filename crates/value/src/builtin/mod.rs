@@ -21,6 +21,7 @@ mod pattern;
 mod regex;
 mod regex_choice;
 mod registry;
+mod send;
 mod series;
 mod text;
 mod time;
@@ -41,6 +42,7 @@ pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
 pub(crate) use missing::is_missing;
 pub(crate) use registry::Registry;
+pub use send::send;
 
 use crate::{Aggregate, Cast, Coercion, Context, Field, Resolved, Result, Signature, Type, Value};
 
@@ -75,9 +77,11 @@ pub struct Builtin {
     /// aggregate skips the row.
     pub strict: bool,
     pub volatility: Volatility,
-    /// Its only use of the session is to cast its arguments to text, so a call is as volatile as
-    /// those casts: `1 || 'x'` is immutable, and `now() || 'x'` is not.
+    /// Whether the function's only use of the session is to cast its arguments to text. A call is
+    /// then as volatile as those casts: `1 || 'x'` is immutable, and `now() || 'x'` is not.
     pub casts_to_text: bool,
+    /// About how many bytes a call works through, where the size of its arguments does not tell.
+    pub work: Option<fn(&[Value]) -> usize>,
     pub body: Body,
     /// A set's column names and types, where it names them (`json_each`); else empty.
     pub columns: Arc<[Field]>,
@@ -90,7 +94,7 @@ pub struct Builtin {
 }
 
 impl Builtin {
-    /// The volatility of a call with arguments of these types.
+    /// Returns the volatility of a call with arguments of these types.
     pub fn volatility_with<'a>(&self, args: impl Iterator<Item = &'a Type>) -> Volatility {
         if !self.casts_to_text {
             return self.volatility;
@@ -135,7 +139,7 @@ impl Comparison {
         }
     }
 
-    /// The same test with its operands exchanged.
+    /// Returns the comparison that gives the same answer when the operands are exchanged.
     pub fn commuted(self) -> Comparison {
         match self {
             Comparison::Lt => Comparison::Gt,
@@ -168,6 +172,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         json_read::register,
         json_build::register,
         array::register,
+        send::register,
         series::register,
         missing::register,
         crate::aggregate::register,
@@ -177,17 +182,19 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     registry
 });
 
-/// Every overload of a function, set-returning function or aggregate; empty if there is none.
+/// Returns every overload of a function, set-returning function or aggregate; empty if there is
+/// none.
 pub fn functions(name: &str) -> &'static [Builtin] {
     REGISTRY.get(name)
 }
 
-/// Every overload of an operator. A prefix operator has one parameter. `LIKE` is `~~`, and so on.
+/// Returns every overload of an operator. A prefix operator has one parameter. `LIKE` is `~~`, and
+/// so on.
 pub fn operators(name: &str) -> &'static [Builtin] {
     REGISTRY.get(name)
 }
 
-/// Every operator and function, in no particular order.
+/// Returns every operator and function, in no particular order.
 pub fn all() -> impl Iterator<Item = &'static Builtin> {
     REGISTRY.all()
 }

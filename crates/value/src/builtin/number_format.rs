@@ -17,7 +17,8 @@ pub(super) fn register(r: &mut Registry) {
 }
 
 fn float_to_char(args: &[Value], precision: usize) -> Result<Value> {
-    let (number, template) = (args.float(0)?, Template::parse(args.str(1)?)?);
+    let number = args.float(0)?;
+    let template = Template::parse(args.str(1)?)?;
     let rounded = format!("{number:.*}", template.fraction.len().min(precision));
     if rounded.bytes().filter(u8::is_ascii_digit).count() > precision {
         return Err(SqlError::unsupported(format_args!(
@@ -37,13 +38,13 @@ fn to_char(number: &Numeric, template: &str) -> Result<Value> {
 enum Sign {
     /// A space or a minus, against the first digit.
     Default,
-    /// `S` first: a plus or a minus, against the first digit.
+    /// A leading `S` writes a plus or a minus against the first digit.
     Before,
-    /// `S` last.
+    /// A trailing `S` writes a plus or a minus after the number.
     After,
-    /// `MI` last: a space or a minus.
+    /// A trailing `MI` writes a space or a minus after the number.
     MinusAfter,
-    /// `PR` last: spaces, or angle brackets.
+    /// A trailing `PR` writes spaces around the number, or angle brackets if it is negative.
     Brackets,
 }
 
@@ -51,7 +52,7 @@ enum Sign {
 #[derive(Clone, Copy)]
 enum Affix {
     Literal(char),
-    /// `L`.
+    /// The currency symbol, which a template writes as `L`.
     Currency,
 }
 
@@ -64,7 +65,8 @@ impl Affix {
         }
     }
 
-    /// A literal takes any character, even a digit. A currency leaves what may be the number's.
+    /// Tells whether this affix consumes the character `c`. A literal takes any character, even a
+    /// digit. A currency leaves what may be the number's.
     fn takes(self, c: char) -> bool {
         matches!(self, Affix::Literal(_)) || !"0123456789.,+-".contains(c)
     }
@@ -74,10 +76,10 @@ struct Template {
     compact: bool,
     sign: Sign,
     prefix: Vec<Affix>,
-    /// `9`, `0` and `,`.
+    /// The places before the point, each of which is `9`, `0` or `,`.
     whole: String,
     has_point: bool,
-    /// `9` and `0`.
+    /// The places after the point, each of which is `9` or `0`.
     fraction: String,
     suffix: Vec<Affix>,
 }
@@ -85,8 +87,11 @@ struct Template {
 impl Template {
     fn parse(text: &str) -> Result<Template> {
         let refused = || SqlError::unsupported(format_args!("the number template \"{text}\""));
-        let (mut prefix, mut body, mut suffix) = (Vec::new(), String::new(), Vec::new());
-        let (mut compact, mut rest) = (false, text);
+        let mut prefix = Vec::new();
+        let mut body = String::new();
+        let mut suffix = Vec::new();
+        let mut compact = false;
+        let mut rest = text;
         while let Some(first) = rest.chars().next() {
             let (literal, length) = match first {
                 '"' => {
@@ -115,6 +120,7 @@ impl Template {
             }
             rest = &rest[length..];
         }
+        // Take the sign's marker off the number's part, and split the rest at the point.
         let body = &*body.replace('D', ".").replace('G', ",");
         let (sign, body) = (body.strip_prefix('S').map(|rest| (Sign::Before, rest)))
             .or(body.strip_suffix('S').map(|rest| (Sign::After, rest)))
@@ -123,6 +129,7 @@ impl Template {
             .unwrap_or((Sign::Default, body));
         let (whole, fraction) = body.split_once('.').unwrap_or((body, ""));
         let has_more = body.contains('.') || matches!(sign, Sign::After | Sign::Brackets);
+        // Refuse the templates that are not supported.
         if !whole.starts_with(['9', '0'])
             || (whole.ends_with(',') && has_more)
             || !whole.chars().all(|c| "90,".contains(c))
@@ -141,14 +148,17 @@ impl Template {
         })
     }
 
-    /// Each place in the template takes one byte, whatever it is, as in PostgreSQL.
+    /// Reads a number from `text` by this template. Each place in the template takes one byte,
+    /// whatever it is, as in PostgreSQL.
     fn read(&self, mut text: &str) -> Result<Value> {
         for affix in &self.prefix {
             text = text.strip_prefix(|c| affix.takes(c)).unwrap_or(text);
         }
         let mut input = text.bytes().peekable();
         let places = self.whole.bytes().chain(self.has_point.then_some(b'.'));
-        let (mut negative, mut whole, mut fraction) = (None, String::new(), None::<String>);
+        let mut negative = None;
+        let mut whole = String::new();
+        let mut fraction = None::<String>;
         let is_sign = |c: &u8| matches!(c, b'-' | b'+');
         for place in places.chain(self.fraction.bytes()) {
             if place == b',' {
@@ -216,7 +226,8 @@ impl Template {
             (Sign::MinusAfter, false) => ("", blank),
         };
 
-        let (mut padding, mut shown) = (String::new(), String::new());
+        let mut padding = String::new();
+        let mut shown = String::new();
         let mut fraction: String =
             (1..=self.fraction.len() as i32).map(|place| digit(-place)).collect();
         if self.compact {

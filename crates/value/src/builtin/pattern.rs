@@ -15,6 +15,7 @@ const MAX_LIKE_STEPS: usize = 4 * crate::MAX_VALUE_BYTES;
 const LIKE_STEPS_PER_CHECKPOINT: usize = 4096;
 
 pub(super) fn register(r: &mut Registry) {
+    // Register the operators for `LIKE`, `ILIKE` and regular expressions.
     for ty in ["text", "name", "bpchar"] {
         let operands = format!("({ty}, text) bool");
         r.scalar(format!("~~{operands}"), |_, a| Ok(like(a, false)?.into()));
@@ -26,6 +27,7 @@ pub(super) fn register(r: &mut Registry) {
         r.scalar(format!("~*{operands}"), |_, a| Ok(is_match(a, "i")?.into()));
         r.scalar(format!("!~*{operands}"), |_, a| Ok((!is_match(a, "i")?).into()));
     }
+    // Register the functions to which the parser turns `ESCAPE` and `SIMILAR TO`.
     r.scalar("like_escape(text, text) text", |_, a| {
         Ok(like_escape(a.str(0)?, escape_char(a.str(1)?)?).into())
     });
@@ -34,6 +36,7 @@ pub(super) fn register(r: &mut Registry) {
             .map(Value::from)
     });
 
+    // Register the functions that take a pattern.
     r.scalar("substring(text, text) text", |_, a| first_group(a.str(0)?, a.str(1)?));
     r.scalar("substring(text, text, text) text", |_, a| {
         first_group(a.str(0)?, &similar_to_regex(a.str(1)?, escape_char(a.str(2)?)?)?)
@@ -63,9 +66,11 @@ pub(super) fn register(r: &mut Registry) {
     r.set("regexp_split_to_table(text, text, text?) text", |_, a| split(a).map(rows));
 }
 
-/// On a mismatch only the latest `%` need take more, so this neither recurses nor allocates.
+/// Matches text against a `LIKE` pattern. On a mismatch only the latest `%` need take more, so this
+/// neither recurses nor allocates.
 fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
-    let (mut text, mut pattern) = (args.str(0)?.chars(), args.str(1)?.chars());
+    let mut text = args.str(0)?.chars();
+    let mut pattern = args.str(1)?.chars();
     let mut retry = None;
     for steps in 1..=MAX_LIKE_STEPS {
         if steps % LIKE_STEPS_PER_CHECKPOINT == 0 {
@@ -96,7 +101,8 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
         if !matched {
             let Some((from, after_percent)) = &mut retry else { return Ok(false) };
             from.next();
-            (text, pattern) = (from.clone(), after_percent.clone());
+            text = from.clone();
+            pattern = after_percent.clone();
         }
     }
     bail!(PROGRAM_LIMIT_EXCEEDED, "this LIKE pattern takes too long to match")
@@ -111,7 +117,8 @@ fn escape_char(text: &str) -> Result<Option<char>> {
 
 /// Rewrites a pattern to escape with a backslash.
 fn like_escape(pattern: &str, escape: Option<char>) -> String {
-    let (mut out, mut escaped) = (String::new(), false);
+    let mut out = String::new();
+    let mut escaped = false;
     for c in pattern.chars() {
         let escapes = !escaped && Some(c) == escape;
         match c {
@@ -124,11 +131,13 @@ fn like_escape(pattern: &str, escape: Option<char>) -> String {
     out
 }
 
-/// An escaped `"` starts or ends the part that `substring` returns.
+/// Translates a `SIMILAR TO` pattern to a regular expression. An escaped `"` starts or ends the
+/// part that `substring` returns.
 fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
     let mut out = String::from("^(?:");
-    let (mut chars, mut brackets, mut markers) =
-        (pattern.chars(), 0, ["){1,1}?(", "){1,1}(?:"].into_iter());
+    let mut chars = pattern.chars();
+    let mut brackets = 0;
+    let mut markers = ["){1,1}?(", "){1,1}(?:"].into_iter();
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => match chars.next() {
@@ -161,7 +170,7 @@ fn is_match(args: &[Value], flags: &str) -> Result<bool> {
     Ok(compile(args.str(1)?, Flags::parse(flags)?)?.is_match(args.str(0)?))
 }
 
-/// The second argument compiled, and how many matches the flags ask for.
+/// Returns the second argument compiled, and how many matches the flags ask for.
 fn repeated(args: &[Value], flags_at: usize) -> Result<(Rc<Regex>, usize)> {
     let flags = Flags::parse(args.optional_str(flags_at).unwrap_or(""))?;
     Ok((compile(args.str(1)?, flags)?, if flags.global { usize::MAX } else { 1 }))
@@ -175,7 +184,7 @@ fn once(args: &[Value]) -> Result<Rc<Regex>> {
     compile(args.str(1)?, flags)
 }
 
-/// The groups, or the whole match if there are none.
+/// Returns the groups, or the whole match if there are none.
 fn groups(found: Match) -> Value {
     Value::array(
         found.groups.iter().skip(usize::from(found.groups.len() > 1)).map(|&group| group.into()),
@@ -189,7 +198,8 @@ fn first_group(text: &str, pattern: &str) -> Result<Value> {
 
 fn replace(args: &[Value]) -> Result<Value> {
     let (text, replacement, (regex, limit)) = (args.str(0)?, args.str(2)?, repeated(args, 3)?);
-    let (mut out, mut copied) = (String::new(), 0);
+    let mut out = String::new();
+    let mut copied = 0;
     for found in regex.matches(text, replacement.contains('\\')).take(limit) {
         let Match { range: whole, groups } = found?;
         out.push_str(&text[copied..whole.start]);
@@ -209,9 +219,11 @@ fn replace(args: &[Value]) -> Result<Value> {
     Ok((out + &text[copied..]).into())
 }
 
-/// Empty matches split nothing at either end, or just after another match.
+/// Splits text at the matches of a regular expression. Empty matches split nothing at either end,
+/// or just after another match.
 fn split(args: &[Value]) -> Result<Vec<Value>> {
-    let (text, regex) = (args.str(0)?, once(args)?);
+    let text = args.str(0)?;
+    let regex = once(args)?;
     let mut last_end = 0;
     let separators = regex.matches(text, false).map(|found| found.map(|found| found.range));
     let separators = separators.filter(|found| {

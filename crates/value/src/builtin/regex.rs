@@ -72,9 +72,12 @@ pub(super) fn compile(pattern: &str, flags: Flags) -> Result<Rc<Regex>> {
 
 fn build(mut pattern: &str, mut flags: Flags) -> Result<Regex> {
     if let Some(rest) = pattern.strip_prefix("(?i)") {
-        (pattern, flags.ignore_case) = (rest, true);
+        pattern = rest;
+        flags.ignore_case = true;
     }
-    let (input, out, tokens) = (pattern.chars().peekable(), String::new(), Vec::new());
+    let input = pattern.chars().peekable();
+    let out = String::new();
+    let tokens = Vec::new();
     let mut translator = Translator { input, out, tokens, flags };
     translator.run()?;
     let leftmost = engine(&translator.out, flags, MatchKind::LeftmostFirst)?;
@@ -95,7 +98,7 @@ pub(super) struct Regex {
     /// Roughly its number of states, which at worst are all visited for each byte.
     size: usize,
     flags: Flags,
-    /// With its number of groups.
+    /// The whole expression as a tree of parts, with its number of groups.
     whole: Result<(Part, usize)>,
 }
 
@@ -110,26 +113,29 @@ impl Regex {
         if text.len().saturating_mul(self.size) < BACKGROUND_STEPS {
             return self.leftmost.is_match(text);
         }
-        let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
+        let regex = self.leftmost.clone();
+        let text = Arc::<str>::from(text);
         in_background(SEARCH_STACK_BYTES, move || regex.is_match(&*text))
     }
 
-    /// Where the first match starts.
+    /// Finds where the first match starts.
     fn first_start(&self, text: &str) -> Option<usize> {
         if text.len().saturating_mul(self.size) < BACKGROUND_STEPS {
             return self.leftmost.find(text).map(|found| found.start());
         }
-        let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
+        let regex = self.leftmost.clone();
+        let text = Arc::<str>::from(text);
         in_background(SEARCH_STACK_BYTES, move || regex.find(&*text).map(|found| found.start()))
     }
 
-    /// One after another. An empty match may come just after another.
+    /// Lists the matches in `text`, one after another. An empty match may come just after another.
     pub fn matches<'a>(
         &self,
         text: &'a str,
         with_groups: bool,
     ) -> impl Iterator<Item = Result<Match<'a>>> {
-        let (mut from, mut chooser) = (Some(0), Chooser::new(text, self.flags));
+        let mut from = Some(0);
+        let mut chooser = Chooser::new(text, self.flags);
         std::iter::from_fn(move || {
             checkpoint();
             // Later searches stay on this thread, since there may be one for each character.
@@ -159,7 +165,7 @@ impl Regex {
 struct Translator<'a> {
     input: Peekable<Chars<'a>>,
     out: String,
-    /// The same as `out`, in pieces.
+    /// The same translation as `out`, divided into tokens.
     tokens: Vec<Token>,
     flags: Flags,
 }
@@ -171,6 +177,7 @@ impl Translator<'_> {
             let is_bound = c == '{' && self.input.peek().is_some_and(char::is_ascii_digit);
             let is_repeat = !self.flags.literal && (is_bound || matches!(c, '*' | '+' | '?'));
             let start = self.out.len();
+            // Translate one element of the pattern into the library's syntax.
             match c {
                 _ if self.flags.literal => self.literal(c),
                 _ if is_repeat && !repeatable => return Err(invalid()),
@@ -197,6 +204,7 @@ impl Translator<'_> {
             if self.out.len() > MAX_COMPILED_BYTES {
                 return Err(invalid());
             }
+            // Record what was just written as a token, and whether a quantifier may follow it.
             self.tokens.push(match &self.out[start..] {
                 text if is_repeat => Token::Repeat(repeat(text).ok_or_else(invalid)?),
                 text @ ("(" | "(?:") => Token::Open { captures: text == "(" },
@@ -215,7 +223,7 @@ impl Translator<'_> {
         self.out.push(']');
     }
 
-    /// Case is folded here, since the C locale knows only ASCII's.
+    /// Writes a range of characters. Case is folded here, since the C locale knows only ASCII's.
     fn range(&mut self, from: char, to: char) {
         let mut push =
             |from: u32, to: u32| self.out.push_str(&format!("\\x{{{from:x}}}-\\x{{{to:x}}}"));

@@ -13,7 +13,7 @@ use regex_automata::{Anchored, Input, MatchKind, meta};
 use super::regex::{Flags, engine, refused};
 use crate::{Result, bail};
 
-/// Each part may need an automaton of its own.
+/// The most parts that an expression may have. Each part may need an automaton of its own.
 const MAX_PARTS: usize = 200;
 /// A match cannot be cancelled, and dividing one can take the square of its length.
 const MAX_STEPS: usize = 1 << 30;
@@ -33,7 +33,8 @@ pub(super) enum Token {
 pub(super) struct Repeat {
     pub min: u32,
     pub max: Option<u32>,
-    /// `None` for `{n}`, which leaves its atom's.
+    /// Whether the repetition takes the most or the least. It is `None` for `{n}`, which keeps the
+    /// greed of its atom.
     pub greed: Option<Greed>,
 }
 
@@ -45,7 +46,8 @@ pub(super) enum Greed {
 
 pub(super) struct Part {
     pattern: String,
-    /// `None` if all its matches are equally long.
+    /// Whether the part prefers its longest or its shortest match. It is `None` if all its matches
+    /// are equally long.
     greed: Option<Greed>,
     /// Whether both kinds of greed occur in it.
     is_mixed: bool,
@@ -64,13 +66,14 @@ enum Shape {
         atom: Box<Part>,
         many: bool,
     },
-    /// `{0,n}` around a group.
+    /// A group that is repeated `{0,n}` times.
     Counted,
 }
 
 impl Part {
     fn opaque(pattern: String, greed: Option<Greed>) -> Part {
-        let (shape, longest) = (Shape::Opaque, OnceCell::new());
+        let shape = Shape::Opaque;
+        let longest = OnceCell::new();
         Part { pattern, greed, is_mixed: false, captures: false, shape, longest }
     }
 
@@ -143,10 +146,12 @@ impl Parser {
         Ok(Part { is_mixed, captures, shape, ..whole })
     }
 
-    /// A run of atoms with no group and no clash of greed is one part.
+    /// Parses one branch of an alternation. A run of atoms with no group and no clash of greed is
+    /// one part.
     fn branch(&mut self) -> Result<Part> {
         let empty = || Part::opaque(String::new(), None);
-        let (mut parts, mut run) = (Vec::new(), empty());
+        let mut parts = Vec::new();
+        let mut run = empty();
         while let Some(atom) = self.atom()? {
             if atom.captures || atom.clashes_with(run.greed) {
                 self.count_parts(2)?;
@@ -167,9 +172,11 @@ impl Parser {
             Some(Token::Open { captures: false }) => self.alternatives()?,
             Some(Token::Open { captures: true }) => {
                 self.groups += 1;
-                let (number, inner) = (self.groups, self.alternatives()?);
+                let number = self.groups;
+                let inner = self.alternatives()?;
                 let whole = Part::opaque(inner.pattern.clone(), inner.greed);
-                let (is_mixed, shape) = (inner.is_mixed, Shape::Group(number, Box::new(inner)));
+                let is_mixed = inner.is_mixed;
+                let shape = Shape::Group(number, Box::new(inner));
                 Part { is_mixed, captures: true, shape, ..whole }
             }
             _ => return Ok(None),
@@ -206,13 +213,14 @@ impl<'a> Chooser<'a> {
         Chooser { text, flags, steps: 0 }
     }
 
-    /// Where the match that starts at `start` ends.
+    /// Finds the end of the match that starts at `start`.
     pub fn end(&mut self, part: &Part, start: usize) -> Result<Option<usize>> {
         if part.greed != Some(Greed::Least) {
             return self.longest(part, start..self.text.len());
         }
         // Doubling and then halving, so that a short match in a long text costs little.
-        let (mut none_before, mut reach) = (start, 1);
+        let mut none_before = start;
+        let mut reach = 1;
         let mut shortest = loop {
             let limit = self.text.len().min(start + reach);
             match self.longest(part, start..limit)? {
@@ -245,6 +253,7 @@ impl<'a> Chooser<'a> {
                 self.divide(inner, span, groups)?;
             }
             Shape::Either(branches) => {
+                // The first branch that matches the whole span takes it.
                 for branch in branches {
                     if self.fits(branch, span.clone())? {
                         return self.divide(branch, span, groups);
@@ -262,6 +271,7 @@ impl<'a> Chooser<'a> {
                 }
             }
             Shape::Optional { atom, many } => {
+                // Only the last repetition captures, so skip the ones before it.
                 while *many
                     && let middle = self.split(atom, part, span.clone(), span.start + 1)?
                     && middle < span.end
@@ -275,7 +285,8 @@ impl<'a> Chooser<'a> {
         Ok(())
     }
 
-    /// Where `left` ends and `right` begins, from `earliest` on, if together they match `span`.
+    /// Finds where `left` ends and `right` begins, from `earliest` on, given that together they
+    /// match `span`.
     fn split(
         &mut self,
         left: &Part,
@@ -304,7 +315,7 @@ impl<'a> Chooser<'a> {
         Ok(self.longest(part, span.clone())? == Some(span.end))
     }
 
-    /// The end of the longest match that starts where `span` does, and lies within it.
+    /// Returns the end of the longest match that starts where `span` does, and lies within it.
     fn longest(&mut self, part: &Part, span: Range<usize>) -> Result<Option<usize>> {
         crate::interrupt::checkpoint();
         let regex = match part.longest.get() {

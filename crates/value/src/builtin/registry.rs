@@ -65,6 +65,7 @@ impl Registry {
                 strict: true,
                 volatility: Volatility::Immutable,
                 casts_to_text: false,
+                work: None,
                 body,
                 columns: columns.clone().into(),
                 comparison: None,
@@ -104,6 +105,15 @@ impl Declared<'_> {
 
     pub fn casts_to_text(self) -> Self {
         self.stable().with(|builtin| builtin.casts_to_text = true)
+    }
+
+    pub fn constant_time(self) -> Self {
+        self.working_through(|_| 0)
+    }
+
+    /// Declares how to estimate the bytes that a call works through. See [`Builtin::work`].
+    pub fn working_through(self, bytes: fn(&[crate::Value]) -> usize) -> Self {
+        self.with(|builtin| builtin.work = Some(bytes))
     }
 
     pub fn volatile(self) -> Self {

@@ -59,11 +59,12 @@ fn integers(first: i64, last: i64, step: i64) -> Result<Rows> {
 }
 
 fn times(context: &Context, args: &[Value]) -> Result<Rows> {
-    let (zone, step) = (context.time_zone.clone(), args.interval(2)?);
+    let zone = context.time_zone.clone();
+    let step = args.interval(2)?;
     steps(args, step.span().cmp(&0), move |value| super::time::shift(&zone, value, step))
 }
 
-/// From the first argument until the second is passed.
+/// Generates a series that starts at the first argument and ends when the second is passed.
 fn steps(
     args: &[Value],
     direction: Ordering,

@@ -9,6 +9,7 @@ use crate::value::{check_size, unpadded};
 use crate::{Context, Result, Value, bail, wire};
 
 pub(super) fn register(r: &mut Registry) {
+    // Register concatenation.
     r.scalar("||(text, text) text", |_, a| join([a.str(0)?, a.str(1)?], ""));
     for pair in ["anynonarray, text", "text, anynonarray"] {
         r.scalar(format!("||({pair}) text"), |cx, a| {
@@ -23,14 +24,17 @@ pub(super) fn register(r: &mut Registry) {
     .takes_nulls()
     .stable();
 
+    // Register the functions that measure or convert one value.
     r.scalar("length,char_length,character_length(text) int4", |_, a| Ok(length(a.str(0)?).into()));
     r.scalar("length,char_length,character_length(bpchar) int4", |_, a| {
         Ok(length(unpadded(a.str(0)?)).into())
     });
     for ty in ["text", "bpchar"] {
-        r.scalar(format!("octet_length({ty}) int4"), |_, a| Ok((a.str(0)?.len() as i64).into()));
+        r.scalar(format!("octet_length({ty}) int4"), |_, a| Ok((a.str(0)?.len() as i64).into()))
+            .constant_time();
     }
-    r.scalar("bit_length(text) int4", |_, a| Ok((8 * a.str(0)?.len() as i64).into()));
+    r.scalar("bit_length(text) int4", |_, a| Ok((8 * a.str(0)?.len() as i64).into()))
+        .constant_time();
     r.scalar("lower(text) text", |_, a| Ok(a.str(0)?.to_ascii_lowercase().into()));
     r.scalar("upper(text) text", |_, a| Ok(a.str(0)?.to_ascii_uppercase().into()));
     r.scalar("initcap(text) text", |_, a| Ok(initcap(a.str(0)?).into()));
@@ -38,19 +42,23 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("ascii(text) int4", |_, a| Ok(a.str(0)?.chars().next().map_or(0, u32::from).into()));
     r.scalar("chr(int4) text", |_, a| chr(a.int(0)?));
 
+    // Register the functions that work with positions in a string.
     r.scalar("substr,substring(text, int4, int4?) text", |_, a| {
         Ok(chars(a.str(0)?, wanted_range(a)?).into())
     });
     r.scalar("left(text, int4) text", |_, a| {
-        let (text, count) = (a.str(0)?, a.int(1)?);
+        let text = a.str(0)?;
+        let count = a.int(1)?;
         Ok(chars(text, 0..if count < 0 { length(text) + count } else { count }).into())
     });
     r.scalar("right(text, int4) text", |_, a| {
-        let (text, count) = (a.str(0)?, a.int(1)?);
+        let text = a.str(0)?;
+        let count = a.int(1)?;
         Ok(chars(text, if count < 0 { -count } else { length(text) - count }..i64::MAX).into())
     });
     r.scalar("overlay(text, text, int4, int4?) text", |_, a| {
-        let (text, replaced) = (a.str(0)?, overlaid_range(a, length(a.str(1)?))?);
+        let text = a.str(0)?;
+        let replaced = overlaid_range(a, length(a.str(1)?))?;
         join([chars(text, 0..replaced.start), a.str(1)?, chars(text, replaced.end..i64::MAX)], "")
     });
     r.scalar("strpos,position(text, text) int4", |_, a| {
@@ -59,28 +67,37 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("^@,starts_with(text, text) bool", |_, a| Ok(a.str(0)?.starts_with(a.str(1)?).into()));
 
+    // Register trimming, padding, replacing and splitting.
     r.scalar("btrim(text, text?) text", |_, a| Ok(a.str(0)?.trim_matches(trimmed(a)).into()));
     r.scalar("ltrim(text, text?) text", |_, a| Ok(a.str(0)?.trim_start_matches(trimmed(a)).into()));
     r.scalar("rtrim(text, text?) text", |_, a| Ok(a.str(0)?.trim_end_matches(trimmed(a)).into()));
     r.scalar("lpad(text, int4, text?) text", |_, a| {
         pad(a).and_then(|(text, fill)| join([&fill, text], ""))
-    });
+    })
+    .working_through(|a| text_bytes(a) + count(a));
     r.scalar("rpad(text, int4, text?) text", |_, a| {
         pad(a).and_then(|(text, fill)| join([text, &fill], ""))
-    });
+    })
+    .working_through(|a| text_bytes(a) + count(a));
     r.scalar("repeat(text, int4) text", |_, a| {
-        let (text, times) = (a.str(0)?, a.int(1)?.max(0) as usize);
+        let text = a.str(0)?;
+        let times = a.int(1)?.max(0) as usize;
         check_size(text.len() * times).map(|()| text.repeat(times).into())
-    });
+    })
+    .working_through(|a| text_bytes(a).saturating_mul(count(a)));
     r.scalar("replace(text, text, text) text", |_, a| join(split(a.str(0)?, a.str(1)?), a.str(2)?));
     r.scalar("translate(text, text, text) text", |_, a| {
-        let (mut changes, mut to) = (BTreeMap::new(), a.str(2)?.chars());
-        a.str(1)?.chars().for_each(|from| _ = changes.entry(from).or_insert(to.next()));
+        let mut changes = BTreeMap::new();
+        let mut to = a.str(2)?.chars();
+        for from in a.str(1)?.chars() {
+            _ = changes.entry(from).or_insert(to.next());
+        }
         let change = |c| changes.get(&c).copied().unwrap_or(Some(c));
         Ok(a.str(0)?.chars().filter_map(change).collect::<String>().into())
     });
     r.scalar("split_part(text, text, int4) text", |_, a| {
-        let (text, separator) = (a.str(0)?, a.str(1)?);
+        let text = a.str(0)?;
+        let separator = a.str(1)?;
         let index = match a.int(2)? {
             0 => bail!(INVALID_PARAMETER_VALUE, "field position must not be zero"),
             from_end @ ..0 => split(text, separator).count() as i64 + from_end,
@@ -98,7 +115,7 @@ pub(super) fn length(text: &str) -> i64 {
     text.chars().count() as i64
 }
 
-/// The characters in a range, counted from 0, as far as there are any.
+/// Returns the characters in a range, counted from 0, as far as there are any.
 pub(super) fn chars(text: &str, range: Range<i64>) -> &str {
     let offset = |text: &str, count: i64| {
         text.char_indices().nth(count.max(0) as usize).map_or(text.len(), |(at, _)| at)
@@ -107,7 +124,7 @@ pub(super) fn chars(text: &str, range: Range<i64>) -> &str {
     &rest[..offset(rest, range.end - range.start.max(0))]
 }
 
-/// What `substr(_, from, count)` asks for, counted from 0.
+/// Returns what `substr(_, from, count)` asks for, counted from 0.
 pub(super) fn wanted_range(args: &[Value]) -> Result<Range<i64>> {
     let start = args.int(1)? - 1;
     match args.get(2).and_then(Value::as_int) {
@@ -116,10 +133,10 @@ pub(super) fn wanted_range(args: &[Value]) -> Result<Range<i64>> {
     }
 }
 
-/// What `overlay(_, _, from, count)` replaces, counted from 0.
+/// Returns what `overlay(_, _, from, count)` replaces, counted from 0.
 pub(super) fn overlaid_range(args: &[Value], default_count: i64) -> Result<Range<i64>> {
-    let (from, count) =
-        (args.int(2)?, args.get(3).and_then(Value::as_int).unwrap_or(default_count));
+    let from = args.int(2)?;
+    let count = args.get(3).and_then(Value::as_int).unwrap_or(default_count);
     if from <= 0 {
         bail!(SUBSTRING_ERROR, "negative substring length not allowed");
     }
@@ -127,7 +144,7 @@ pub(super) fn overlaid_range(args: &[Value], default_count: i64) -> Result<Range
     Ok(from - 1..from - 1 + count)
 }
 
-/// An empty separator splits nothing.
+/// Splits text at a separator. An empty separator splits nothing.
 pub(super) fn split<'a>(text: &'a str, separator: &'a str) -> impl Iterator<Item = &'a str> {
     text.splitn(if separator.is_empty() { 1 } else { usize::MAX }, separator)
 }
@@ -142,12 +159,12 @@ pub(super) fn join(parts: impl IntoIterator<Item: AsRef<str>>, separator: &str) 
     Ok(joined.into())
 }
 
-/// The text forms of the values that are not null.
+/// Returns the text forms of the values that are not null.
 pub(super) fn shown(context: &Context, values: &[Value]) -> impl Iterator<Item = String> {
     values.iter().filter(|value| !value.is_null()).map(|value| wire::to_text(context, value))
 }
 
-/// What a cast to `text` gives.
+/// Returns what a cast to `text` gives.
 pub(super) fn as_text(context: &Context, value: &Value) -> String {
     match value {
         Value::Bool(value) => value.to_string(),
@@ -163,12 +180,25 @@ fn trimmed(args: &[Value]) -> impl Fn(char) -> bool {
     move |c| sorted.as_ref().map_or_else(|| set.contains(c), |sorted| sorted.contains(&c))
 }
 
-/// The text, cut to the width, and the filling that it still needs.
+/// Returns the text, cut to the width, and the filling that it still needs.
 fn pad(args: &[Value]) -> Result<(&str, String)> {
     let width = args.int(1)?.max(0);
     check_size(width as usize)?;
-    let (text, fill) = (chars(args.str(0)?, 0..width), args.optional_str(2).unwrap_or(" "));
-    Ok((text, fill.chars().cycle().take((width - length(text)) as usize).collect()))
+    let text = chars(args.str(0)?, 0..width);
+    let fill = args.optional_str(2).unwrap_or(" ");
+    let missing = width - length(text);
+    let fill_length = length(fill).max(1);
+    let filling = fill.repeat((missing / fill_length) as usize);
+    Ok((text, filling + chars(fill, 0..missing % fill_length)))
+}
+
+fn text_bytes(args: &[Value]) -> usize {
+    args.iter().filter_map(Value::as_str).map(str::len).sum()
+}
+
+/// Returns the second argument of `repeat` or `lpad`.
+fn count(args: &[Value]) -> usize {
+    args[1].as_int().unwrap_or(0).max(0) as usize
 }
 
 fn initcap(text: &str) -> String {

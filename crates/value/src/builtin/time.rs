@@ -11,6 +11,7 @@ pub(super) fn register(r: &mut Registry) {
     arithmetic(r);
     constructors(r);
 
+    // Register the functions that read the clock.
     r.scalar("now,transaction_timestamp() timestamptz", |cx, _| {
         Ok(Value::TimestampTz(cx.transaction_time))
     })
@@ -22,6 +23,7 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("clock_timestamp() timestamptz", |cx, _| Ok(Value::TimestampTz((cx.clock)())))
         .volatile();
 
+    // Register `AT TIME ZONE`, in both directions.
     for zone in ["text", "interval"] {
         r.scalar(format!("timezone({zone}, timestamptz) timestamp"), |_, a| {
             named_zone(a)?.to_local(a.micros(1)?).map(Value::Timestamp)
@@ -31,6 +33,7 @@ pub(super) fn register(r: &mut Registry) {
         });
     }
 
+    // Register the functions that test, compare and normalise times and intervals.
     r.scalar("isfinite(date) bool", |_, a| Ok(is_finite_date(a.date(0)?).into()));
     r.scalar("isfinite(interval) bool", |_, _| Ok(true.into()));
     for ty in ["timestamp", "timestamptz"] {
@@ -67,6 +70,7 @@ pub(super) fn register(r: &mut Registry) {
 }
 
 fn arithmetic(r: &mut Registry) {
+    // Register shifts by an interval. Only those of a `timestamptz` depend on the time zone.
     for (ty, result) in [
         ("date", "timestamp"),
         ("time", "time"),
@@ -87,6 +91,7 @@ fn arithmetic(r: &mut Registry) {
             }
         }
     }
+    // Register the other sums and differences of dates and times.
     r.scalar("+(date, int4) date", |_, a| add_days(a.date(0)?, a.int(1)?));
     r.scalar("+(int4, date) date", |_, a| add_days(a.date(1)?, a.int(0)?));
     r.scalar("-(date, int4) date", |_, a| add_days(a.date(0)?, -a.int(1)?));
@@ -110,6 +115,7 @@ fn arithmetic(r: &mut Registry) {
         });
     }
 
+    // Register the arithmetic of intervals.
     r.scalar("-(interval) interval", |_, a| a.interval(0)?.negate().map(Value::from));
     r.scalar("+(interval, interval) interval", |_, a| {
         a.interval(0)?.plus(a.interval(1)?).map(Value::from)
@@ -166,7 +172,7 @@ fn constructors(r: &mut Registry) {
     });
 }
 
-/// A date, time or timestamp plus an interval.
+/// Adds an interval to a date, a time or a timestamp.
 pub(super) fn shift(zone: &TimeZone, value: &Value, by: Interval) -> Result<Value> {
     match *value {
         Value::Date(days) => by.add_to(midnight(days)?, &TimeZone::UTC).map(Value::Timestamp),
@@ -209,7 +215,8 @@ fn named_zone(args: &[Value]) -> Result<TimeZone> {
     }
 }
 
-/// With one argument, its age at the start of today.
+/// Computes the interval between two timestamps. With one argument, it computes that one's age at
+/// the start of today.
 fn age(context: &Context, args: &[Value]) -> Result<Value> {
     let zone = &context.time_zone;
     let local = |index| match args[index] {
@@ -227,7 +234,9 @@ fn age(context: &Context, args: &[Value]) -> Result<Value> {
 }
 
 fn date_bin(args: &[Value]) -> Result<Value> {
-    let (stride, at, origin) = (args.interval(0)?, args.micros(1)?, args.micros(2)?);
+    let stride = args.interval(0)?;
+    let at = args.micros(1)?;
+    let origin = args.micros(2)?;
     if !is_finite(at) {
         return Ok(args[1].clone());
     } else if is_finite(origin) && stride.months != 0 {
@@ -251,11 +260,14 @@ fn date_bin(args: &[Value]) -> Result<Value> {
     })
 }
 
-/// Each period runs from its earlier end up to, but not including, its later. Nulls sort last, so
-/// a period with one unknown end is taken to start at the other.
+/// Tells whether two periods overlap. Each period runs from its earlier end up to, but not
+/// including, its later. Nulls sort last, so a period with one unknown end is taken to start at the
+/// other.
 fn overlaps(ends: &[Value]) -> Value {
     let mut periods = [[&ends[0], &ends[1]], [&ends[2], &ends[3]]];
-    periods.iter_mut().for_each(|period| period.sort());
+    for period in periods.iter_mut() {
+        period.sort();
+    }
     periods.sort();
     let [[first, first_end], [second, second_end]] = periods;
     if !second.is_null() && !first_end.is_null() && first < second && second < first_end {
@@ -272,7 +284,9 @@ fn whole_micros(seconds: f64) -> Option<i128> {
 }
 
 fn make_days(args: &[Value]) -> Result<i64> {
-    let (year, month, day) = (args.int(0)?, args.int(1)?, args.int(2)?);
+    let year = args.int(0)?;
+    let month = args.int(1)?;
+    let day = args.int(2)?;
     let date = Civil { year: year + i64::from(year < 0), month, day };
     if year == 0 || !date.is_valid() {
         bail!(DATETIME_FIELD_OVERFLOW, "date field value out of range: {year}-{month:02}-{day:02}");
@@ -281,7 +295,9 @@ fn make_days(args: &[Value]) -> Result<i64> {
 }
 
 fn make_time(args: &[Value]) -> Result<i64> {
-    let (hour, minute, seconds) = (args.int(0)?, args.int(1)?, args.float(2)?);
+    let hour = args.int(0)?;
+    let minute = args.int(1)?;
+    let seconds = args.float(2)?;
     if let (0..=24, 0..60, Some(micros @ 0..=60_000_000)) = (hour, minute, whole_micros(seconds))
         && let time @ ..=MICROS_PER_DAY =
             hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + micros as i64

@@ -13,18 +13,18 @@ pub(super) struct Fields {
     pub year: i64,
     /// The year's pattern has one or two digits, so a century completes it.
     pub is_short_year: bool,
-    /// 1 for BC.
+    /// The era, which is 1 for BC.
     pub era: i64,
     pub month: i64,
     pub week_of_year: i64,
     pub week_of_month: i64,
     pub day_of_year: i64,
     pub day_of_month: i64,
-    /// Sunday is 1.
+    /// The day of the week, where Sunday is 1.
     pub day_of_week: i64,
     pub julian_day: i64,
     pub has_12_hour_clock: bool,
-    /// 1 for PM.
+    /// The half of the day, which is 1 for PM.
     pub half_of_day: i64,
     pub hour: i64,
     pub minute: i64,
@@ -54,7 +54,8 @@ pub(super) struct Moment {
 }
 
 impl Fields {
-    /// The order of the steps decides which of several faults is reported.
+    /// Combines the fields into one moment. The order of the steps decides which of several faults
+    /// is reported.
     pub fn combine(&self) -> Result<Moment> {
         if self.has_12_hour_clock && !(1..=12).contains(&self.hour_as_written()) {
             let hour = self.hour_as_written();
@@ -63,10 +64,11 @@ impl Fields {
         Ok(Moment { days: self.date()?.days(), micros: self.time()?, zone: self.zone()? })
     }
 
-    /// Year 0 is 1 BC.
+    /// Combines the era, the century and the year into one year, in which 0 is 1 BC.
     fn full_year(&self) -> Option<i64> {
         let era_sign = if self.era == 1 { -1 } else { 1 };
-        let (century, year) = (self.century * era_sign, self.year * era_sign);
+        let century = self.century * era_sign;
+        let year = self.year * era_sign;
         if century == 0 || (year != 0 && !self.is_short_year) {
             return (year != 0).then_some(year + i64::from(year < 0));
         }
@@ -162,13 +164,14 @@ impl Fields {
     }
 }
 
-/// The first ISO week of a year is the one with 4 January in it.
+/// Finds the Monday that starts a year's first ISO week, which is the week with 4 January in it.
 fn first_iso_monday(year: i64) -> i64 {
     let fourth = Civil { year, month: 1, day: 4 };
     fourth.days() - (fourth.iso_weekday() - 1)
 }
 
-/// A day past the year's end is in month 13, and one before its start is in January.
+/// Converts a day of the year to a month and a day. A day past the year's end is in month 13, and
+/// one before its start is in January.
 fn month_and_day(year: i64, mut day: i64) -> (i64, i64) {
     for month in 1..=12 {
         let length = Civil { year, month, day: 1 }.days_in_month();

@@ -47,7 +47,8 @@ fn refused(name: &str) -> SqlError {
     error!(FEATURE_NOT_SUPPORTED, "unit \"{name}\" not supported for this type")
 }
 
-/// Null for a field of infinity that does not itself grow without bound.
+/// Extracts the named field of a date, time or interval. The result is null for a field of infinity
+/// that does not itself grow without bound.
 fn extract(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<Numeric>> {
     use Unit::*;
     let unit = Unit::parse(name).ok_or_else(|| unknown(name))?;
@@ -55,6 +56,7 @@ fn extract(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<Numeric>
         matches!(unit, Year | Decade | Century | Millennium | Julian | IsoYear | Epoch)
             .then(|| Numeric::infinity(negative))
     };
+    // The field is `None` here if the value's type has no such unit, which is an error.
     let field = match (value, unit) {
         (Value::Date(_), _)
             if unit < Day || matches!(unit, TimeZone | TimeZoneHour | TimeZoneMinute) =>
@@ -90,7 +92,8 @@ fn extract(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<Numeric>
     field.map(Some).ok_or_else(|| refused(name))
 }
 
-/// `extract` as a float. Fractions of seconds are summed in PostgreSQL's order, to round alike.
+/// Extracts a field as `extract` does, but as a float. Fractions of seconds are summed in
+/// PostgreSQL's order, to round alike.
 fn date_part(zone: &TimeZone, name: &str, value: &Value) -> Result<Option<f64>> {
     Ok(match (Unit::parse(name), value) {
         (_, Value::Date(days)) => {
@@ -183,7 +186,8 @@ fn truncate(args: &[Value], zone: &TimeZone) -> Result<i64> {
     if !is_finite(at) {
         return Ok(at);
     }
-    let (unit, local) = (truncation_unit(args.str(0)?)?, zone.wall_clock(at));
+    let unit = truncation_unit(args.str(0)?)?;
+    let local = zone.wall_clock(at);
     if let Some(length) = unit.micros() {
         return Ok(at - local.rem_euclid(length));
     }

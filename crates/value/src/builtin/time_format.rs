@@ -15,16 +15,18 @@ pub(super) fn register(r: &mut Registry) {
 
 /// What a pattern shows, before padding.
 enum Shown {
-    /// With the digits to which it is padded, unless in fill mode.
+    /// A number, with the digits to which it is padded, unless in fill mode.
     Number(i64, usize),
     /// A number that is padded in its own way, or not at all.
     Digits(String),
-    /// With the width to which it is padded, unless in fill mode.
+    /// A word, with the width to which it is padded, unless in fill mode.
     Word(String, usize),
 }
 
 fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
-    let (value, template) = (&args[0], args.str(1)?);
+    let value = &args[0];
+    let template = args.str(1)?;
+    // Split the value into its calendar and clock fields.
     let (date, clock) = match *value {
         _ if template.is_empty() => return Ok(Value::Null),
         Value::Timestamp(at) | Value::TimestampTz(at) if !is_finite(at) => return Ok(Value::Null),
@@ -38,8 +40,10 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
         }
         _ => Civil::split(args.micros(0)?),
     };
+    // Copy the template's literal text, and replace each pattern with its field.
     let mut out = String::new();
     for token in tokens(template) {
+        crate::interrupt::checkpoint();
         let pattern = match token {
             Token::Pattern(pattern) => pattern,
             Token::Separator(c) | Token::Literal(c) => {
@@ -47,13 +51,15 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
                 continue;
             }
         };
-        let (key, fill_mode) = (pattern.key.as_str(), pattern.fill_mode);
+        let key = pattern.key.as_str();
+        let fill_mode = pattern.fill_mode;
         let shown = match (clock_field(key, clock), value) {
             (Some(shown), _) => shown,
             (None, Value::Interval(_)) => interval_field(key, date, fill_mode)?,
             (None, _) => date_field(key, date)
                 .unwrap_or_else(|| zone_field(key, value, &context.time_zone, fill_mode)),
         };
+        // Apply the pattern's padding, case and ordinal suffix.
         let digits = match shown {
             Shown::Word(word, width) => {
                 let is_padded = !fill_mode && (!pattern.translated || key == "RM");
@@ -93,7 +99,8 @@ fn ordinal_suffix(digits: &str) -> &'static str {
 }
 
 fn clock_field(key: &str, clock: Clock) -> Option<Shown> {
-    let (second, fraction) = (clock.micros / MICROS_PER_SECOND, clock.micros % MICROS_PER_SECOND);
+    let second = clock.micros / MICROS_PER_SECOND;
+    let fraction = clock.micros % MICROS_PER_SECOND;
     let digits = |count: u32| {
         Shown::Digits(format!("{:01$}", fraction / 10i64.pow(6 - count), count as usize))
     };
@@ -145,7 +152,8 @@ fn date_field(key: &str, date: Civil) -> Option<Shown> {
         4 => Shown::Number(year, 4),
         count => Shown::Number(year % 10i64.pow(count as u32), count),
     };
-    let (month, weekday) = (date.month as usize - 1, WEEKDAYS[date.weekday() as usize]);
+    let month = date.month as usize - 1;
+    let weekday = WEEKDAYS[date.weekday() as usize];
     Some(match key {
         "YYYY" | "YYY" | "YY" | "Y" => last_digits(year),
         "IYYY" | "IYY" | "IY" | "I" => last_digits(Civil::new_year(iso_year).era_year().0),
@@ -180,7 +188,8 @@ fn zone_field(key: &str, value: &Value, zone: &TimeZone, fill_mode: bool) -> Sho
     };
     let word = match key {
         "OF" => {
-            let (sign, minutes) = (if east < 0 { '-' } else { '+' }, east.abs() / 60);
+            let sign = if east < 0 { '-' } else { '+' };
+            let minutes = east.abs() / 60;
             let hours = format!("{sign}{:01$}", minutes / 60, if fill_mode { 1 } else { 2 });
             if east % 3600 == 0 { hours } else { format!("{hours}:{:02}", minutes % 60) }
         }

@@ -29,7 +29,8 @@ fn to_timestamp(context: &Context, args: &[Value]) -> Result<Value> {
 
 fn scan(text: &str, template: &str) -> Result<Fields> {
     let tokens = tokens(template);
-    let (mut input, mut fields) = (Input { text, at: 0, surplus: 0 }, Fields::default());
+    let mut input = Input { text, at: 0, surplus: 0 };
+    let mut fields = Fields::default();
     // After `FX`, each character of the template stands for exactly one of the text.
     let mut is_exact = false;
     for (index, token) in tokens.iter().enumerate() {
@@ -99,8 +100,9 @@ impl<'a> Input<'a> {
         self.surplus += count as isize;
     }
 
-    /// A separator matches any separator or none. A literal matches any one character, which may
-    /// be a space that was skipped already.
+    /// Passes over the input that a separator or a literal stands for. A separator matches any
+    /// separator or none. A literal matches any one character, which may be a space that was
+    /// skipped already.
     fn pass_over(&mut self, token: &Token) {
         let takes_character = match token {
             Token::Separator(_) => self.rest().starts_with(is_separator),
@@ -145,7 +147,8 @@ impl<'a> Input<'a> {
         number.map_err(|_| error!(DATETIME_FIELD_OVERFLOW, "value for \"{key}\" is out of range"))
     }
 
-    /// A minus that was skipped as a separator is the sign, unless the template asked for it.
+    /// Reads the sign of a zone's offset. A minus that was skipped as a separator is the sign,
+    /// unless the template asked for it.
     fn zone_sign(&mut self) -> i64 {
         let is_west = if self.rest().starts_with(['+', '-', ' ']) {
             self.skip_character();
@@ -165,7 +168,7 @@ fn invalid_value(key: &str) -> SqlError {
     error!(INVALID_DATETIME_FORMAT, "invalid value for \"{key}\"")
 }
 
-/// A field may be given twice, but not with two values.
+/// Sets a field, which may be given twice, but not with two values.
 fn set(field: &mut i64, value: i64, key: &str) -> Result<()> {
     if *field != 0 && *field != value {
         bail!(

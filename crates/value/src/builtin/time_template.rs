@@ -1,5 +1,6 @@
 //! The templates of `to_char`, `to_date` and `to_timestamp`, divided into their parts.
 
+use crate::interrupt::checkpoint;
 use crate::wire;
 
 /// Longer patterns come before those that they start with. Each may also be in lower case.
@@ -19,13 +20,14 @@ pub(super) enum Token<'a> {
 }
 
 pub(super) struct Pattern<'a> {
-    /// In upper case.
+    /// The pattern's name, in upper case.
     pub key: String,
-    /// As in the template, whose case a word that is shown follows.
+    /// The pattern as the template spells it. A word that is shown follows its case.
     pub written: &'a str,
-    /// The prefix `FM`: no padding.
+    /// Whether the pattern has the prefix `FM`, which turns padding off.
     pub fill_mode: bool,
-    /// The prefix `TM`. In the C locale it only takes the padding off names.
+    /// Whether the pattern has the prefix `TM`. In the C locale that only takes the padding off
+    /// names.
     pub translated: bool,
     /// The suffix `TH` or `th`.
     pub ordinal: Option<&'a str>,
@@ -39,6 +41,7 @@ pub(super) fn is_separator(c: char) -> bool {
 pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
     let mut tokens = Vec::new();
     loop {
+        checkpoint();
         // A prefix that no pattern follows is dropped.
         let prefix = take_one_of(&mut template, &["FM", "fm", "TM", "tm"]).unwrap_or_default();
         if let Some(written) = take_pattern(&mut template) {
@@ -58,6 +61,7 @@ pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
             None => return tokens,
             Some('"') => {
                 while let Some(c) = chars.next().filter(|&c| c != '"') {
+                    checkpoint();
                     let escaped = if c == '\\' { chars.next() } else { None };
                     tokens.push(Token::Literal(escaped.unwrap_or(c)));
                 }

@@ -21,10 +21,10 @@ pub(crate) const WEEKDAYS: [&str; 7] =
 
 /// The calendar repeats every 400 years, weekdays included.
 pub(super) const DAYS_PER_CYCLE: i64 = 146_097;
-/// From 2000-01-01 to 2000-03-01. Years counted from March have their leap day last.
+/// The days from 2000-01-01 to 2000-03-01. Years counted from March have their leap day last.
 const DAYS_TO_MARCH: i64 = 60;
 
-/// Year 0 is 1 BC.
+/// A date as a year, a month and a day. Year 0 is 1 BC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Civil {
     pub year: i64,
@@ -35,11 +35,12 @@ pub(crate) struct Civil {
 impl Civil {
     pub fn from_days(days: i64) -> Civil {
         let since_march = days - DAYS_TO_MARCH;
-        let (cycle, day) =
-            (since_march.div_euclid(DAYS_PER_CYCLE), since_march.rem_euclid(DAYS_PER_CYCLE));
+        let cycle = since_march.div_euclid(DAYS_PER_CYCLE);
+        let day = since_march.rem_euclid(DAYS_PER_CYCLE);
         let century = (day / 36_524).min(3);
         let day = day - century * 36_524;
-        let (leap_run, day) = (day / 1461, day % 1461);
+        let leap_run = day / 1461;
+        let day = day % 1461;
         let year = (day / 365).min(3);
         let day = day - year * 365;
         let month = (5 * day + 2) / 153;
@@ -61,7 +62,7 @@ impl Civil {
         Civil { year, month: 1, day: 1 }
     }
 
-    /// Days since 2000-01-01.
+    /// Returns the number of days since 2000-01-01.
     pub fn days(self) -> i64 {
         let year = self.year - 2000 - i64::from(self.month < 3);
         let leap_days = year.div_euclid(4) - year.div_euclid(100) + year.div_euclid(400);
@@ -83,24 +84,24 @@ impl Civil {
         }
     }
 
-    /// A day that the new month lacks becomes its last.
+    /// Adds months to a date. A day that the new month lacks becomes its last.
     pub fn plus_months(self, months: i64) -> Civil {
         let months = self.year * 12 + self.month - 1 + months;
         let first = Civil { year: months.div_euclid(12), month: months.rem_euclid(12) + 1, day: 1 };
         Civil { day: self.day.min(first.days_in_month()), ..first }
     }
 
-    /// The year as it is written, and whether it is BC.
+    /// Returns the year as it is written, and whether it is BC.
     pub fn era_year(self) -> (i64, bool) {
         if self.year > 0 { (self.year, false) } else { (1 - self.year, true) }
     }
 
-    /// Sunday is 0.
+    /// Returns the day of the week, where Sunday is 0.
     pub fn weekday(self) -> i64 {
         (self.days() + 6).rem_euclid(7)
     }
 
-    /// Monday is 1.
+    /// Returns the ISO day of the week, where Monday is 1.
     pub fn iso_weekday(self) -> i64 {
         (self.weekday() + 6) % 7 + 1
     }
@@ -109,7 +110,7 @@ impl Civil {
         self.days() - Civil::new_year(self.year).days() + 1
     }
 
-    /// The ISO year and week, which are those of the week's Thursday.
+    /// Returns the ISO year and week, which are those of the week's Thursday.
     pub fn iso_week(self) -> (i64, i64) {
         let thursday = Civil::from_days(self.days() + 4 - self.iso_weekday());
         (thursday.year, (thursday.day_of_year() + 6) / 7)
@@ -121,7 +122,7 @@ impl Civil {
 pub(crate) struct Clock {
     pub hour: i64,
     pub minute: i64,
-    /// Within the minute.
+    /// The microseconds since the start of the minute.
     pub micros: i64,
 }
 

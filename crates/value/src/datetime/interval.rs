@@ -42,7 +42,8 @@ impl Interval {
     }
 
     pub(crate) fn plus(self, other: Interval) -> Result<Interval> {
-        let (a, b) = (self.wide(), other.wide());
+        let a = self.wide();
+        let b = other.wide();
         Interval::checked(a.0 + b.0, a.1 + b.1, a.2 + b.2)
     }
 
@@ -51,10 +52,12 @@ impl Interval {
         Interval::checked(-months, -days, -micros)
     }
 
-    /// Multiplies or divides. Fractions of months spill into days, and of days into time.
+    /// Multiplies or divides an interval, by applying `by` to each field. Fractions of months spill
+    /// into days, and of days into time.
     pub(crate) fn scale(self, by: impl Fn(f64) -> f64) -> Result<Interval> {
         let to_micro = |value: f64| (value * 1e6).round_ties_even() / 1e6;
-        let (months, days) = (by(self.months.into()), by(self.days.into()));
+        let months = by(self.months.into());
+        let days = by(self.days.into());
         let spilled_days = to_micro(months.fract() * DAYS_PER_MONTH as f64);
         let seconds = to_micro((days.fract() + spilled_days - spilled_days.trunc()) * 86_400.0);
         let more_days = (seconds / 86_400.0).trunc();
@@ -72,7 +75,8 @@ impl Interval {
 
     /// Moves whole days out of the time, and gives both one sign.
     pub(crate) fn justify_hours(self) -> Result<Interval> {
-        let (span, day) = (Interval { months: 0, ..self }.span(), i128::from(MICROS_PER_DAY));
+        let span = Interval { months: 0, ..self }.span();
+        let day = i128::from(MICROS_PER_DAY);
         Interval::checked(self.months.into(), (span / day) as i64, span % day)
     }
 
@@ -115,17 +119,20 @@ impl Interval {
         check_timestamp(i128::from(timestamp) + i128::from(self.micros))
     }
 
-    /// `age`: the difference of two local times, field by field, borrowing the earlier's month.
+    /// Subtracts two local times field by field, as `age` does. Days are borrowed from the earlier
+    /// time's month.
     pub(crate) fn age(later: i64, earlier: i64) -> Result<Interval> {
         if later < earlier {
             return Interval::age(earlier, later)?.negate();
         }
-        let (a, b) = (Civil::split(later).0, Civil::split(earlier).0);
+        let a = Civil::split(later).0;
+        let b = Civil::split(earlier).0;
         let micros = later.rem_euclid(MICROS_PER_DAY) - earlier.rem_euclid(MICROS_PER_DAY);
         let mut months = (a.year - b.year) * 12 + a.month - b.month;
         let mut days = a.day - b.day + micros.div_euclid(MICROS_PER_DAY);
         while days < 0 {
-            (months, days) = (months - 1, days + b.days_in_month());
+            months -= 1;
+            days += b.days_in_month();
         }
         Interval::checked(months, days, micros.rem_euclid(MICROS_PER_DAY).into())
     }

@@ -60,7 +60,7 @@ fn may_be_unusual(text: &str) -> bool {
         && (text.starts_with('P') || text.contains(is_stray) || words(text).iter().any(is_open))
 }
 
-/// Two fields with no space between them.
+/// Tells whether a word is two fields with no space between them.
 fn is_run_together(word: &str) -> bool {
     word.contains('-') && word.contains(['.', ':'])
         || word.split_once('.').is_some_and(|(_, rest)| rest.contains(['.', ':']))
@@ -76,7 +76,7 @@ struct Sum {
     seen: u32,
 }
 
-/// A signed number's whole part and fraction.
+/// Returns a signed number's whole part and fraction.
 fn quantity(text: &str) -> Result<(i128, f64), Fault> {
     let (negative, unsigned) = wire::split_sign(text);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
@@ -124,9 +124,11 @@ impl Sum {
             whole * i128::from(unit) + more as i128 + more.fract().round_ties_even() as i128;
     }
 
-    /// Right to left, because a number takes its unit from what follows it.
+    /// Reads an interval's words from right to left, because a number takes its unit from what
+    /// follows it.
     fn read_words(&mut self, text: &str, fields: IntervalFields) -> Result<(), Fault> {
-        let (mut unit, mut ago) = (fields.finest(), false);
+        let mut unit = fields.finest();
+        let mut ago = false;
         for word in words(text).into_iter().rev() {
             let (negative, unsigned) = wire::split_sign(&word);
             if word == "ago" {
@@ -139,7 +141,8 @@ impl Sum {
                 self.read_clock(negative, unsigned, fields)?;
                 unit = Unit::Day;
             } else if let Some((years, months)) = unsigned.split_once('-') {
-                let (years, months) = (quantity(years)?.0, quantity(months)?.0);
+                let years = quantity(years)?.0;
+                let months = quantity(months)?.0;
                 if !(0..12).contains(&months) {
                     return Err(Fault::Range);
                 }
@@ -153,8 +156,10 @@ impl Sum {
             }
         }
         if ago {
-            (self.years, self.months, self.days, self.micros) =
-                (-self.years, -self.months, -self.days, -self.micros);
+            self.years = -self.years;
+            self.months = -self.months;
+            self.days = -self.days;
+            self.micros = -self.micros;
         }
         if self.seen == 0 { Err(Fault::Syntax) } else { Ok(()) }
     }
@@ -208,7 +213,8 @@ impl Sum {
     }
 }
 
-/// Runs of letters and runs of anything else. A sign stays with its number, even across a space.
+/// Splits text into runs of letters and runs of anything else. A sign stays with its number, even
+/// across a space.
 fn words(text: &str) -> Vec<String> {
     let mut words: Vec<String> = Vec::new();
     for piece in text.split(|c| wire::is_space(c) || c == '@' || c == ',') {
@@ -229,12 +235,14 @@ impl Interval {
     fn write_iso(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let part =
             |count: i64, unit| if count == 0 { String::new() } else { format!("{count}{unit}") };
-        let (months, days) = (i64::from(self.months), i64::from(self.days));
+        let months = i64::from(self.months);
+        let days = i64::from(self.days);
         write!(f, "P{}{}{}", part(months / 12, 'Y'), part(months % 12, 'M'), part(days, 'D'))?;
         if self.micros == 0 {
             return f.write_str(if (months, days) == (0, 0) { "T0S" } else { "" });
         }
-        let (minutes, micros) = (self.micros / 60_000_000, self.micros % 60_000_000);
+        let minutes = self.micros / 60_000_000;
+        let micros = self.micros % 60_000_000;
         write!(f, "T{}{}", part(minutes / 60, 'H'), part(minutes % 60, 'M'))?;
         if micros == 0 {
             Ok(())
@@ -250,14 +258,16 @@ impl fmt::Display for Interval {
         if f.alternate() {
             return self.write_iso(f);
         }
-        let (mut gap, mut after_negative) = ("", false);
+        let mut gap = "";
+        let mut after_negative = false;
         for (count, unit) in
             [(self.months / 12, "year"), (self.months % 12, "mon"), (self.days, "day")]
         {
             if count != 0 {
                 let plus = if after_negative && count > 0 { "+" } else { "" };
                 write!(f, "{gap}{plus}{count} {unit}{}", if count == 1 { "" } else { "s" })?;
-                (gap, after_negative) = (" ", count < 0);
+                gap = " ";
+                after_negative = count < 0;
             }
         }
         let sign = match self.micros {

@@ -33,7 +33,7 @@ pub(crate) const FIRST_DAY: i64 = -2_451_545;
 const LAST_DATE: i64 = 2_145_031_948;
 const END_OF_TIMESTAMPS: i64 = 106_751_983 * MICROS_PER_DAY;
 
-/// The system's time, as in [`crate::Value::TimestampTz`].
+/// Returns the system's time, as in [`crate::Value::TimestampTz`].
 pub fn now() -> i64 {
     from_unix_micros(jiff::Timestamp::now().as_microsecond())
 }
@@ -89,8 +89,9 @@ pub(crate) fn date_of(timestamp: i64) -> i32 {
     }
 }
 
-/// A date or a timestamp without zone that no value of `ty` lies beyond if, once converted, it does
-/// not lie beyond `bound`. It is tight except within two days of a change of the zone's offset.
+/// Returns a date or a timestamp without zone that no value of `ty` lies beyond if, once converted,
+/// it does not lie beyond `bound`. It is tight except within two days of a change of the zone's
+/// offset.
 pub fn local_bound(zone: &TimeZone, bound: Value, ty: &Type, is_upper: bool) -> Value {
     let local = match bound {
         Value::TimestampTz(utc) if is_finite(utc) => {

@@ -31,7 +31,9 @@ fn may_be_unusual(ty: &Type, text: &str) -> bool {
     const MARKS: &str = "j jd julian y m d h mm s t dow doy isodow isoyear dst epoch infinity now \
         today tomorrow yesterday allballs weds";
     let text = text.to_ascii_lowercase();
-    let (mut fields, mut is_marked, mut rest) = (0, false, text.as_str());
+    let mut fields = 0;
+    let mut is_marked = false;
+    let mut rest = text.as_str();
     while let Some(start) = rest.find(|c: char| c.is_ascii_alphanumeric()) {
         let (digits, after_digits) = span(&rest[start..], |c| c.is_ascii_digit());
         let (word, after_word) = span(&rest[start..], |c| c.is_ascii_alphabetic());
@@ -72,6 +74,7 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
     }
     let text = wire::trim(text).to_ascii_lowercase();
     let now = context.time_zone.wall_clock(context.transaction_time);
+    // Special words such as `now` and `epoch` stand for a whole value.
     let fixed = match (text.as_str(), ty) {
         ("now", Type::Time) => return Ok(Value::Time(now.rem_euclid(MICROS_PER_DAY))),
         ("now", Type::TimestampTz) => Some(context.transaction_time),
@@ -89,6 +92,7 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
         (None, _) => {}
     }
 
+    // Otherwise, read the fields one at a time.
     let mut parts =
         Parts { today: date_of(now).into(), time_first: *ty == Type::Time, ..Parts::default() };
     let mut rest = text.as_str();
@@ -96,6 +100,7 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
         rest = parts.take(rest)?.trim_start_matches(is_gap);
         parts.has_fields = true;
     }
+    // Combine the fields into a value of the wanted type.
     let time = parts.time_of_day()?;
     if *ty == Type::Time {
         parts.check_for_time()?;
@@ -125,7 +130,7 @@ struct Parts<'a> {
     named_day: Option<i64>,
     time: Option<i64>,
     is_pm: Option<bool>,
-    /// Set if the era is given.
+    /// Whether the year is BC, or `None` if no era is given.
     is_bc: Option<bool>,
     has_weekday: bool,
     zone: Option<TimeZone>,
@@ -269,7 +274,9 @@ impl<'a> Parts<'a> {
             [hour, minute, second] => (hour, minute, second),
             _ => return Err(Fault::Syntax),
         };
-        let (hour, minute, second) = (number(hour)?, number(minute)?, number(second)?);
+        let hour = number(hour)?;
+        let minute = number(minute)?;
+        let second = number(second)?;
         let fraction: f64 = format!("0{fraction}").parse().map_err(|_| Fault::Syntax)?;
         let micros =
             hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + second * MICROS_PER_SECOND;
@@ -331,7 +338,8 @@ impl<'a> Parts<'a> {
         Ok(rest)
     }
 
-    /// A `time` may start with a date, which is checked and dropped, but not with words for one.
+    /// Checks the fields of a `time`. It may start with a date, which is checked and dropped, but
+    /// not with words for one.
     fn check_for_time(&self) -> Result<(), Fault> {
         if self.has_weekday || self.named_day.is_some() {
             return Err(Fault::Syntax);
@@ -377,7 +385,7 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// `h`, `hhmm`, `h:m` or `h:m:s`, in seconds.
+/// Parses an offset of the form `h`, `hhmm`, `h:m` or `h:m:s` into seconds.
 fn zone_offset(text: &str) -> Result<i32, Fault> {
     let (hours, minutes, seconds) = match text.split(':').collect::<Vec<_>>()[..] {
         [all] if all.len() > 2 => (&all[..all.len() - 2], &all[all.len() - 2..], "0"),

@@ -9,7 +9,7 @@ use crate::Value;
 pub(crate) struct Shown<'a> {
     pub value: &'a Value,
     pub zone: &'a TimeZone,
-    /// With a `T`, and minutes in every offset.
+    /// Whether to use JSON's form, which has a `T`, and minutes in every offset.
     pub json: bool,
 }
 
@@ -48,7 +48,7 @@ impl fmt::Display for Shown<'_> {
     }
 }
 
-/// Without its sign.
+/// Writes the time without its sign.
 impl fmt::Display for Clock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let micros = self.micros.abs();
@@ -59,12 +59,14 @@ impl fmt::Display for Clock {
             self.minute.abs(),
             micros / MICROS_PER_SECOND
         )?;
-        let (mut fraction, mut width) = (micros % MICROS_PER_SECOND, 6);
+        let mut fraction = micros % MICROS_PER_SECOND;
+        let mut width = 6;
         if fraction == 0 {
             return Ok(());
         }
         while fraction % 10 == 0 {
-            (fraction, width) = (fraction / 10, width - 1);
+            fraction /= 10;
+            width -= 1;
         }
         write!(f, ".{fraction:0width$}")
     }

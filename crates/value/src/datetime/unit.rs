@@ -60,14 +60,14 @@ impl Unit {
         })
     }
 
-    /// The length of a unit of up to an hour.
+    /// Returns the length of a unit of up to an hour.
     pub fn micros(self) -> Option<i64> {
         let lengths =
             [1, 1000, super::MICROS_PER_SECOND, super::MICROS_PER_MINUTE, super::MICROS_PER_HOUR];
         lengths.get(self as usize).copied()
     }
 
-    /// The length of a unit of a month or more.
+    /// Returns the length of a unit of a month or more.
     pub fn months(self) -> Option<i64> {
         [1, 3, 12, 120, 1200, 12_000]
             .get((self as usize).checked_sub(Unit::Month as usize)?)

@@ -67,7 +67,7 @@ impl TimeZone {
     pub const UTC: TimeZone =
         TimeZone { name: Text::new_inline("UTC"), rules: Rules::Fixed(0, Text::new_inline("UTC")) };
 
-    /// What `SET TIME ZONE` accepts. Displays as `SHOW` should give it.
+    /// Parses a zone as `SET TIME ZONE` does. The result displays as `SHOW` should give it.
     pub fn parse(name: &str) -> Result<TimeZone> {
         match name.parse::<f64>() {
             Ok(hours) if hours.is_finite() => {
@@ -80,7 +80,7 @@ impl TimeZone {
         })
     }
 
-    /// What `AT TIME ZONE` and literals accept: abbreviations come first.
+    /// Finds a zone as `AT TIME ZONE` and literals do, trying abbreviations first.
     pub(crate) fn lookup(name: &str) -> Result<TimeZone> {
         let is_refused =
             || REFUSED_ABBREVIATIONS.split(' ').any(|it| it.eq_ignore_ascii_case(name));
@@ -96,13 +96,15 @@ impl TimeZone {
         .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"))
     }
 
-    /// Within a week of UTC, so that no local time overflows.
+    /// Makes a zone with a fixed offset. The offset must be within a week of UTC, so that no local
+    /// time overflows.
     pub(crate) fn east_of_utc(seconds: i64) -> Option<TimeZone> {
         (seconds.unsigned_abs() < 7 * 86_400).then(|| TimeZone::fixed(seconds as i32))
     }
 
     pub(crate) fn fixed(east: i32) -> TimeZone {
-        let (shown, west) = (Offset(east), Offset(east.saturating_neg()));
+        let shown = Offset(east);
+        let west = Offset(east.saturating_neg());
         TimeZone {
             name: format!("<{shown}>{west}").into(),
             rules: Rules::Fixed(east, shown.to_string().into()),
@@ -124,7 +126,7 @@ impl TimeZone {
         Some(TimeZone { name: name.into(), rules })
     }
 
-    /// Seconds east of UTC.
+    /// Returns the zone's offset at an instant, in seconds east of UTC.
     pub(crate) fn offset_at(&self, utc: i64) -> i32 {
         match &self.rules {
             Rules::Fixed(east, _) => *east,
@@ -139,7 +141,8 @@ impl TimeZone {
         }
     }
 
-    /// The local time at a finite instant, which may lie just outside the range of timestamps.
+    /// Returns the local time at a finite instant, which may lie just outside the range of
+    /// timestamps.
     pub(crate) fn wall_clock(&self, utc: i64) -> i64 {
         utc + i64::from(self.offset_at(utc)) * MICROS_PER_SECOND
     }
@@ -148,8 +151,8 @@ impl TimeZone {
         if is_finite(utc) { check_timestamp(self.wall_clock(utc).into()) } else { Ok(utc) }
     }
 
-    /// A time that was skipped takes the offset from before the change; one that happened twice
-    /// takes the offset from after it.
+    /// Converts a local time to UTC. A time that was skipped takes the offset from before the
+    /// change; one that happened twice takes the offset from after it.
     pub(crate) fn to_utc(&self, local: i64) -> Result<i64> {
         if !is_finite(local) {
             return Ok(local);
@@ -172,7 +175,7 @@ impl TimeZone {
 }
 
 impl Rules {
-    /// As in `UTC+3`: a label, then hours west.
+    /// Parses a POSIX zone such as `UTC+3`, which is a label and then hours west.
     fn posix_fixed(name: &str) -> Option<Rules> {
         let (label, offset) = match name.strip_prefix('<') {
             Some(quoted) => quoted.split_once('>')?,
@@ -186,14 +189,16 @@ impl Rules {
         Some(Rules::Fixed(if is_east { seconds } else { -seconds }, label.into()))
     }
 
-    /// As in `CST7CDT,M4.1.0,M10.5.0`. Without its two dates, a zone changes when the USA does.
+    /// Parses a POSIX zone such as `CST7CDT,M4.1.0,M10.5.0`. Without its two dates, a zone changes
+    /// when the USA does.
     fn posix_changing(name: &str) -> Option<Rules> {
         let dates = if name.contains(',') { "" } else { ",M3.2.0,M11.1.0" };
         tz::TimeZone::posix(&format!("{name}{dates}")).ok().map(Rules::Changing)
     }
 }
 
-/// Far-off times are moved back by whole calendar cycles, which leaves them under the same rules.
+/// Converts a timestamp for the time zone library. Far-off times are moved back by whole calendar
+/// cycles, which leaves them under the same rules.
 fn instant(timestamp: i64) -> jiff::Timestamp {
     const CYCLE: i64 = DAYS_PER_CYCLE * MICROS_PER_DAY;
     let near = if timestamp > 2 * CYCLE { CYCLE + timestamp % CYCLE } else { timestamp };

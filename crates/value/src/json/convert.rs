@@ -72,8 +72,9 @@ fn scalar_text(context: &Context, value: &Value) -> String {
     }
 }
 
-/// What `to_jsonb` gives.
+/// Converts a SQL value to `jsonb`, as `to_jsonb` does.
 pub(crate) fn from_value(context: &Context, value: &Value) -> Result<Jsonb> {
+    crate::interrupt::checkpoint();
     Ok(match value {
         Value::Jsonb(json) => Jsonb::clone(json),
         Value::Int(number) => Jsonb::Number((*number).into()),
@@ -88,7 +89,7 @@ pub(crate) fn from_value(context: &Context, value: &Value) -> Result<Jsonb> {
     })
 }
 
-/// A value as the key of an object.
+/// Returns a value as the key of an object.
 pub(crate) fn key_text(context: &Context, value: &Value) -> Result<String> {
     match value {
         Value::Null => bail!(INVALID_PARAMETER_VALUE, "key must not be null"),

@@ -13,7 +13,8 @@ pub(crate) enum Edit<'a> {
 }
 
 impl Jsonb {
-    /// Does nothing if the path leads nowhere before its last step.
+    /// Applies an edit at the end of a path. It does nothing if the path leads nowhere before its
+    /// last step.
     pub(crate) fn edit(&mut self, path: &[Value], edit: Edit) -> Result<()> {
         let [step, rest @ ..] = path else { return Ok(()) };
         let Some(step) = step.as_str() else {
@@ -21,6 +22,7 @@ impl Jsonb {
         };
         match self {
             Jsonb::Object(pairs) => {
+                // Descend while the path goes on, and apply the edit at its last key.
                 match (pairs.binary_search_by(|pair| key_order(&pair.0, step)), edit) {
                     (Ok(at), _) if !rest.is_empty() => pairs[at].1.edit(rest, edit)?,
                     (Ok(at), Edit::Delete) => drop(pairs.remove(at)),
@@ -43,6 +45,7 @@ impl Jsonb {
                         "path element is not an integer: \"{step}\""
                     );
                 };
+                // Descend likewise by index. An item added out of range goes at the nearer end.
                 match (position(index.into(), items.len()), edit) {
                     (Some(at), _) if !rest.is_empty() => items[at].edit(rest, edit)?,
                     (Some(at), Edit::Delete) => drop(items.remove(at)),
@@ -63,8 +66,10 @@ impl Jsonb {
         Ok(())
     }
 
-    /// `json[a][b] = value`, which makes whatever is missing on the way. `None` is SQL's null.
+    /// Performs the assignment `json[a][b] = value`, which makes whatever is missing on the way.
+    /// `None` is SQL's null.
     pub fn with_subscript(json: Option<&Jsonb>, path: &[Value], value: Jsonb) -> Result<Jsonb> {
+        // A null document starts as the container that the first subscript calls for.
         let mut json = match (json, path.first()) {
             (Some(json), _) => json.clone(),
             (None, Some(Value::Int(_))) => Jsonb::Array(Vec::new()),
@@ -73,7 +78,9 @@ impl Jsonb {
         if path.len() > MAX_DEPTH {
             bail!(PROGRAM_LIMIT_EXCEEDED, "too many subscripts");
         }
-        let (mut place, mut is_new) = (&mut json, false);
+        // Walk down the path, creating the members that are missing and padding arrays with nulls.
+        let mut place = &mut json;
+        let mut is_new = false;
         for step in path {
             let step = match (step.as_int(), step.as_str()) {
                 (Some(index), _) => index.to_string(),
@@ -118,7 +125,7 @@ impl Jsonb {
         json.bounded()
     }
 
-    /// `||`: objects merge; anything else joins as arrays.
+    /// Concatenates two documents, as `||` does. Objects merge, and anything else joins as arrays.
     pub(crate) fn concat(&self, other: &Jsonb) -> Jsonb {
         fn items(json: &Jsonb) -> &[Jsonb] {
             if let Jsonb::Array(items) = json { items } else { std::slice::from_ref(json) }

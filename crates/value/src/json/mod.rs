@@ -18,6 +18,7 @@ use crate::{Numeric, Result, SqlError, Text, error};
 
 /// Everything that walks a document recurses, so none is let in or built deeper than this.
 const MAX_DEPTH: usize = 256;
+const INDENT: &str = "    ";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Jsonb {
@@ -30,31 +31,45 @@ pub enum Jsonb {
     Object(Vec<(Text, Jsonb)>),
 }
 
+impl Drop for Jsonb {
+    #[inline]
+    fn drop(&mut self) {
+        match self {
+            Jsonb::Array(items) => crate::disposal::free(items),
+            Jsonb::Object(pairs) => crate::disposal::free(pairs),
+            _ => {}
+        }
+    }
+}
+
 fn key_order(a: &str, b: &str) -> Ordering {
     (a.len(), a).cmp(&(b.len(), b))
 }
 
-/// The position that an index names, counting from the end if it is negative.
+/// Returns the position that an index names, counting from the end if it is negative.
 pub(crate) fn position(index: i64, length: usize) -> Option<usize> {
     let index = if index < 0 { index + length as i64 } else { index };
     usize::try_from(index).ok().filter(|&index| index < length)
 }
 
 impl Jsonb {
-    /// Of pairs with one key, the last is kept.
+    /// Makes an object from pairs in any order. Of pairs with one key, the last is kept.
     pub fn object(mut pairs: Vec<(Text, Jsonb)>) -> Jsonb {
         pairs.reverse();
-        pairs.sort_by(|a, b| key_order(&a.0, &b.0));
+        pairs.sort_by(|a, b| {
+            crate::interrupt::checkpoint();
+            key_order(&a.0, &b.0)
+        });
         pairs.dedup_by(|a, b| a.0 == b.0);
         Jsonb::Object(pairs)
     }
 
-    /// What `jsonb_typeof` says.
+    /// Returns the name of the value's kind, as `jsonb_typeof` does.
     pub fn kind(&self) -> &'static str {
         ["null", "string", "number", "boolean", "array", "object"][usize::from(self.rank())]
     }
 
-    /// Values of different kinds sort in this order.
+    /// Ranks the kinds of value in the order in which they sort.
     pub(crate) fn rank(&self) -> u8 {
         match self {
             Jsonb::Null => 0,
@@ -88,12 +103,12 @@ impl Jsonb {
         position(index, items.len()).map(|index| &items[index])
     }
 
-    /// One step of a path: a key, or an index written as text.
+    /// Follows one step of a path, which is a key or an index written as text.
     pub fn step(&self, step: &str) -> Option<&Jsonb> {
         self.field(step).or_else(|| self.item(step.parse::<i32>().ok()?.into()))
     }
 
-    /// `?`: whether this has the key, or is or holds the string.
+    /// Tells whether this has the key, or is or holds the string, as the operator `?` does.
     pub(crate) fn has(&self, key: &str) -> bool {
         let is_key = |item: &Jsonb| matches!(item, Jsonb::String(text) if text == key);
         match self {
@@ -102,7 +117,8 @@ impl Jsonb {
         }
     }
 
-    /// `@>`. Only at the top may an array contain a bare scalar.
+    /// Tests containment, as the operator `@>` does. Only at the top may an array contain a bare
+    /// scalar.
     pub(crate) fn contains(&self, other: &Jsonb) -> bool {
         match self {
             Jsonb::Array(items) if other.is_scalar() => items.contains(other),
@@ -123,7 +139,8 @@ impl Jsonb {
         }
     }
 
-    /// PostgreSQL's order, in which a document that is an empty array comes even before null.
+    /// Compares whole documents in PostgreSQL's order, in which an empty array comes even before
+    /// null.
     pub(crate) fn cmp_document(&self, other: &Jsonb) -> Ordering {
         other.is_empty_array().cmp(&self.is_empty_array()).then_with(|| self.cmp_nested(other))
     }
@@ -155,17 +172,32 @@ impl Jsonb {
         items.iter().chain(pairs.iter().map(|(_, value)| value))
     }
 
+    /// Returns what is left of `room` after its bytes, if they fit.
+    pub(crate) fn room_left(&self, room: usize) -> Option<usize> {
+        let text_bytes = match self {
+            Jsonb::String(text) => text.len(),
+            Jsonb::Number(number) => number.heap_bytes(),
+            Jsonb::Object(pairs) if pairs.len() < room => {
+                pairs.iter().map(|(key, _)| key.len()).sum()
+            }
+            _ => 0,
+        };
+        let room = room.checked_sub(size_of::<Jsonb>() + text_bytes)?;
+        self.children().try_fold(room, |room, child| child.room_left(room))
+    }
+
     fn depth(&self) -> usize {
         self.children().map(|child| child.depth() + 1).max().unwrap_or(0)
     }
 
-    /// For a document built out of others, which may have grown too deep or too large.
+    /// Checks a document that was built out of others, and so may have grown too deep or too large.
     pub(crate) fn bounded(self) -> Result<Jsonb> {
         crate::value::check_size(self.heap_bytes())?;
         if self.depth() > MAX_DEPTH { Err(too_deep()) } else { Ok(self) }
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
+        crate::interrupt::checkpoint();
         let own = match self {
             Jsonb::String(text) => text.len(),
             Jsonb::Number(number) => number.heap_bytes(),
@@ -177,7 +209,19 @@ impl Jsonb {
         size_of::<Jsonb>() + own + self.children().map(Jsonb::heap_bytes).sum::<usize>()
     }
 
-    /// With `indent`, one item a line, at that depth.
+    /// Formats the document as `jsonb_pretty` does. Indentation can make the text a hundred times
+    /// the document's size.
+    pub(crate) fn pretty(&self) -> Result<String> {
+        crate::value::check_size(self.indentation_bytes(0))?;
+        Ok(format!("{self:#}"))
+    }
+
+    fn indentation_bytes(&self, depth: usize) -> usize {
+        let inner = self.children().map(|child| child.indentation_bytes(depth + 1));
+        depth * INDENT.len() + inner.sum::<usize>()
+    }
+
+    /// Writes the document as text. If `indent` is given, it writes one item a line, at that depth.
     fn write(&self, out: &mut impl Write, indent: Option<usize>) -> fmt::Result {
         let (open, close) = match self {
             Jsonb::Null => return out.write_str("null"),
@@ -189,11 +233,12 @@ impl Jsonb {
         };
         out.write_char(open)?;
         for (index, child) in self.children().enumerate() {
+            crate::interrupt::checkpoint();
             if index > 0 {
                 out.write_str(if indent.is_some() { "," } else { ", " })?;
             }
             if let Some(depth) = indent {
-                write!(out, "\n{}", "    ".repeat(depth + 1))?;
+                write!(out, "\n{}", INDENT.repeat(depth + 1))?;
             }
             if let Jsonb::Object(pairs) = self {
                 write!(out, "{}: ", Quoted(&pairs[index].0))?;
@@ -201,7 +246,7 @@ impl Jsonb {
             child.write(out, indent.map(|depth| depth + 1))?;
         }
         if let Some(depth) = indent {
-            write!(out, "\n{}", "    ".repeat(depth))?;
+            write!(out, "\n{}", INDENT.repeat(depth))?;
         }
         out.write_char(close)
     }
@@ -223,6 +268,7 @@ impl fmt::Display for Quoted<'_> {
         f.write_char('"')?;
         let mut rest = self.0;
         while let Some(at) = rest.bytes().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+            crate::interrupt::checkpoint();
             f.write_str(&rest[..at])?;
             match rest.as_bytes()[at] {
                 b'\x08' => f.write_str("\\b"),

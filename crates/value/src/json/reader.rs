@@ -38,7 +38,7 @@ impl<'a> Raw<'a> {
         }
     }
 
-    /// An object's pairs, or an array's items with empty keys.
+    /// Returns an object's pairs, or an array's items with empty keys.
     pub fn members(self) -> Result<Vec<(Text, Raw<'a>)>> {
         let mut members = Vec::new();
         Reader::new(self.0).container(|reader, key| {
@@ -65,7 +65,8 @@ impl<'a> Raw<'a> {
         }
     }
 
-    /// What `->>` gives.
+    /// Converts the value to text as `->>` does: a string is unescaped, and JSON's null gives
+    /// `None`.
     pub fn to_text(self) -> Result<Option<Text>> {
         match self.kind() {
             "null" => Ok(None),
@@ -139,7 +140,7 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// What lies between the quotes.
+    /// Reads a string, and returns what lies between its quotes.
     fn string(&mut self) -> Result<&'a str> {
         self.expect(b'"')?;
         let mut length = 0;
@@ -161,7 +162,7 @@ impl<'a> Reader<'a> {
         Ok(string)
     }
 
-    /// A number, `true`, `false` or `null`.
+    /// Reads a number, `true`, `false` or `null`.
     fn word(&mut self) -> Result<&'a str> {
         let length = self
             .rest
@@ -178,7 +179,8 @@ impl<'a> Reader<'a> {
     }
 
     fn skip_value(&mut self) -> Result<Raw<'a>> {
-        let (first, start) = (self.peek(), self.rest);
+        let first = self.peek();
+        let start = self.rest;
         match first {
             Some(b'{' | b'[') => self.container(|reader, _| reader.skip_value().map(drop))?,
             Some(b'"') => self.string().map(drop)?,
@@ -229,12 +231,13 @@ pub(super) fn is_number(word: &str) -> bool {
         && digits(crate::wire::split_sign(exponent).1)
 }
 
-/// `escaped` has passed [`Reader::string`], so each escape is whole.
+/// Undoes a string's escapes. `escaped` has passed [`Reader::string`], so each escape is whole.
 fn unescape(escaped: &str) -> Result<Text> {
     if !escaped.contains('\\') {
         return Ok(escaped.into());
     }
-    let (mut text, mut rest) = (String::new(), escaped);
+    let mut text = String::new();
+    let mut rest = escaped;
     while let Some((before, after)) = rest.split_once('\\') {
         text.push_str(before);
         rest = &rest[before.len()..];

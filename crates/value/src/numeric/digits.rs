@@ -9,7 +9,7 @@ use crate::Result;
 #[derive(Clone, Debug)]
 pub(crate) struct Digits {
     pub negative: bool,
-    /// Each from 0 to 9, with no zero at either end. Empty for zero.
+    /// The significant digits, each from 0 to 9, with no zero at either end. Zero has none.
     pub significant: Vec<u8>,
     pub point: i32,
     pub scale: i32,
@@ -51,18 +51,18 @@ impl Digits {
         Some(Digits::new(negative, digits, point, scale))
     }
 
-    /// The digit that is worth 10^`power`.
+    /// Returns the digit that is worth 10^`power`.
     pub fn at(&self, power: i32) -> u8 {
         let index = usize::try_from(self.point - 1 - power).ok();
         index.and_then(|index| self.significant.get(index).copied()).unwrap_or(0)
     }
 
-    /// The power of 10,000 that the first digit falls in.
+    /// Returns the power of 10,000 that the first digit falls in.
     pub fn weight(&self) -> i32 {
         (self.point - 1).div_euclid(4)
     }
 
-    /// The four digits that are worth 10,000^`weight`.
+    /// Returns the four digits that are worth 10,000^`weight`.
     pub fn group(&self, weight: i32) -> u16 {
         (0..4).rev().fold(0, |sum, place| sum * 10 + u16::from(self.at(4 * weight + place)))
     }

@@ -30,7 +30,7 @@ impl Large {
         }
     }
 
-    /// For a result that may have too many digits before the point.
+    /// Makes a `Numeric` of a result, or fails if it has too many digits before the point.
     pub fn bounded(self) -> Result<Numeric> {
         // A digit is more than three bits, so most results need no closer look.
         let digits = MAX_WHOLE_DIGITS + self.scale;
@@ -46,13 +46,13 @@ impl Large {
         self.units.sign().cmp(&Sign::NoSign) as i64
     }
 
-    /// The units at another scale, cut towards zero.
+    /// Returns the units at another scale, cut towards zero.
     pub fn units_at(&self, scale: i32) -> BigInt {
         let factor = power_of_ten(scale - self.scale);
         if scale >= self.scale { &self.units * factor } else { &self.units / factor }
     }
 
-    /// Half away from zero.
+    /// Rounds to `scale` places, with halves going away from zero.
     pub fn round(&self, scale: i32) -> Large {
         Large { units: (self.units_at(scale + 1) + 5 * self.signum()) / 10, scale }
     }
@@ -71,12 +71,12 @@ impl Large {
         Large { units: &self.units * &other.units, scale: self.scale + other.scale }
     }
 
-    /// Cut towards zero. The divisor is not zero.
+    /// Divides to `scale` places, cutting towards zero. The divisor must not be zero.
     pub fn div(&self, divisor: &Large, scale: i32) -> Large {
         Large { units: self.units_at(scale + divisor.scale) / &divisor.units, scale }
     }
 
-    /// The divisor is not zero.
+    /// Returns the remainder of a division. The divisor must not be zero.
     pub fn rem(&self, divisor: &Large) -> Large {
         let scale = self.scale.max(divisor.scale);
         Large { units: self.units_at(scale) % divisor.units_at(scale), scale }
@@ -88,8 +88,8 @@ impl fmt::Display for Large {
         let scale = self.scale as usize;
         let digits = format!("{:0>1$}", self.units.magnitude().to_string(), scale + 1);
         let (whole, fraction) = digits.split_at(digits.len() - scale);
-        let (sign, point) =
-            (if self.signum() < 0 { "-" } else { "" }, if scale > 0 { "." } else { "" });
+        let sign = if self.signum() < 0 { "-" } else { "" };
+        let point = if scale > 0 { "." } else { "" };
         write!(f, "{sign}{whole}{point}{fraction}")
     }
 }

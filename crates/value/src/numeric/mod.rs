@@ -22,7 +22,7 @@ const SIGNIFICANT_DIGITS: i32 = 16;
 const MAX_CHOSEN_SCALE: i32 = 1000;
 /// Any two small numbers can be brought to one scale within an `i128`.
 const MAX_SMALL_SCALE: u8 = 18;
-/// Within these, rounding fits an `i128`.
+/// Within this limit and the next, a number can be rounded in an `i128`.
 const MAX_WIDE_BITS: u64 = 126;
 const MAX_DROPPED_DIGITS: u32 = 37;
 
@@ -31,7 +31,7 @@ pub struct Numeric(Repr);
 
 #[derive(Clone, Debug)]
 enum Repr {
-    /// `units` × 10^-`scale`. Every number that can be small is.
+    /// The number `units` × 10^-`scale`. Every number that fits this form is kept in it.
     Small {
         units: i64,
         scale: u8,
@@ -55,7 +55,7 @@ impl Numeric {
         Numeric(if negative { Repr::NegativeInfinity } else { Repr::Infinity })
     }
 
-    /// `units` × 10^-`scale`.
+    /// Makes the number `units` × 10^-`scale`.
     pub fn scaled(units: i128, scale: u8) -> Numeric {
         match i64::try_from(units) {
             Ok(units) if scale <= MAX_SMALL_SCALE => Numeric::small(units, scale),
@@ -82,7 +82,7 @@ impl Numeric {
         Ok(Numeric::parse(&format!("{value:.*e}", precision - 1))?.trim_scale())
     }
 
-    /// Only for finite numbers.
+    /// Converts a finite number to the large form. The result means nothing for NaN or an infinity.
     fn to_large(&self) -> Large {
         match &self.0 {
             Repr::Small { units, scale } => {
@@ -93,13 +93,14 @@ impl Numeric {
         }
     }
 
-    /// The power of 10,000 and the value of the first group of four digits, as PostgreSQL stores
-    /// a finite number. Its choices of scale depend on these.
+    /// Returns the power of 10,000 and the value of the first group of four digits, as PostgreSQL
+    /// stores a finite number. Its choices of scale depend on these.
     fn leading_group(&self) -> (i32, u16) {
         if let Some((units, scale)) = self.as_small() {
             let Some(log) = units.unsigned_abs().checked_ilog10() else { return (0, 0) };
             let weight = (log as i32 - i32::from(scale)).div_euclid(4);
-            let (units, below) = (u128::from(units.unsigned_abs()), 4 * weight + i32::from(scale));
+            let units = u128::from(units.unsigned_abs());
+            let below = 4 * weight + i32::from(scale);
             let factor = 10u128.pow(below.unsigned_abs());
             return (weight, if below < 0 { units * factor } else { units / factor } as u16);
         }
@@ -107,7 +108,7 @@ impl Numeric {
         digits.map_or((0, 0), |digits| (digits.weight(), digits.group(digits.weight())))
     }
 
-    /// The scale of an inexact result whose first digit is worth about 10^`power`.
+    /// Returns the scale of an inexact result whose first digit is worth about 10^`power`.
     fn scale_for(power: i32, operands: &[&Numeric]) -> i32 {
         let scales = operands.iter().filter_map(|operand| operand.scale());
         scales.fold(SIGNIFICANT_DIGITS - power, i32::max).clamp(0, MAX_CHOSEN_SCALE)
@@ -117,8 +118,8 @@ impl Numeric {
         if let Repr::Small { units, scale } = self.0 { Some((units, scale)) } else { None }
     }
 
-    /// How many whole units of 10^-`scale` it has, rounded down, and whether that is exact. `None`
-    /// if it is not finite, or they are too many.
+    /// Returns how many whole units of 10^-`scale` it has, rounded down, and whether that is exact.
+    /// `None` if it is not finite, or they are too many.
     pub fn floor_in_units(&self, scale: u8) -> Option<(i128, bool)> {
         let (units, own_scale) = match &self.0 {
             Repr::Small { units, scale } => (i128::from(*units), i32::from(*scale)),
@@ -132,7 +133,7 @@ impl Numeric {
         Some((units.div_euclid(factor), units.rem_euclid(factor) == 0))
     }
 
-    /// Two small numbers at the larger of their scales.
+    /// Brings two small numbers to the larger of their scales.
     fn aligned(&self, other: &Numeric) -> Option<(i128, i128, u8)> {
         let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);
         let scale = a_scale.max(b_scale);
@@ -149,7 +150,7 @@ impl Numeric {
         matches!(self.0, Repr::NaN)
     }
 
-    /// -1, 0 or 1. NaN counts as positive.
+    /// Returns the sign as -1, 0 or 1. NaN counts as positive.
     pub fn signum(&self) -> i64 {
         match &self.0 {
             Repr::Small { units, .. } => units.signum(),
@@ -159,7 +160,7 @@ impl Numeric {
         }
     }
 
-    /// How many digits are shown after the point, if the number is finite.
+    /// Returns how many digits are shown after the point, if the number is finite.
     pub fn scale(&self) -> Option<i32> {
         match &self.0 {
             Repr::Small { scale, .. } => Some(i32::from(*scale)),
@@ -168,8 +169,11 @@ impl Numeric {
         }
     }
 
+    /// Estimates the number's size on the heap. The scale counts too. `1e-16000` is small here, but
+    /// an array of them must fit as text.
     pub(crate) fn heap_bytes(&self) -> usize {
-        if let Repr::Large(number) = &self.0 { 56 + number.units.bits() as usize / 8 } else { 0 }
+        let Repr::Large(number) = &self.0 else { return 0 };
+        56 + number.units.bits() as usize / 8 + number.scale as usize
     }
 
     /// Rounds half away from zero, then fails with 22003 if the result does not fit `type_name`.
@@ -186,7 +190,8 @@ impl Numeric {
         self.to_string().parse().unwrap_or(f64::NAN)
     }
 
-    /// The result of an operation on a number that is not finite, from floats of the same kinds.
+    /// Returns the result of an operation on a number that is not finite, from floats of the same
+    /// kinds.
     fn special(&self, other: &Numeric, operation: fn(f64, f64) -> f64) -> Numeric {
         let kind = |n: &Numeric| if n.is_finite() { n.signum() as f64 } else { n.to_f64() };
         match operation(kind(self), kind(other)) {
@@ -234,7 +239,8 @@ impl Numeric {
         }
     }
 
-    /// A product that is not rounded to the greatest scale, for use within a longer calculation.
+    /// Returns a product that is not rounded to the greatest scale, for use within a longer
+    /// calculation.
     pub(crate) fn mul_exact(&self, other: &Numeric) -> Result<Numeric> {
         match (self.scale(), other.scale()) {
             (Some(a), Some(b)) if a + b > MAX_SCALE => {
@@ -256,7 +262,8 @@ impl Numeric {
         if !self.is_finite() || !other.is_finite() {
             return Ok(self.special(other, |a, b| a / b));
         }
-        let (a, b) = (self.leading_group(), other.leading_group());
+        let a = self.leading_group();
+        let b = other.leading_group();
         let scale = Numeric::scale_for(4 * (a.0 - b.0 - i32::from(a.1 <= b.1)), &[self, other]);
         match self.div_small(other, scale) {
             Some(quotient) => Ok(quotient),
@@ -264,7 +271,7 @@ impl Numeric {
         }
     }
 
-    /// Rounded to `scale`, if that can be done in an `i128`.
+    /// Divides and rounds to `scale`, if that can be done in an `i128`.
     fn div_small(&self, other: &Numeric, scale: i32) -> Option<Numeric> {
         let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);
         let shift = u32::try_from(scale + 1 + i32::from(b_scale) - i32::from(a_scale)).ok()?;
@@ -273,7 +280,7 @@ impl Numeric {
         Some(Numeric::scaled(units, u8::try_from(scale).ok()?))
     }
 
-    /// The quotient, cut to a whole number.
+    /// Returns the quotient, cut to a whole number.
     pub fn div_whole(&self, other: &Numeric) -> Result<Numeric> {
         self.check_divisor(other)?;
         if !self.is_finite() || !other.is_finite() {
@@ -295,7 +302,8 @@ impl Numeric {
         }
     }
 
-    /// To `scale` digits after the point (before it, if negative), half away from zero.
+    /// Rounds to `scale` digits after the point (before it, if negative), with halves going away
+    /// from zero.
     pub fn round(&self, scale: i32) -> Result<Numeric> {
         self.rescale(scale, true)
     }
@@ -308,7 +316,8 @@ impl Numeric {
         if let (Some((units, from)), Ok(to @ ..=MAX_SMALL_SCALE)) =
             (self.as_small(), u8::try_from(to))
         {
-            let (units, factor) = (i128::from(units), 10i128.pow(from.abs_diff(to).into()));
+            let units = i128::from(units);
+            let factor = 10i128.pow(from.abs_diff(to).into());
             let half = if round { units.signum() * (factor / 2) } else { 0 };
             let units = if to >= from { units * factor } else { (units + half) / factor };
             return Ok(Numeric::scaled(units, to));
@@ -341,11 +350,12 @@ impl Numeric {
         Ok(self.negate().floor()?.negate())
     }
 
-    /// Without trailing zeros after the point.
+    /// Returns the number without trailing zeros after the point.
     pub fn trim_scale(&self) -> Numeric {
         if let Some((mut units, mut scale)) = self.as_small() {
             while scale > 0 && units % 10 == 0 {
-                (units, scale) = (units / 10, scale - 1);
+                units /= 10;
+                scale -= 1;
             }
             return Numeric::small(units, scale);
         }
@@ -389,8 +399,10 @@ impl fmt::Display for Numeric {
         match &self.0 {
             Repr::Small { units, scale: 0 } => write!(f, "{units}"),
             Repr::Small { units, scale } => {
-                let (sign, one) = (if *units < 0 { "-" } else { "" }, 10u64.pow((*scale).into()));
-                let (units, width) = (units.unsigned_abs(), usize::from(*scale));
+                let sign = if *units < 0 { "-" } else { "" };
+                let one = 10u64.pow((*scale).into());
+                let units = units.unsigned_abs();
+                let width = usize::from(*scale);
                 write!(f, "{sign}{}.{:0width$}", units / one, units % one)
             }
             Repr::Large(number) => write!(f, "{number}"),

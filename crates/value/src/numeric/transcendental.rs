@@ -10,7 +10,8 @@ use crate::builtin::{check_logarithm, check_power, check_root};
 use crate::interrupt::checkpoint;
 use crate::{Result, SqlError};
 
-/// These functions take time cubic in their digits and cannot be cancelled.
+/// The most digits that an argument may have on either side of the point. These functions take time
+/// cubic in their digits and cannot be cancelled.
 const MAX_DIGITS: i32 = 3000;
 /// As in PostgreSQL, e to this power overflows, and to its negative is zero.
 const MAX_EXPONENT: f64 = 6000.0;
@@ -18,11 +19,12 @@ const MAX_EXPONENT: f64 = 6000.0;
 const MAX_EXACT_BITS: u64 = 1 << 19;
 /// Arguments are brought near 0 or 1 by this many halvings or square roots, so series are short.
 const REDUCTIONS: u32 = 20;
-/// More than undoing the reductions loses.
+/// The extra digits to work with, which are more than undoing the reductions loses.
 const SPARE_DIGITS: i32 = 24;
 
 impl Large {
-    /// Of a positive number, good to `scale` places: ln x = 2 atanh((x - 1) / (x + 1)).
+    /// Computes the logarithm of a positive number, good to `scale` places, by ln x = 2 atanh((x -
+    /// 1) / (x + 1)).
     fn ln(&self, scale: i32) -> Large {
         let scale = scale.max(0) + self.scale + SPARE_DIGITS;
         let one = power_of_ten(scale);
@@ -32,25 +34,30 @@ impl Large {
         });
         let mut power = (&near_one - &one) * &one / (&near_one + &one);
         let square = &power * &power / &one;
-        let (mut sum, mut odd) = (BigInt::ZERO, 1);
+        let mut sum = BigInt::ZERO;
+        let mut odd = 1;
         while power != BigInt::ZERO {
             checkpoint();
             sum += &power / odd;
-            (power, odd) = (power * &square / &one, odd + 2);
+            power = power * &square / &one;
+            odd += 2;
         }
         Large { units: sum << (REDUCTIONS + 1), scale }
     }
 
-    /// Good to `digits` significant digits, and no more places than that.
+    /// Computes e to this power, good to `digits` significant digits, and no more places than that.
     fn exp(&self, digits: i32) -> Large {
         let scale = digits + SPARE_DIGITS;
         let one = power_of_ten(scale);
         let near_zero = self.units_at(scale) >> REDUCTIONS;
-        let (mut sum, mut term, mut index) = (BigInt::ZERO, one.clone(), 1);
+        let mut sum = BigInt::ZERO;
+        let mut term = one.clone();
+        let mut index = 1;
         while term != BigInt::ZERO {
             checkpoint();
             sum += &term;
-            (term, index) = (term * &near_zero / &one / index, index + 1);
+            term = term * &near_zero / &one / index;
+            index += 1;
         }
         Large { units: (0..REDUCTIONS).fold(sum, |x, _| &x * &x / &one), scale }
     }
@@ -66,7 +73,7 @@ impl Numeric {
         )))
     }
 
-    /// The power of ten of the first digit; 0 for zero.
+    /// Returns the power of ten of the first digit; 0 for zero.
     fn magnitude(&self) -> i32 {
         self.digits()
             .filter(|digits| !digits.significant.is_empty())
@@ -119,7 +126,8 @@ impl Numeric {
         }
         let scale = Numeric::scale_for(self.ln_magnitude()? - base.ln_magnitude()?, &[self, base]);
         let working = scale + 2 * base.ln_magnitude()?.abs();
-        let (number, base) = (self.checked_large()?.ln(working), base.checked_large()?.ln(working));
+        let number = self.checked_large()?.ln(working);
+        let base = base.checked_large()?.ln(working);
         number.div(&base, scale + 1).round(scale).bounded()
     }
 
@@ -145,9 +153,11 @@ impl Numeric {
         Ok(if odd && self.signum() < 0 { result.negate() } else { result })
     }
 
-    /// `count` is the exponent, if that is a small whole number.
+    /// Raises a positive number to a power. `count` is the exponent, if that is a small whole
+    /// number.
     fn positive_pow(&self, exponent: &Numeric, count: Option<i32>) -> Result<Numeric> {
-        let (base, whole_scale) = (self.checked_large()?, Numeric::scale_for(0, &[self]));
+        let base = self.checked_large()?;
+        let whole_scale = Numeric::scale_for(0, &[self]);
         let bits = base.units.bits().max(4 * base.scale as u64).max(1);
         if let Some(count) =
             count.filter(|count| u64::from(count.unsigned_abs()) * bits <= MAX_EXACT_BITS)
@@ -187,12 +197,13 @@ impl Numeric {
     }
 }
 
-/// About how many digits e^`size` has before the point.
+/// Returns about how many digits e^`size` has before the point.
 fn digits_of(size: f64) -> i32 {
     (size * LOG10_E).clamp(-1e6, 1e6) as i32
 }
 
-/// e to a power of about `size`, which `exponent` gives to as many places as are asked for.
+/// Computes e to a power of about `size`, which `exponent` gives to as many places as are asked
+/// for.
 fn exponential(size: f64, scale: i32, exponent: impl Fn(i32) -> Large) -> Result<Numeric> {
     if size >= MAX_EXPONENT {
         return Err(overflow());

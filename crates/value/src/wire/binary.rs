@@ -67,6 +67,7 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
             composite.record(values.collect::<Result<_>>()?, false)?
         }
         _ if ty.is_reg() => reg_value(context, ty, u32::from_be_bytes(take(input)?)),
+        // For the remaining types, the rest of the input is the value's text.
         _ => parse_text(context, ty, check_text(std::mem::take(input))?)?,
     })
 }
@@ -78,7 +79,10 @@ fn read_timestamp(input: &mut &[u8]) -> Result<i64> {
 
 fn read_numeric(input: &mut &[u8]) -> Result<Numeric> {
     let mut word = || take(input).map(u16::from_be_bytes);
-    let (count, weight, sign, scale) = (word()?, word()? as i16, word()?, word()?);
+    let count = word()?;
+    let weight = word()? as i16;
+    let sign = word()?;
+    let scale = word()?;
     let mut digits = Vec::new();
     for _ in 0..count {
         let group = Some(word()?).filter(|&group| group < 10_000).ok_or_else(malformed)?;
@@ -95,7 +99,8 @@ fn read_numeric(input: &mut &[u8]) -> Result<Numeric> {
 }
 
 fn read_array(context: &Context, element: &Type, input: &mut &[u8]) -> Result<Array> {
-    let (count, _has_nulls) = (take_i32(input)?, take_i32(input)?);
+    let count = take_i32(input)?;
+    let _has_nulls = take_i32(input)?;
     take_oid(input, element)?;
     let dimension = |_| Ok(Dimension { length: take_i32(input)?, lower: take_i32(input)? });
     let dimensions = (0..count).map(dimension).collect::<Result<Vec<_>>>()?;
@@ -168,6 +173,7 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
             show(out, json);
         }
         Value::Array(array) => {
+            // An array has a header, each dimension's length and lower bound, and then its items.
             let element = ty.element().ok_or_else(|| value.mistyped())?;
             let has_nulls = array.items().iter().any(Value::is_null);
             let header = [array.dimensions().len() as i32, has_nulls.into(), element.oid() as i32];
@@ -176,6 +182,7 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
             array.items().iter().try_for_each(|item| write_item(element, item, out))?;
         }
         Value::Record(record) => {
+            // A record has its number of fields, and then each field's type and value.
             out.extend((record.values.len() as i32).to_be_bytes());
             for (field, value) in record.fields.iter().zip(&record.values) {
                 out.extend(field.ty.oid().to_be_bytes());
@@ -197,7 +204,8 @@ fn write_item(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
-/// Groups of four digits, aligned at the point; the weight is the first group's power of 10,000.
+/// Writes a number as groups of four digits, aligned at the point. The weight is the first group's
+/// power of 10,000.
 fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
     let words = match number.digits() {
         None if number.is_nan() => vec![0, 0, NAN, 0],

@@ -2,6 +2,8 @@
 
 use super::{is_space, parse_text, show, to_text, trim, write_text};
 use crate::array::{MAX_DIMENSIONS, MAX_ITEMS, too_large};
+use crate::extent::Extent;
+use crate::interrupt::checkpoint;
 use crate::{Array, CompositeType, Context, Dimension, Record, Result, Type, Value, bail, error};
 
 pub(super) fn parse_array(context: &Context, element: &Type, text: &str) -> Result<Array> {
@@ -26,10 +28,13 @@ pub(super) fn parse_array(context: &Context, element: &Type, text: &str) -> Resu
         false if declared.iter().map(|d| d.length).eq(found.map(|d| d.length)) => declared,
         false => return Err(malformed()),
     };
-    let items = reader.items.iter().map(|item| match item {
+    let items = reader.items.iter().inspect(|_| checkpoint()).map(|item| match item {
         Some(text) => parse_text(context, element, text),
         None => Ok(Value::Null),
     });
+    // A short item can be a large value, so the sum is checked as it grows.
+    let mut extent = Extent::default();
+    let items = items.map(|item| item.and_then(|item| extent.add(&item).map(|()| item)));
     Array::shaped(dimensions, items.collect::<Result<_>>()?)
 }
 
@@ -49,13 +54,14 @@ impl ArrayReader<'_> {
         self.rest.strip_prefix(wanted).map(|rest| self.rest = rest).is_some()
     }
 
-    /// `[0:2][1:3]=`, if present.
+    /// Reads an array's explicit bounds, such as `[0:2][1:3]=`, if they are present.
     fn bounds(&mut self) -> Option<Vec<Dimension>> {
         let mut dimensions = Vec::new();
         while self.eat('[') {
             let (bounds, rest) = self.rest.split_once(']')?;
             let (lower, upper) = bounds.split_once(':').unwrap_or(("1", bounds));
-            let (lower, upper) = (lower.parse::<i32>().ok()?, upper.parse::<i32>().ok()?);
+            let lower = lower.parse::<i32>().ok()?;
+            let upper = upper.parse::<i32>().ok()?;
             dimensions.push(Dimension { lower, length: upper.checked_sub(lower)?.checked_add(1)? });
             self.rest = rest;
         }
@@ -67,6 +73,7 @@ impl ArrayReader<'_> {
         self.lengths.resize(self.lengths.len().max(depth + 1), None);
         let mut length = 0;
         while !self.eat('}') {
+            checkpoint();
             (self.items.len() <= MAX_ITEMS && (length == 0 || self.eat(','))).then_some(())?;
             self.rest = self.rest.trim_start_matches(is_space);
             if self.rest.starts_with('{') {
@@ -83,14 +90,17 @@ impl ArrayReader<'_> {
 
     fn item(&mut self) -> Option<()> {
         let quoted = self.eat('"');
-        let (mut text, mut kept, mut escaped) = (String::new(), 0, false);
+        let mut text = String::new();
+        let mut kept = 0;
+        let mut escaped = false;
         let mut chars = self.rest.chars();
         loop {
             self.rest = chars.as_str();
             match chars.next()? {
                 '\\' => {
                     text.push(chars.next()?);
-                    (kept, escaped) = (text.len(), true);
+                    kept = text.len();
+                    escaped = true;
                 }
                 '"' if quoted => break self.rest = chars.as_str(),
                 ',' | '}' if !quoted => break,
@@ -126,6 +136,7 @@ fn write_list(context: &Context, dimensions: &[Dimension], items: &[Value], out:
     out.push(b'{');
     if let [outer, inner @ ..] = dimensions {
         for (index, part) in items.chunks(items.len() / outer.length as usize).enumerate() {
+            checkpoint();
             if index > 0 {
                 out.push(b',');
             }
@@ -139,7 +150,8 @@ fn write_list(context: &Context, dimensions: &[Dimension], items: &[Value], out:
     out.push(b'}');
 }
 
-/// Quotes where needed. Arrays escape with a backslash, and records by doubling.
+/// Writes an item of an array or a record, in quotes if it needs them. Arrays escape with a
+/// backslash, and records by doubling.
 fn write_quoted(context: &Context, value: &Value, in_array: bool, out: &mut Vec<u8>) {
     let start = out.len();
     write_text(context, value, out);
@@ -188,7 +200,9 @@ pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) ->
 
 fn split_record(text: &str, count: usize) -> Option<Vec<Option<String>>> {
     let mut chars = text.strip_prefix('(')?.chars().peekable();
-    let (mut parts, mut part, mut quoted) = (Vec::new(), None::<String>, false);
+    let mut parts = Vec::new();
+    let mut part = None::<String>;
+    let mut quoted = false;
     while parts.len() < count {
         match chars.next()? {
             end @ (',' | ')') if !quoted => {

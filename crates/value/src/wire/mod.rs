@@ -15,7 +15,7 @@ pub(crate) use scalar::{char_byte, char_value, hex, parse_bytea_escapes, parse_h
 use crate::datetime::{self, IntervalFields};
 use crate::{Context, Jsonb, Numeric, Oid, Result, SqlError, Type, Value, bail, error, json};
 
-/// `name` holds 63 bytes.
+/// A value of type `name` holds at most this many bytes.
 const MAX_NAME_BYTES: usize = 63;
 
 pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {

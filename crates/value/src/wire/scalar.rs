@@ -35,7 +35,7 @@ pub(super) fn parse_bool(text: &str) -> Result<bool> {
     }
 }
 
-/// The byte that a `"char"` holds, from its text form.
+/// Returns the byte that a `"char"` holds, from its text form.
 pub(crate) fn char_byte(text: &str) -> u8 {
     let octal = text.strip_prefix('\\').filter(|digits| digits.len() == 3);
     let escaped = octal.and_then(|digits| u8::from_str_radix(digits, 8).ok());
@@ -92,7 +92,7 @@ pub(crate) fn parse_bytea_escapes(text: &str) -> Result<Vec<u8>> {
     }
 }
 
-/// Braces are optional, and so is a hyphen after any group of four digits.
+/// Parses a UUID. Braces are optional, and so is a hyphen after any group of four digits.
 pub(super) fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     let mut rest = text.strip_prefix('{').map_or(Some(text), |inner| inner.strip_suffix('}'))?;
     let mut value = 0u128;

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
+use ledgerline_log::page::KeyHash;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::feed::Map;
-use ledgerline_protocol::message::{Ask, ReadPage};
+use ledgerline_protocol::message::{ReadPage, RequestBody};
 use ledgerline_protocol::reads::Actions;
 
 use super::{Reader, encode_request};
@@ -33,7 +34,7 @@ pub(super) struct Sender {
     /// The links whose answers may wait for this thread. It is empty whenever there are no rounds.
     polled: Vec<(NodeId, Link)>,
     last_send: Instant,
-    /// Only room to work in.
+    /// A buffer that is reused for sending and for receiving, and is empty in between.
     frames: Vec<Bytes>,
 }
 
@@ -48,6 +49,8 @@ impl Sender {
         loop {
             let began = shared.host.now();
             self.receive();
+            // Ask the state machine which requests to send and which reads have ended. The sending
+            // is done outside its lock.
             let (map, next_poll, round) = {
                 let mut state = shared.state.lock();
                 let next_poll = state.reads.poll(shared.host.now(), &mut self.actions);
@@ -65,7 +68,9 @@ impl Sender {
                 self.reader.deliver(finished);
             }
 
-            let (host, woken) = (&shared.host, shared.wake_sender.notified());
+            // Sleep until the next round or, without rounds, until a request or a deadline comes.
+            let host = &shared.host;
+            let woken = shared.wake_sender.notified();
             match (round, next_poll) {
                 (Some(length), _) => host.runtime.sleep_until(began + length).await,
                 (None, Some(at)) => _ = host.timeout(at.since(host.now()), woken).await,
@@ -74,6 +79,7 @@ impl Sender {
         }
     }
 
+    /// How long the present round lasts, or `None` if there is too little to do for rounds.
     fn round_length(&mut self, now: Instant, pending_reads: usize) -> Option<Duration> {
         if !self.actions.sends.is_empty() {
             self.last_send = now;
@@ -93,19 +99,27 @@ impl Sender {
     }
 
     fn send(&mut self, map: &Map) {
-        self.actions.sends.sort_by_key(|&(node, _)| node);
+        self.actions.sends.sort_by_key(|&(node, ..)| node);
         for reads in self.actions.sends.chunk_by(is_for_same_node) {
             let node = reads[0].0;
             let Some(link) = self.reader.link(map, node).filter(|link| !link.is_broken()) else {
                 self.reader.handle_loss(node);
                 continue;
             };
-            let encode = |&(_, read): &(_, _)| encode_request(map, node, Ask::ReadPage(read));
+            let encode = |&(_, read, key): &Outgoing| {
+                encode_request(
+                    map,
+                    node,
+                    key.map_or(RequestBody::ReadPage(read), |it| RequestBody::Probe(read, it)),
+                )
+            };
             self.frames.extend(reads.iter().map(encode));
             link.send_all(&mut self.frames);
         }
     }
 
+    /// Starts polling the links that owe many answers, and gives those that owe none back to the
+    /// network's threads.
     fn choose_polled_links(&mut self, map: &Map, is_in_rounds: bool) {
         if !is_in_rounds && self.polled.is_empty() {
             return;
@@ -127,6 +141,8 @@ impl Sender {
     }
 }
 
-fn is_for_same_node(a: &(NodeId, ReadPage), b: &(NodeId, ReadPage)) -> bool {
+type Outgoing = (NodeId, ReadPage, Option<KeyHash>);
+
+fn is_for_same_node(a: &Outgoing, b: &Outgoing) -> bool {
     a.0 == b.0
 }

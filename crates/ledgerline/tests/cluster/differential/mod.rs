@@ -14,7 +14,7 @@ mod scripts;
 mod statement;
 mod template;
 
-use crate::harness::{Cluster, Postgres};
+use ledgerline_testbed::{Cluster, Postgres};
 
 struct Servers {
     cluster: Cluster,

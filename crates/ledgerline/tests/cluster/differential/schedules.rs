@@ -1,7 +1,7 @@
-//! The server's tests hold Ledgerline to the answers in crates/server/tests/schedules. This test
+//! The server's tests hold Ledgerline to the answers in crates/sql/tests/schedules. This test
 //! shows that those answers are PostgreSQL's.
 
-#[path = "../../../../server/tests/schedules/runner.rs"]
+#[path = "../../../../server/tests/server/schedule_runner.rs"]
 mod runner;
 
 use tokio_postgres::Config;

@@ -1,4 +1,4 @@
-//! The `sqllogictest` files in `tests/sql`, one for each feature. PostgreSQL must pass them too,
+//! The `sqllogictest` files in `crates/sql/tests/logic`, one for each feature. PostgreSQL must pass them too,
 //! which shows that what they expect is right.
 
 use std::path::Path;
@@ -39,7 +39,7 @@ impl AsyncDB for Database {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_feature_behaves_as_its_script_says() {
     let servers = Servers::start().await;
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sql/tests/logic");
     let mut failures = Vec::new();
     for entry in folder.read_dir().expect("the scripts") {
         let path = entry.expect("a script").path();

@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::Path;
 
+use ledgerline_archive as archive;
+use ledgerline_catalog as catalog;
+use ledgerline_catalog::encoding::CATALOG_VERSION;
 use ledgerline_meta::embedded::formats as embedded;
 use ledgerline_protocol::codec::{self, Encoding, Message};
 use ledgerline_protocol::{feed, message, metadata};
-use ledgerline_sql::catalog::{self, encoding::CATALOG_VERSION};
 use ledgerline_storage::formats as storage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,8 +31,8 @@ fn wire() -> Format {
     format.message::<message::Reply>("Reply");
     format.message::<feed::Call>("Call");
     format.message::<feed::Notice>("Notice");
-    format.message::<storage::PeerAsk>("PeerAsk");
-    format.message::<storage::PeerAnswer>("PeerAnswer");
+    format.message::<storage::PeerRequest>("PeerAsk");
+    format.message::<storage::PeerReply>("PeerAnswer");
     format.message::<embedded::Request>("MetadataRequest");
     format.message::<embedded::Reply>("MetadataReply");
     format
@@ -64,26 +66,38 @@ fn every_metadata_value_is_pinned() {
     pin::<metadata::VolumeState>(&mut format, "VolumeState");
     pin::<metadata::Registration>(&mut format, "Registration");
     pin::<metadata::DatabaseNode>(&mut format, "DatabaseNode");
+    pin::<ledgerline_protocol::origin::RestorePlan>(&mut format, "RestorePlan");
+    pin::<ledgerline_protocol::origin::Fetched>(&mut format, "Fetched");
     pin::<Vec<embedded::Entry>>(&mut format, "Entries");
+    format.finish();
+}
+
+fn pin<T: Serialize + DeserializeOwned>(format: &mut Format, name: &str) {
+    let encode = |value: &T| {
+        let mut bytes = Vec::new();
+        codec::write_tagged(&mut bytes, value);
+        bytes
+    };
+    format.stored(name, encode, codec::read_tagged);
+}
+
+#[test]
+fn every_value_in_the_archive_is_pinned() {
+    let mut format = Format::open("archive.txt", "ARCHIVE_VERSION", archive::ARCHIVE_VERSION);
+    pin::<archive::Marker>(&mut format, "Marker");
+    pin::<ledgerline_protocol::archiving::Manifest>(&mut format, "Manifest");
     format.finish();
 }
 
 #[test]
 fn every_small_file_of_a_storage_node_is_pinned() {
-    fn pin<T: Serialize + DeserializeOwned>(format: &mut Format, name: &str) {
-        let encode = |value: &T| {
-            let mut bytes = Vec::new();
-            codec::write_tagged(&mut bytes, value);
-            bytes
-        };
-        format.stored(name, encode, codec::read_tagged);
-    }
     let mut format = Format::open("disk.txt", "DISK_VERSION", storage::DISK_VERSION);
     pin::<storage::Identity>(&mut format, "Identity");
     pin::<storage::Manifest>(&mut format, "Manifest");
     pin::<storage::ScrubPlace>(&mut format, "ScrubPlace");
     pin::<storage::CopyPlan>(&mut format, "CopyPlan");
-    pin::<storage::Orders>(&mut format, "Orders");
+    pin::<storage::PagesPlan>(&mut format, "PagesPlan");
+    pin::<storage::HardState>(&mut format, "Orders");
     format.finish();
 }
 
@@ -190,7 +204,7 @@ impl Format {
         self.check(name, encode, decode);
         for sample in self.samples.iter().filter(|it| it.type_name == name) {
             let value = sample.value();
-            // The orders keep a copy of a message, which is read as it would be from the wire.
+            // The hard state keeps a copy of a message, which is read as it would be from the wire.
             for pointer in objects(&value, String::new()) {
                 if name == "Orders" && pointer.starts_with("/assignment") {
                     continue;

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_host::{Link, real};
 use ledgerline_protocol::codec::{self, Message};
+use ledgerline_testbed::{Cluster, metric, until};
 use serde::Serialize;
-
-use crate::harness::{Cluster, metric, until};
 
 #[derive(Serialize)]
 enum OfALaterBuild {

@@ -6,14 +6,14 @@
 use std::fs;
 use std::path::Path;
 
+use ledgerline_catalog::encoding::CATALOG_VERSION;
 use ledgerline_protocol::codec::METADATA_VERSION;
-use ledgerline_sql::catalog::encoding::CATALOG_VERSION;
 use ledgerline_storage::formats::DISK_VERSION;
+use ledgerline_testbed::{Cluster, ledgerline, query, run, succeed, until};
 use serde_json::Value;
 use tokio::process::Command;
 
 use super::{is_pinning, pinned_file};
-use crate::harness::{Cluster, ledgerline, query, run, succeed, until};
 
 const ARCHIVE: &str = "volume.tar.gz";
 /// The first script's changes are flushed to layers, and the second's stay in the journals.

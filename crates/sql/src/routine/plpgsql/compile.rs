@@ -55,7 +55,8 @@ pub struct Cursor {
     pub query: Option<(String, Option<usize>)>,
 }
 
-/// `namespace` holds the parameters, under the routine's name as their label.
+/// Compiles a routine's body. `namespace` holds the parameters, under the routine's name as their
+/// label.
 pub fn compile(
     cx: &Context,
     body: &str,
@@ -132,7 +133,7 @@ impl Compiler<'_> {
         self.program.iterations - 1
     }
 
-    /// Empty if there is none.
+    /// Reads a label, and returns an empty string if there is none.
     fn label(&mut self) -> Result<String> {
         if !self.tokens.take("<<") {
             return Ok(String::new());
@@ -179,7 +180,8 @@ impl Compiler<'_> {
 
     /// Looks ahead from a `BEGIN`, because every jump out of a protected block must know of it.
     fn has_exception_section(&mut self) -> bool {
-        let (start, mut depth) = (self.tokens.at, 0);
+        let start = self.tokens.at;
+        let mut depth = 0;
         let found = loop {
             let tokens = &mut self.tokens;
             let starts_statement = tokens.after(&[";", "begin", "then", "else", "loop", ">>"]);
@@ -232,7 +234,7 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    /// A condition's name or `SQLSTATE '…'`, with the words that gave it.
+    /// Reads a condition's name or `SQLSTATE '…'`. Returns its code, and the words that gave it.
     pub fn condition(&mut self) -> Result<(SqlState, String)> {
         if self.tokens.take("sqlstate") {
             let code = self.tokens.take_string()?.ok_or_else(|| self.tokens.unexpected())?;
@@ -357,7 +359,7 @@ impl Compiler<'_> {
     pub fn statements(&mut self) -> Result<()> {
         self.nesting += 1;
         if self.nesting > MAX_NESTING {
-            return Err(crate::parse::too_deep());
+            return Err(ledgerline_catalog::parse::too_deep());
         }
         while !self.tokens.is_any(&["end", "else", "elsif", "elseif", "when", "exception"]) {
             self.statement()?;
@@ -390,7 +392,8 @@ impl Compiler<'_> {
     }
 
     fn branch(&mut self) -> Result<()> {
-        let (statement, mut exits) = (self.statement, Vec::new());
+        let statement = self.statement;
+        let mut exits = Vec::new();
         self.tokens.expect("if")?;
         while exits.is_empty() || self.tokens.take("elsif") || self.tokens.take("elseif") {
             let condition = self.expression(&["then"])?;
@@ -404,7 +407,7 @@ impl Compiler<'_> {
         self.tokens.expect("end if")
     }
 
-    /// `THEN …`. Gives the jump that leaves the whole statement.
+    /// Compiles `THEN …`, and returns the jump that leaves the whole statement.
     fn arm(&mut self, condition: Fragment) -> Result<StepIndex> {
         self.tokens.expect("then")?;
         let skip = self.emit(Op::JumpUnless(condition, 0));
@@ -416,7 +419,8 @@ impl Compiler<'_> {
 
     fn case(&mut self) -> Result<()> {
         const SUBJECT: &str = "case subject";
-        let (statement, outer) = (self.statement, self.program.namespace.visible);
+        let statement = self.statement;
+        let outer = self.program.namespace.visible;
         self.tokens.expect("case")?;
         let subject = self.tokens.text_until(&["when"])?;
         if !subject.is_empty() {
@@ -424,7 +428,8 @@ impl Compiler<'_> {
             let query = Fragment::statement(&format!("SELECT ({subject}) AS value"), outer)?;
             let record = Variable::new(SUBJECT, Type::Record);
             let slot = self.program.namespace.declare("", SUBJECT, record);
-            let (iteration, targets) = (self.new_iteration(), vec![Target::whole(slot)]);
+            let iteration = self.new_iteration();
+            let targets = vec![Target::whole(slot)];
             self.emit(Op::Start(iteration, Source::Query(Query::Static(query))));
             let next = self.emit(Op::Next { iteration, targets, done: 0 });
             self.land([next]);

@@ -98,12 +98,13 @@ impl Compiler<'_> {
             return Err(SqlError::unsupported("FOREACH … SLICE"));
         }
         self.tokens.expect("in array")?;
-        let (array, iteration) = (self.expression(&["loop"])?, self.new_iteration());
+        let array = self.expression(&["loop"])?;
+        let iteration = self.new_iteration();
         self.emit(Op::Start(iteration, Source::Array(array)));
         self.iterate(label, iteration, targets)
     }
 
-    /// `EXIT` or `CONTINUE`.
+    /// Compiles `EXIT` or `CONTINUE`.
     pub fn leave(&mut self, exit: bool) -> Result<()> {
         self.tokens.at += 1;
         let wanted = if self.tokens.is("when") { None } else { self.tokens.take_name() };

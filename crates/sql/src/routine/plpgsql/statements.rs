@@ -34,7 +34,7 @@ impl Compiler<'_> {
         compile(self)
     }
 
-    /// A variable, or one field of it.
+    /// Reads the target of an assignment: a variable, or one field of it.
     pub fn target(&mut self) -> Result<Target> {
         let mut names = self.tokens.dotted_name()?;
         let namespace = &self.program.namespace;
@@ -100,7 +100,7 @@ impl Compiler<'_> {
         Fragment::statement(text, self.program.namespace.visible)
     }
 
-    /// A statement, or `EXECUTE … [USING …]`.
+    /// Reads a query: a statement, or `EXECUTE … [USING …]`.
     pub fn query(&mut self, stops: &[&str]) -> Result<Query> {
         if !self.tokens.take("execute") {
             let text = self.tokens.text_until(stops)?;
@@ -125,7 +125,8 @@ impl Compiler<'_> {
     }
 
     fn sql(&mut self) -> Result<()> {
-        let (mut text, mut into) = (String::new(), None);
+        let mut text = String::new();
+        let mut into = None;
         loop {
             text.push_str(self.tokens.text_until(&["into", ";"])?);
             if self.tokens.is(";") {
@@ -166,7 +167,8 @@ impl Compiler<'_> {
     fn call(&mut self) -> Result<()> {
         let start = self.tokens.at;
         let text = self.tokens.text_until(&[";"])?;
-        let (statement, end) = (self.fragment(text)?, self.tokens.at);
+        let statement = self.fragment(text)?;
+        let end = self.tokens.at;
         self.tokens.at = start;
         self.tokens.text_until(&["("])?;
         self.tokens.at += 1;
@@ -336,8 +338,8 @@ impl Compiler<'_> {
             self.tokens.expect(if index == 0 { "(" } else { "," })?;
             let at = match self.tokens.peek(1) {
                 ":=" => {
-                    let (name, variables) =
-                        (self.tokens.name()?, &self.program.namespace.variables);
+                    let name = self.tokens.name()?;
+                    let variables = &self.program.namespace.variables;
                     self.tokens.expect(":=")?;
                     unset.iter().position(|&slot| variables[slot].name == name)
                 }

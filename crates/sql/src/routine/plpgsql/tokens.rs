@@ -1,10 +1,9 @@
 //! A cursor over a body's tokens, as PostgreSQL's own scanner cuts them.
 
+use ledgerline_catalog::parse::{Reservation, parse_expression};
 use ledgerline_value::{Result, SqlError, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Token as Kind, a_const::Val};
-
-use crate::parse::parse_expression;
 
 struct Token {
     start: usize,
@@ -29,13 +28,17 @@ pub struct Tokens<'a> {
 
 impl<'a> Tokens<'a> {
     pub fn new(source: &'a str) -> Result<Tokens<'a>> {
+        let _reservation = Reservation::for_scanning(source)?;
         let scanned = pg_query::scan(source).map_err(|error| match error {
             pg_query::Error::Scan(message) => error!(SYNTAX_ERROR, "{message}"),
             other => error!(SYNTAX_ERROR, "{other}"),
         })?;
-        let (mut tokens, mut line, mut counted) = (Vec::new(), 1, 0);
+        let mut tokens = Vec::new();
+        let mut line = 1;
+        let mut counted = 0;
         for token in scanned.tokens {
-            let (start, end) = (token.start as usize, token.end as usize);
+            let start = token.start as usize;
+            let end = token.end as usize;
             if source.get(counted..start).is_none() || source.get(start..end).is_none() {
                 return Err(SqlError::unsupported("this kind of literal in PL/pgSQL"));
             }
@@ -53,7 +56,7 @@ impl<'a> Tokens<'a> {
         Ok(Tokens { source, tokens, at: 0 })
     }
 
-    /// Empty past the end.
+    /// Returns the text of the token `ahead` places on, or an empty string past the end.
     pub fn peek(&self, ahead: usize) -> &'a str {
         self.tokens.get(self.at + ahead).map_or("", |token| &self.source[token.start..token.end])
     }
@@ -127,10 +130,12 @@ impl<'a> Tokens<'a> {
         }
     }
 
-    /// The source up to the first of `stops` that is outside brackets and `CASE`. That token is
-    /// left to be read.
+    /// Reads the source up to the first of `stops` that is outside brackets and `CASE`. That token
+    /// is left to be read.
     pub fn text_until(&mut self, stops: &[&str]) -> Result<&'a str> {
-        let (first, mut depth, mut cases) = (self.at, 0u32, 0u32);
+        let first = self.at;
+        let mut depth = 0u32;
+        let mut cases = 0u32;
         while depth + cases > 0 || !self.is_any(stops) {
             let is_label = self.at > first && self.after(&[".", "as"]);
             match self.peek(0) {

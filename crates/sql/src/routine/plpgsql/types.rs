@@ -1,10 +1,11 @@
 //! The three ways to give a variable's type.
 
+use ledgerline_catalog::parse::parse_expression;
 use ledgerline_value::{Result, Type, bail};
 use pg_query::NodeEnum;
 
-use crate::parse::parse_expression;
-use crate::{Context, resolve_type};
+use crate::Context;
+use crate::statement::resolve_type;
 
 pub fn named(cx: &Context, text: &str) -> Result<(Type, i32)> {
     if let Some(NodeEnum::TypeCast(cast)) = parse_expression(&format!("CAST(NULL AS {text})"))?.node
@@ -15,7 +16,7 @@ pub fn named(cx: &Context, text: &str) -> Result<(Type, i32)> {
     bail!(SYNTAX_ERROR, "invalid type name \"{text}\"")
 }
 
-/// `table%ROWTYPE`
+/// Resolves `table%ROWTYPE`.
 pub fn of_row(cx: &Context, names: &[String]) -> Result<Type> {
     match names {
         [table] => Ok(cx.catalog.resolve_relation(&cx.path, "", table)?.row_type()),
@@ -24,7 +25,7 @@ pub fn of_row(cx: &Context, names: &[String]) -> Result<Type> {
     }
 }
 
-/// `table.column%TYPE`
+/// Resolves `table.column%TYPE`.
 pub fn of_column(cx: &Context, names: &[String]) -> Result<(Type, i32)> {
     let (schema, table, column) = match names {
         [table, column] => ("", table, column),

@@ -9,25 +9,26 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_catalog::Oid;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, TimeZone, bail};
 
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
 use super::Severity;
-use crate::catalog::Oid;
 
 /// Bounds the memory that a client can take with settings of its own invention.
 const MAX_CUSTOM_SETTINGS: usize = 1000;
-/// Their names outlast every rollback, and so every charge.
+/// Bounds a custom setting's name, which outlasts every rollback and so cannot be left to a charge.
 const MAX_CUSTOM_NAME_BYTES: usize = 1024;
 /// Roughly what a string takes in a list or a map, beyond its text.
 const ENTRY_BYTES: usize = 64;
 
-/// One version of every setting. The fields are those read for each statement, ready parsed.
+/// One version of every setting. Those that each statement reads also have a field, ready parsed.
 #[derive(Clone)]
 pub struct Values {
-    /// Those that differ from the table's default, by the table's spelling; custom ones in lower case.
+    /// The text of the settings that have been given a value. A known one is under the table's
+    /// spelling of its name, and a custom one in lower case.
     text: BTreeMap<String, String>,
     pub search_path: Vec<String>,
     pub time_zone: TimeZone,
@@ -48,7 +49,7 @@ pub struct Values {
     pub role: Option<Oid>,
     /// The [`Settings::version`] at each setting's last plain `SET`, by the same names as `text`.
     set_at: BTreeMap<String, u64>,
-    /// The same for `RESET ALL`.
+    /// The [`Settings::version`] at the last `RESET ALL`.
     reset_at: u64,
     /// Each savepoint may keep a version of its own, so each is charged for.
     memory: Charge,
@@ -73,13 +74,15 @@ pub struct Mark {
 
 pub struct Settings {
     now: Mark,
-    /// How the transaction found them; `None` until it changes one.
+    /// The settings as the transaction found them, for a rollback. It is `None` until it changes
+    /// one.
     before: Option<Mark>,
     /// What `RESET` returns to.
     at_login: Arc<Values>,
     /// Counts changes, so that whatever is derived from settings knows when to look again.
     version: u64,
-    /// A custom setting, once made, goes on existing: empty, if its transaction has ended.
+    /// The names of all the custom settings that have ever been set. As in PostgreSQL, one whose
+    /// value has been rolled back still exists, and is empty.
     custom: BTreeSet<String>,
 }
 
@@ -104,7 +107,8 @@ impl Values {
         Ok(self.memory.cover(bytes)?)
     }
 
-    /// `value` has been normalized.
+    /// Stores a value that has already been normalized, and updates the field that is parsed from
+    /// it.
     fn store(&mut self, name: &str, value: &str) -> Result<()> {
         let timeout = || table::milliseconds(value).filter(|&ms| ms > 0).map(Duration::from_millis);
         match name {
@@ -178,7 +182,7 @@ impl Settings {
             extra_errors: ExtraChecks::default(),
             extra_warnings: ExtraChecks::default(),
             restricts_views: false,
-            session_role: crate::catalog::PUBLIC,
+            session_role: ledgerline_catalog::PUBLIC,
             role: None,
             set_at: BTreeMap::new(),
             reset_at: 0,
@@ -192,7 +196,7 @@ impl Settings {
         self.version
     }
 
-    /// `None` resets it.
+    /// Checks and stores a setting's value, or with `None` returns it to its value at login.
     pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let reset = || self.at_login.get(name).unwrap_or_default().to_owned();
         let (name, value) = match table::find(name) {
@@ -228,12 +232,14 @@ impl Settings {
 
     pub(super) fn set_roles(&mut self, session: Oid, role: Option<Oid>, local: bool) -> Result<()> {
         self.change(local, |values| {
-            (values.session_role, values.role) = (session, role);
+            values.session_role = session;
+            values.role = role;
             Ok(())
         })
     }
 
-    /// Leaves the session's role alone, so that a `SET LOCAL` of that still ends at the commit.
+    /// Changes only the current role. It leaves `session_user` alone, so that a `SET LOCAL` of that
+    /// still ends at the commit.
     pub(super) fn set_role(&mut self, role: Option<Oid>, local: bool) -> Result<()> {
         self.change(local, |values| {
             values.role = role;
@@ -246,9 +252,10 @@ impl Settings {
         self.at_login.role
     }
 
-    /// As in PostgreSQL, this leaves the roles alone.
+    /// Runs `RESET ALL`, which as in PostgreSQL leaves the roles alone.
     pub(super) fn reset_all(&mut self) -> Result<()> {
-        let (at_login, reset_at) = (self.at_login.clone(), self.version + 1);
+        let at_login = self.at_login.clone();
+        let reset_at = self.version + 1;
         self.change(false, |values| {
             let Values { session_role, role, .. } = *values;
             let set_at = std::mem::take(&mut values.set_at);

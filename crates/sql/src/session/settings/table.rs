@@ -268,7 +268,7 @@ fn amount(value: &str, units: &[(&str, f64)]) -> Option<u64> {
     (0.0..=f64::from(i32::MAX)).contains(&amount).then_some(amount as u64)
 }
 
-/// In the largest unit that divides it.
+/// Writes an amount in the largest unit that divides it, as `SHOW` does.
 fn show_amount(amount: u64, units: &[(&str, f64)]) -> String {
     let whole = units.iter().find(|unit| amount > 0 && amount.is_multiple_of(unit.1 as u64));
     whole
@@ -277,6 +277,8 @@ fn show_amount(amount: u64, units: &[(&str, f64)]) -> String {
 
 /// Splits a list of identifiers, folding those that are not quoted.
 pub fn split_names(list: &str) -> Option<Vec<String>> {
+    /// A session is charged for the text of a setting, and short names take many times as much.
+    const MAX_NAMES: usize = 10_000;
     let mut names = Vec::new();
     let mut rest = list.trim();
     while !rest.is_empty() {
@@ -295,6 +297,9 @@ pub fn split_names(list: &str) -> Option<Vec<String>> {
             rest = &rest[end..];
         }
         names.push(name);
+        if names.len() > MAX_NAMES {
+            return None;
+        }
         rest = rest.trim_start();
         if !rest.is_empty() {
             rest = Some(rest.strip_prefix(',')?.trim_start()).filter(|rest| !rest.is_empty())?;

@@ -1,4 +1,4 @@
-//! How fast copies may go: the rate that the holder allows those that no commit waits for, and how
+//! How fast copies may go: the rate that the leader allows those that no commit waits for, and how
 //! much each may have on its way.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +21,10 @@ const WINDOW_BYTES: usize = 1 << 20;
 const URGENT_WINDOWS: usize = 16;
 /// Each step also costs a read there and a write here, so a large copy takes larger ones.
 const MOST_STEPS: u64 = 512;
+/// A source that is away for longer than this is being replaced itself.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// About how fast a copy would start again from nothing, if commits were waiting for it.
+const URGENT_BYTES_PER_SECOND: f64 = 1e9;
 
 pub struct Budget {
     /// Bytes that copies which are not urgent may still fetch, as of a moment.
@@ -56,7 +60,8 @@ impl Budget {
 
     fn try_spend(&self, store: &Store, bytes: usize) -> bool {
         let (balance, since) = &mut *self.balance.lock();
-        let (now, rate) = (store.host.now(), store.copy_bytes_per_second.load(Relaxed) as f64);
+        let now = store.host.now();
+        let rate = store.copy_bytes_per_second.load(Relaxed) as f64;
         let most = rate * 2.0 * TICK.as_secs_f64();
         *balance = (*balance + rate * now.since(*since).as_secs_f64()).min(most);
         *since = now;
@@ -68,13 +73,24 @@ impl Budget {
     }
 }
 
-/// The size of each request, for a copy of `total` bytes.
+/// Returns the size of each request, for a copy of `total` bytes.
 pub fn step_bytes(store: &Store, total: u64) -> usize {
     store.limits.step_bytes.max((total / MOST_STEPS).min(WINDOW_BYTES as u64 / 2) as usize)
 }
 
-/// The bytes that one of `copies` under way may have asked for ahead.
+/// Returns the bytes that one of `copies` under way may have asked for ahead.
 pub fn window(segment: &Segment, copies: usize, step_bytes: usize) -> usize {
     let shared = if segment.urgent.load(Relaxed) { URGENT_WINDOWS } else { 1 };
     (shared / copies.max(1)).max(1) * WINDOW_BYTES.min(WINDOW_STEPS * step_bytes)
+}
+
+/// Returns how long to wait for sources that have failed, if giving up would lose `at_stake` bytes
+/// that took `invested` to fetch. It is about as long as it would take to fetch them again.
+pub fn patience(segment: &Segment, invested: Duration, at_stake: u64) -> Duration {
+    let patience = invested.min(LONGEST_WAIT);
+    if !segment.urgent.load(Relaxed) {
+        return patience;
+    }
+    // The time invested may have been spent under the budget.
+    patience.min(Duration::from_secs_f64(at_stake as f64 / URGENT_BYTES_PER_SECOND))
 }

@@ -4,13 +4,20 @@
 //! that falls behind under load is followed by a shorter one. Nothing counts until it is synced and
 //! the manifest names it, and the segment keeps its vote throughout (R5).
 //!
+//! A large copy takes ranges of pages from all its sources at once (`by_pages`). A small one, a
+//! repair, and one that has a single source take that source's layers byte for byte (`transfer`).
+//!
 //! Each copy has a thread of its own, so one that waits for its disk or its source holds up no other.
 
 mod budget;
+mod by_pages;
 mod plan;
 mod sources;
+mod team;
 mod transfer;
+pub mod trial;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,18 +25,18 @@ use std::time::Duration;
 use budget::Budget;
 use ledgerline_host::Priority;
 use ledgerline_log::Lsn;
-use ledgerline_protocol::NodeId;
-pub use plan::{CopyPlan, Interrupted, find_interrupted};
-use plan::{bytes_of, covered_from};
+use ledgerline_protocol::{NodeId, SegmentId};
+use parking_lot::Mutex;
+pub use plan::{CopyPlan, Interrupted, PagesPlan, find_interrupted};
+use plan::{Plan, bytes_of, covered_from};
 use sources::{Drawing, Load, Offer};
 use transfer::Transfer;
 
 use super::{CopyStep, Offered, Peer};
 use crate::layer::{Layer, Output};
-use crate::node::Event;
 use crate::queue::Queue;
 use crate::segment::Segment;
-use crate::store::Store;
+use crate::store::{CopyError, Event, Store};
 
 /// However small, a copy costs a new file, a manifest and several fsyncs. It pays the budget for
 /// this many steps more, or hundreds of small ones would all go at once.
@@ -52,6 +59,10 @@ pub struct CopyJob {
 }
 
 impl CopyJob {
+    fn peers(&self) -> Vec<Peer> {
+        std::iter::once(&self.source).chain(&self.others).cloned().collect()
+    }
+
     /// Makes this peer the source. False if it is not one of the group's.
     fn turn_to(&mut self, peer: NodeId) -> bool {
         if let Some(other) = self.others.iter_mut().find(|other| other.id == peer) {
@@ -61,47 +72,42 @@ impl CopyJob {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CopyError {
-    /// The source's other copies should go elsewhere too.
-    Silent,
-    /// Try again, from another source.
-    Failed,
-}
-
-/// What the copies under way share.
+/// Holds what the copies under way share.
 struct Copier {
     store: Arc<Store>,
     budget: Budget,
     load: Load,
     finished: Queue<Finished>,
+    /// Segments whose last copy was by pages, and failed. The next takes one source's bytes, in case
+    /// the cause is a page that no piece can carry.
+    failed_by_pages: Mutex<BTreeSet<SegmentId>>,
 }
 
 struct Finished {
-    /// Its source is the one that the layers were asked of in the end.
+    /// The job's source is the one that the layers were asked of in the end.
     job: CopyJob,
     layers: Result<Vec<Arc<Layer>>, CopyError>,
     /// The number of the file, if it has a saved plan.
     saved: Option<u64>,
 }
 
-/// The journal's task bounds how many jobs run at once.
-pub async fn run(store: Arc<Store>) {
-    let mut interrupted = std::mem::take(&mut *store.interrupted_copies.lock());
+/// Runs the copier's task. It takes up the `interrupted` copies of an earlier boot as their holes
+/// are found again. The journal's task bounds how many jobs run at once.
+pub async fn run(store: Arc<Store>, jobs: Arc<Queue<CopyJob>>, mut interrupted: Vec<Interrupted>) {
     let budget = Budget::new(store.host.now());
-    let copier =
-        Arc::new(Copier { store, budget, load: Load::default(), finished: Queue::default() });
+    let (load, finished, failed_by_pages) = Default::default();
+    let copier = Arc::new(Copier { store, budget, load, finished, failed_by_pages });
     let store = &*copier.store;
     let starting = async {
         while !store.is_stopped() {
             copier.sweep(&mut interrupted).await;
             let job = match interrupted.is_empty() {
-                true => store.copy_jobs.pop().await,
-                false => store.host.timeout(SWEEP_EVERY, store.copy_jobs.pop()).await.flatten(),
+                true => jobs.pop().await,
+                false => store.host.timeout(SWEEP_EVERY, jobs.pop()).await.flatten(),
             };
             let Some(job) = job else { continue };
             let fills_hole =
-                |it: &Interrupted| it.plan.segment == job.segment.id && job.damaged.is_none();
+                |it: &Interrupted| it.plan.segment() == job.segment.id && job.damaged.is_none();
             let earlier = interrupted.iter().position(fills_hole).map(|at| interrupted.remove(at));
             let copy = copier.clone().copy(job, earlier);
             store.host.runtime.spawn_dedicated("copy", Priority::Foreground, Box::pin(copy));
@@ -121,7 +127,13 @@ impl Copier {
     async fn copy(self: Arc<Self>, mut job: CopyJob, earlier: Option<Interrupted>) {
         let mut saved = None;
         let layers = match earlier {
-            Some(earlier) => self.resume(&mut job, earlier, &mut saved).await,
+            Some(Interrupted { number, plan }) => {
+                saved = Some(number);
+                match plan {
+                    Plan::Layers(plan) => self.resume(&mut job, number, plan).await,
+                    Plan::Pages(plan) => self.resume_by_pages(&job, number, plan).await,
+                }
+            }
             None => self.start(&mut job, &mut saved).await,
         };
         self.finished.push(Finished { job, layers, saved });
@@ -140,11 +152,22 @@ impl Copier {
             chosen.inspect_err(|_| sources::release(store, &job.source, pin))?;
         job.turn_to(source.id);
         let job = &*job;
+        let is_large_hole = job.damaged.is_none() && self.is_large(&layers);
+        if is_large_hole && !self.failed_by_pages.lock().remove(&job.segment.id) {
+            let expected = (layers[0].info.upto, bytes_of(&layers));
+            if let Some(copied) = self.start_by_pages(job, expected, saved).await {
+                sources::release(store, &job.source, pin);
+                if copied.is_err() {
+                    self.failed_by_pages.lock().insert(job.segment.id);
+                }
+                return copied;
+            }
+        }
         let output = self.output(job);
         let plan = CopyPlan { segment: job.segment.id, source: job.source.id, pin, layers };
         // Which layers are damaged is forgotten at a restart, so a repair would not be taken up.
-        if job.damaged.is_none() && self.is_large(&plan.layers) {
-            *saved = plan.save(store, output.number()).await.ok().map(|()| output.number());
+        if is_large_hole {
+            *saved = plan::save(store, output.number(), &plan).await.ok().map(|()| output.number());
         }
         let transfer = Transfer { copier: self, job, plan, output, invested: Duration::ZERO };
         self.complete(transfer, Some(&job.source), true).await
@@ -153,10 +176,9 @@ impl Copier {
     async fn resume(
         &self,
         job: &mut CopyJob,
-        Interrupted { number, plan }: Interrupted,
-        saved: &mut Option<u64>,
+        number: u64,
+        plan: CopyPlan,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
-        *saved = Some(number);
         let source = job.turn_to(plan.source).then(|| job.source.clone());
         let (job, _drawing) = (&*job, self.load.draw_on(plan.source));
         let mut output = self.output(job);
@@ -170,7 +192,7 @@ impl Copier {
 
     fn output<'a>(&'a self, job: &'a CopyJob) -> Output<'a> {
         let urgent = || job.segment.urgent.load(Relaxed);
-        Output::new(&self.store, &self.store.metrics.copy_written, urgent)
+        self.store.new_output(&self.store.metrics.copy_written, urgent)
     }
 
     async fn complete(
@@ -180,7 +202,7 @@ impl Copier {
         pinned: bool,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
         if self.is_large(&transfer.plan.layers) {
-            transfer.output.make_resumable();
+            transfer.output.make_resumable(self.load.copies());
         }
         let layers = transfer.run(source, pinned).await;
         if let Some(source) = source {
@@ -225,7 +247,8 @@ impl Copier {
         bytes_of(layers) >= LARGE_STRIPES * self.store.identity.stripe.stripe_bytes()
     }
 
-    /// Whether the layers are durable, and would take the segment further or replace its damage.
+    /// Says whether the layers are durable, and would take the segment further or replace its
+    /// damage.
     fn is_of_use(&self, job: &CopyJob, layers: &[Offered]) -> bool {
         let known = self.store.known();
         let after = job.damaged.map_or_else(|| job.segment.stack().upto(), |(after, _)| after);
@@ -236,6 +259,15 @@ impl Copier {
         // A plan from an earlier boot may hold commits that the volume has lost since (R13).
         !layers.iter().any(|layer| known.history.is_annulled(layer.info.upto))
             && covered_from(after, layers).is_some_and(|end| end <= known.durable && helps(end))
+    }
+
+    /// Counts bytes that a copy has fetched, `took` after its last ones.
+    fn count_fetched(&self, segment: &Segment, bytes: u64, took: Duration) {
+        self.store.copied_bytes.fetch_add(bytes, Relaxed);
+        if segment.urgent.load(Relaxed) {
+            // Copies that run together each see only their share of the node's time.
+            self.store.urgent_copies.add(bytes, took / self.load.copies().max(1) as u32);
+        }
     }
 
     fn is_ours(&self, segment: &Segment) -> bool {
@@ -252,12 +284,11 @@ impl Copier {
     async fn sweep(&self, interrupted: &mut Vec<Interrupted>) {
         let segments = self.store.segments();
         let is_needless = |Interrupted { plan, .. }: &mut Interrupted| {
-            let end = plan.layers.last().map_or(Lsn::ZERO, |layer| layer.info.upto);
-            !segments.values().any(|segment| segment.id == plan.segment && segment.end() < end)
+            !segments.values().any(|it| it.id == plan.segment() && it.end() < plan.upto())
         };
         for needless in interrupted.extract_if(.., is_needless).collect::<Vec<_>>() {
             self.store.remove_layer_file(needless.number).await;
-            CopyPlan::remove(&self.store, needless.number).await;
+            plan::remove(&self.store, needless.number).await;
         }
     }
 
@@ -274,10 +305,11 @@ impl Copier {
         for Finished { job, layers, saved } in copies {
             let outcome = layers.and(installed);
             store.metrics.copies.inc_by(outcome.is_ok().into());
-            let (group, source) = (job.segment.group, job.source.id);
+            let group = job.segment.group;
+            let source = job.source.id;
             store.events.push(Event::Copied { group, source, outcome });
             if let Some(number) = saved {
-                CopyPlan::remove(store, number).await;
+                plan::remove(store, number).await;
             }
         }
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::CopyError;
 use super::plan::bytes_of;
-use crate::peer::{CopyStep, Offered, Peer, PeerAnswer, PeerAsk};
+use crate::peer::{CopyStep, Offered, Peer, PeerReply, PeerRequest};
 use crate::store::Store;
 
 /// The waits for the tries of one step. Then the source counts as silent.
@@ -24,8 +24,9 @@ const PATIENCE: [Duration; 4] = [
     Duration::from_millis(600),
     Duration::from_millis(1500),
 ];
-/// As long in all, for large chunks. A whole window of them is asked for again at once, so a source
-/// that pauses for a moment should not be taken to have lost them.
+/// The waits for a large chunk are fewer and longer, but as long in all. A whole window of chunks
+/// is asked for again at once, so a source that pauses for a moment should not be taken to have
+/// lost them.
 const BULK_PATIENCE: [Duration; 2] = [Duration::from_millis(750), Duration::from_millis(1800)];
 const BULK_BYTES: u32 = 128 << 10;
 /// While a source is answering other steps, a late one is more likely queued than lost, and asking
@@ -41,24 +42,24 @@ pub struct Offer {
     serving: u32,
 }
 
-pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAnswer, CopyError> {
+pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerReply, CopyError> {
     let call = store.host.random();
-    let (_open, mut answer) = store.calls.open(call);
+    let (_open, mut answer) = source.calls.open(call);
     let waits: &[Duration] = match step {
-        CopyStep::Read { length: BULK_BYTES.., .. } => &BULK_PATIENCE,
+        CopyStep::Read { length: BULK_BYTES.., .. } | CopyStep::ReadPages { .. } => &BULK_PATIENCE,
         _ => &PATIENCE,
     };
     for &patience in waits {
         if store.is_stopped() || source.link.is_broken() {
             break;
         }
-        source.ask(store, &PeerAsk::Copy { call, step });
+        source.ask(store, &PeerRequest::Copy { call, step });
         for _ in 0..WAITS_WHILE_HEARD {
-            let answers_before = store.calls.answers_from(source.id);
+            let answers_before = source.calls.answers_from(source.id);
             if let Some(Ok(answer)) = store.host.timeout(patience, &mut answer).await {
                 return Ok(answer);
             }
-            if store.calls.answers_from(source.id) == answers_before {
+            if source.calls.answers_from(source.id) == answers_before {
                 break;
             }
         }
@@ -73,14 +74,14 @@ pub async fn ask_for_offer(
     open: CopyStep,
 ) -> Result<Offer, CopyError> {
     match call(store, source, open).await? {
-        PeerAnswer::Offer { layers, serving, .. } => {
+        PeerReply::Offer { layers, serving, .. } => {
             Ok(Offer { source: source.clone(), layers, serving })
         }
         _ => Err(CopyError::Failed),
     }
 }
 
-/// The offers of those `peers` that answer promptly.
+/// Returns the offers of those `peers` that answer promptly.
 pub async fn survey(store: &Store, peers: &[Peer], open: CopyStep) -> Vec<Offer> {
     let mut asked: FuturesUnordered<_> =
         peers.iter().map(|peer| ask_for_offer(store, peer, open)).collect();
@@ -95,7 +96,7 @@ pub async fn survey(store: &Store, peers: &[Peer], open: CopyStep) -> Vec<Offer>
 }
 
 pub fn release(store: &Store, source: &Peer, pin: u64) {
-    source.ask(store, &PeerAsk::Copy { call: 0, step: CopyStep::Close { pin } });
+    source.ask(store, &PeerRequest::Copy { call: 0, step: CopyStep::Close { pin } });
 }
 
 /// How many of this node's copies are drawing on each source.

@@ -2,24 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use ledgerline_host::Backoff;
 use ledgerline_log::Lsn;
 
 use super::plan::{CopyPlan, bytes_of};
 use super::{Copier, CopyError, CopyJob, budget, sources};
 use crate::layer::{Layer, Output};
-use crate::peer::{CopyStep, Peer, PeerAnswer};
+use crate::peer::{CopyStep, Peer, PeerReply};
 
 /// How soon a source that failed a step is asked again.
-const REOPEN_AFTER: Duration = Duration::from_millis(100);
-/// A source that is away for longer than this is being replaced itself.
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
-/// About how fast another source would send a layer again, if commits were waiting for it.
-const URGENT_BYTES_PER_SECOND: f64 = 1e9;
+const REOPENINGS: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 
 pub struct Transfer<'a> {
     pub copier: &'a Copier,
@@ -31,7 +27,7 @@ pub struct Transfer<'a> {
     pub invested: Duration,
 }
 
-/// Why the bytes stopped coming.
+/// Says why the bytes stopped coming.
 enum Stop {
     Source(CopyError),
     /// The segment is no longer this node's, or this boot is over.
@@ -61,11 +57,12 @@ impl Transfer<'_> {
         }
     }
 
-    /// No other peer has the bytes of a layer that is half fetched. So a source that fails is waited
-    /// for about as long as it would take to start that layer again, and then given up.
+    /// Fetches layers from `source`, and tries again after a failure. No other peer has the bytes
+    /// of a layer that is half fetched. So a source that fails is waited for about as long as it
+    /// would take to start that layer again, and then given up.
     async fn fetch_patiently(&mut self, source: &Peer, mut pinned: bool) -> Result<(), Stop> {
         let host = &self.copier.store.host;
-        let mut stalled = None;
+        let (mut stalled, mut backoff) = (None, REOPENINGS);
         loop {
             let before = self.output.position();
             let error = match self.fetch(source, std::mem::take(&mut pinned)).await {
@@ -80,7 +77,10 @@ impl Transfer<'_> {
             if hopeless || (!progressed && host.now().since(since) >= self.patience()) {
                 return Err(Stop::Source(error));
             }
-            host.sleep(REOPEN_AFTER).await;
+            if progressed {
+                backoff.reset();
+            }
+            host.sleep(backoff.pause(host.random())).await;
         }
     }
 
@@ -88,21 +88,17 @@ impl Transfer<'_> {
         let at_stake = self.plan.locate(self.output.position()).map_or(0, |(_, fetched)| fetched);
         if at_stake > 0 && self.job.others.iter().all(|peer| peer.link.is_broken()) {
             // Giving up would gain nothing.
-            return LONGEST_WAIT;
+            return budget::LONGEST_WAIT;
         }
-        let patience = self.invested.min(LONGEST_WAIT);
-        if !self.job.segment.urgent.load(Relaxed) {
-            return patience;
-        }
-        // The time invested may have been spent under the budget.
-        patience.min(Duration::from_secs_f64(at_stake as f64 / URGENT_BYTES_PER_SECOND))
+        budget::patience(&self.job.segment, self.invested, at_stake)
     }
 
     /// Pins the layers again, and cuts the plan short at the first that the source no longer has.
     async fn reopen(&mut self, source: &Peer) -> Result<(), Stop> {
         let whole = self.plan.whole_layers(self.output.position());
         let Some(next) = self.plan.layers.get(whole) else { return Ok(()) };
-        let (pin, group) = (self.plan.pin, self.job.segment.group);
+        let pin = self.plan.pin;
+        let group = self.job.segment.group;
         let until = self.job.damaged.map_or(Lsn::MAX, |(_, until)| until);
         let open = CopyStep::Open { pin, group, after: next.info.after, until };
         let offer = sources::ask_for_offer(&self.copier.store, source, open).await;
@@ -119,7 +115,8 @@ impl Transfer<'_> {
     /// Appends the rest of the plan's bytes. The source has checked each chunk against its file's
     /// checksums, and the link checks each message, so nothing has to be read back.
     async fn fetch(&mut self, source: &Peer, pinned: bool) -> Result<(), Stop> {
-        let (copier, segment) = (self.copier, &*self.job.segment);
+        let copier = self.copier;
+        let segment = &*self.job.segment;
         let store = &*copier.store;
         if !copier.is_ours(segment) {
             return Err(Stop::Needless);
@@ -128,7 +125,8 @@ impl Transfer<'_> {
             self.reopen(source).await?;
         }
         let step_bytes = budget::step_bytes(store, self.plan.bytes());
-        let (mut requested, mut asked) = (self.output.position(), FuturesOrdered::new());
+        let mut requested = self.output.position();
+        let mut asked = FuturesOrdered::new();
         let mut last_chunk = store.host.now();
         loop {
             while asked.len() * step_bytes
@@ -136,7 +134,8 @@ impl Transfer<'_> {
                 && let Some((layer, fetched)) = self.plan.locate(requested)
             {
                 let length = (layer.info.bytes - fetched).min(step_bytes as u64) as u32;
-                let (pin, offset) = (self.plan.pin, layer.offset.saturating_add(fetched));
+                let pin = self.plan.pin;
+                let offset = layer.offset.saturating_add(fetched);
                 let read = CopyStep::Read { pin, file: layer.file, offset, length };
                 let ends_layer = fetched + u64::from(length) == layer.info.bytes;
                 let chunk = sources::call(store, source, read);
@@ -151,20 +150,15 @@ impl Transfer<'_> {
                 return Err(Stop::Needless);
             }
             match answer {
-                PeerAnswer::Chunk { bytes, .. } if bytes.len() == length as usize => {
+                PeerReply::Chunk { bytes, .. } if bytes.len() == length as usize => {
                     self.output.buffer().extend_from_slice(&bytes);
                 }
                 _ => return Err(Stop::Source(CopyError::Failed)),
             }
-            store.copied_bytes.fetch_add(length.into(), Relaxed);
             self.output.spill().await.map_err(Stop::Disk)?;
             let now = store.host.now();
             let took = now.since(std::mem::replace(&mut last_chunk, now));
-            if segment.urgent.load(Relaxed) {
-                // Copies that run together each see only their share of the node's time.
-                let copies = copier.load.copies().max(1) as u32;
-                store.urgent_copies.add(length.into(), took / copies);
-            }
+            copier.count_fetched(segment, length.into(), took);
             self.invested = if ends_layer { Duration::ZERO } else { self.invested + took };
         }
     }
@@ -180,7 +174,8 @@ impl Transfer<'_> {
             Err(error) => Err(error),
         };
         let file = finished.map_err(|error| self.copier.refused(&error))?;
-        let (mut layers, mut offset) = (Vec::new(), 0);
+        let mut layers = Vec::new();
+        let mut offset = 0;
         for offered in &self.plan.layers {
             let layer = Layer::load(file.clone(), offset, offered.info).await;
             if layer.is_damaged() {

@@ -1,0 +1,149 @@
+//! One group's layers, and what can be restored from them (R17).
+//!
+//! A *chain* is a base, or the empty volume, and then parts and runs whose stretches link up. It
+//! gives the group as of any LSN from its base to its last slice, and beyond that for as long as a
+//! manifest shows that the group had no further slice.
+
+use std::ops::RangeInclusive;
+
+use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::archiving::ManifestId;
+
+use crate::layer::{Kind, Layer, LayerId};
+use crate::{Archive, Error, Manifests, names};
+
+/// A live archive merges and deletes objects under its readers. A read that misses one lists its
+/// group again, this many times at most.
+pub(crate) const RELISTINGS: usize = 6;
+
+pub struct GroupLayers {
+    pub(crate) group: GroupId,
+    /// Every head that was listed, needless ones too.
+    pub(crate) listed: Vec<Layer>,
+    /// The parts and runs that no other contains, in order. So both their ends rise.
+    pub(crate) log: Vec<Layer>,
+    /// One for the empty volume and one for each base, in order.
+    pub(crate) chains: Vec<Chain>,
+}
+
+pub(crate) struct Chain {
+    pub base: Option<Layer>,
+    /// The last slice that the chain has.
+    pub end: Lsn,
+    /// The newest manifest at which that is the group's last slice.
+    pub witness: Option<ManifestId>,
+}
+
+impl Chain {
+    pub fn start(&self) -> Lsn {
+        self.base.as_ref().map_or(Lsn::ZERO, |base| base.id.stretch.upto)
+    }
+
+    /// Returns the LSNs as of which the chain can give the group.
+    pub fn span(&self) -> RangeInclusive<Lsn> {
+        self.start()..=self.witness.map_or(self.end, |witness| witness.lsn.max(self.end))
+    }
+}
+
+/// A layer, and the LSNs for which it is used. Neighbours may overlap, and a record counts once.
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub layer: Layer,
+    pub after: Lsn,
+    pub upto: Lsn,
+}
+
+impl Archive {
+    /// Lists a group's layers, and adds its parts from manifests that were read before.
+    pub async fn layers(
+        &self,
+        group: GroupId,
+        manifests: &Manifests,
+    ) -> Result<GroupLayers, Error> {
+        let listed = self.0.objects.list(&self.id().layers(group)).await?;
+        let heads = listed.iter().filter_map(|it| names::parse_head(group, &it.name, it.bytes));
+        let parts = manifests.parts_of(group).map(|(lsn, part)| self.id().part(lsn, part));
+        Ok(GroupLayers::new(group, heads.collect(), parts, manifests))
+    }
+
+    pub(crate) async fn relist(&self, group: GroupId) -> Result<GroupLayers, Error> {
+        self.layers(group, &self.manifests().await?).await
+    }
+}
+
+impl GroupLayers {
+    fn new(
+        group: GroupId,
+        mut listed: Vec<Layer>,
+        parts: impl Iterator<Item = Layer>,
+        manifests: &Manifests,
+    ) -> Self {
+        listed.sort_by_key(|layer| layer.id.rank());
+        let of_kind = |kind| listed.iter().filter(move |layer| layer.id.kind == kind);
+        let lost: Vec<_> = of_kind(Kind::Lost).map(|layer| layer.id.stretch).collect();
+        let runs = listed.iter().filter(|layer| matches!(layer.id.kind, Kind::Run { .. }));
+        let mut log: Vec<Layer> =
+            runs.cloned().chain(parts).filter(|layer| !lost.contains(&layer.id.stretch)).collect();
+        log.sort_by_key(|layer| layer.id.rank());
+        log.dedup_by(|later, kept| kept.id.contains(later.id));
+
+        let mut bases: Vec<&Layer> = of_kind(Kind::Base).collect();
+        bases.dedup_by_key(|base| base.id.stretch);
+        let mut layers = Self { group, listed: Vec::new(), log, chains: Vec::new() };
+        for base in [None].into_iter().chain(bases.into_iter().rev().cloned().map(Some)) {
+            let mut chain = Chain { base, end: Lsn::ZERO, witness: None };
+            let last = layers.log_from(chain.start()).last();
+            chain.end = last.map_or(chain.start(), |layer| layer.id.stretch.upto);
+            chain.witness = manifests.witness(group, chain.end);
+            layers.chains.push(chain);
+        }
+        Self { listed, ..layers }
+    }
+
+    /// Returns the parts and runs that go on from the slice `start`, as far as they link up.
+    pub(crate) fn log_from(&self, start: Lsn) -> &[Layer] {
+        let later = &self.log[self.log.partition_point(|it| it.id.stretch.upto <= start)..];
+        let mut end = start;
+        let links_up = |layer: &&Layer| {
+            layer.id.stretch.after <= std::mem::replace(&mut end, layer.id.stretch.upto)
+        };
+        &later[..later.iter().take_while(links_up).count()]
+    }
+
+    /// Returns the chain with the newest base that can give the group as of `lsn`.
+    pub(crate) fn chain_at(&self, lsn: Lsn) -> Option<&Chain> {
+        self.chains.iter().rfind(|chain| chain.span().contains(&lsn))
+    }
+
+    /// Returns the layers that bring the chain's base to `lsn`, oldest first.
+    pub(crate) fn links(&self, chain: &Chain, lsn: Lsn) -> Vec<Link> {
+        links(Lsn::ZERO, chain.base.iter().chain(self.log_from(chain.start())), lsn)
+    }
+
+    /// Says whether readers use something else in place of this layer, and always will. The layer
+    /// need not be finished.
+    pub(crate) fn supersedes(&self, id: LayerId) -> bool {
+        let outranks = |layer: &Layer| layer.id.rank() < id.rank();
+        if id.kind == Kind::Base {
+            let mut bases = self.chains.iter().filter_map(|chain| chain.base.as_ref());
+            return bases.any(|base| base.id.stretch == id.stretch && outranks(base));
+        }
+        // A part does not count, since it can drop out of the line.
+        let mut runs = self.log.iter().filter(|layer| layer.id.kind != Kind::Part);
+        id.kind != Kind::Lost && runs.any(|run| run.id.contains(id) && outranks(run))
+    }
+}
+
+/// Cuts layers that link up, from `after` on, down to what each adds until `lsn`.
+pub(crate) fn links<'a>(
+    mut after: Lsn,
+    layers: impl Iterator<Item = &'a Layer>,
+    lsn: Lsn,
+) -> Vec<Link> {
+    let link = |layer: &Layer| {
+        let upto = layer.id.stretch.upto.min(lsn);
+        let after = std::mem::replace(&mut after, upto);
+        (after < upto).then(|| Link { layer: layer.clone(), after, upto })
+    };
+    layers.map_while(link).collect()
+}

@@ -1,0 +1,119 @@
+//! Deletes what has been replaced or has expired (R18).
+//!
+//! An object is deleted only because of another that was seen in the store, and that every reader
+//! prefers to it. That stays true however old the listing is, and a listing that misses something
+//! only deletes less. So collectors need not know of each other, and may be paused at any point.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_log::Lsn;
+use ledgerline_protocol::archiving::ManifestId;
+
+use crate::layer::{Kind, LayerId};
+use crate::objects::side_by_side;
+use crate::{Catalog, Error, GroupLayers, names};
+
+impl Catalog {
+    /// Deletes all that is not needed to restore any batch of the last `retention`.
+    pub async fn collect(&self, retention: Duration) -> Result<(), Error> {
+        let horizon = match self.horizon(retention).await {
+            // Without the clock page nothing expires, but what has been replaced can still go.
+            Err(error) if error.is_of_an_object() => Lsn::ZERO,
+            outcome => outcome?,
+        };
+        self.collect_manifests(horizon).await?;
+        side_by_side(self.groups.iter().map(|it| self.collect_layers(it, horizon)).collect())
+            .await?;
+        Ok(())
+    }
+
+    /// Returns the oldest batch that must stay restorable. It is one that can be restored now, so the
+    /// last base never goes. It has to be older than the retention by the writers' clocks and also by
+    /// storage's. So one clock that is wrong, or was for a while, expires nothing early.
+    async fn horizon(&self, retention: Duration) -> Result<Lsn, Error> {
+        let Some(newest) = self.manifests.newest() else { return Ok(Lsn::ZERO) };
+        let retention = i64::try_from(retention.as_micros()).unwrap_or(i64::MAX);
+        let now = self.archive.host().runtime.wall_micros();
+        let logged =
+            self.last_restorable_by(newest.time.min(now).saturating_sub(retention)).await?;
+        let logged = logged.map_or(Lsn::ZERO, |batch| batch.lsn);
+        let old = logged.min(self.last_stored_by(now.saturating_sub(retention)));
+        let span = self.spans().into_iter().rfind(|span| *span.start() <= old);
+        Ok(span.map_or(Lsn::ZERO, |span| old.min(*span.end())))
+    }
+
+    /// Returns the last slice that is in a layer which was written before `time`.
+    fn last_stored_by(&self, time: i64) -> Lsn {
+        let seconds = u64::try_from(time / 1_000_000).unwrap_or(0);
+        let layers = self.groups.iter().flat_map(|group| &group.listed);
+        let old = layers.filter(|layer| layer.made_seconds < seconds);
+        old.map(|layer| layer.id.stretch.upto).max().unwrap_or_default()
+    }
+
+    /// Deletes the manifests whose parts are all in runs, and then their packs.
+    async fn collect_manifests(&self, horizon: Lsn) -> Result<(), Error> {
+        let (objects, volume) = (&self.archive.0.objects, self.archive.id());
+        let Some(settled) = self.last_settled_manifest() else { return Ok(()) };
+        // A manifest that shows where a window ends is needed for as long as that window is.
+        let witnesses: BTreeSet<_> = self.groups.iter().flat_map(|it| self.witnesses(it)).collect();
+        let is_kept =
+            |id: &ManifestId| *id >= settled || (id.lsn >= horizon && witnesses.contains(id));
+        let needless = self.manifests.listed.iter().filter(|id| !is_kept(id));
+        objects.delete_all(needless.map(|&id| volume.manifest(id)).collect()).await?;
+
+        let kept: BTreeSet<Lsn> =
+            self.manifests.listed.iter().filter(|id| is_kept(id)).map(|id| id.lsn).collect();
+        let is_needless = |lsn: Lsn| lsn < settled.lsn && !kept.contains(&lsn);
+        let mut packs: Vec<_> =
+            objects.list(&volume.packs()).await?.into_iter().map(|it| it.name).collect();
+        packs.retain(|name| names::parse_pack(name).is_some_and(is_needless));
+        objects.delete_all(packs).await
+    }
+
+    /// Returns the manifests that show where a group's chains end, or will once they have a base.
+    fn witnesses(&self, group: &GroupLayers) -> Vec<ManifestId> {
+        let linked = group.log.chunk_by(|one, next| next.id.stretch.after <= one.id.stretch.upto);
+        let ends = linked.map(|layers| layers[layers.len() - 1].id.stretch.upto);
+        let of_log = ends.filter_map(|end| self.manifests.witness(group.group, end));
+        of_log.chain(group.chains.iter().filter_map(|chain| chain.witness)).collect()
+    }
+
+    /// Returns the newest manifest of the line up to which no part is needed any more.
+    fn last_settled_manifest(&self) -> Option<ManifestId> {
+        let is_needed = |id: LayerId| {
+            let Some(group) = self.groups.get(id.stretch.group.index()) else { return true };
+            let is_lost = |it: LayerId| it.kind == Kind::Lost && it.stretch == id.stretch;
+            !group.supersedes(id) && !group.listed.iter().any(|layer| is_lost(layer.id))
+        };
+        let settled = self.manifests.line.iter().take_while(|manifest| {
+            let mut parts = manifest.parts.iter();
+            !parts.any(|it| is_needed(LayerId { stretch: it.stretch, kind: Kind::Part, nonce: 0 }))
+        });
+        settled.last().map(|manifest| manifest.id)
+    }
+
+    /// Deletes a group's needless layers. Heads go first, so that no layer is ever seen with only
+    /// some of its pieces. Pieces that have no head are judged as if they had, since it may yet come.
+    async fn collect_layers(&self, group: &GroupLayers, horizon: Lsn) -> Result<(), Error> {
+        let (objects, volume) = (&self.archive.0.objects, self.archive.id());
+        let oldest_base = group.chain_at(horizon).map_or(Lsn::ZERO, |chain| chain.start());
+        // A part that a manifest still names would be wanted again if the run that has it went.
+        let oldest_part = self.manifests.parts_of(group.group).next();
+        let oldest_log =
+            oldest_part.map_or(Lsn::MAX, |(_, part)| part.stretch.after).min(oldest_base);
+        let is_needless = |id: LayerId| {
+            let has_expired = match id.kind {
+                Kind::Base => id.stretch.upto < oldest_base,
+                _ => id.stretch.upto <= oldest_log,
+            };
+            has_expired || group.supersedes(id)
+        };
+        let heads = group.listed.iter().filter(|layer| is_needless(layer.id));
+        objects.delete_all(heads.map(|layer| layer.object.to_string()).collect()).await?;
+        let pieces = objects.list(&volume.pieces(group.group)).await?;
+        let mut pieces: Vec<_> = pieces.into_iter().map(|it| it.name).collect();
+        pieces.retain(|name| names::parse_piece(group.group, name).is_some_and(is_needless));
+        objects.delete_all(pieces).await
+    }
+}

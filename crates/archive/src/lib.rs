@@ -1,0 +1,39 @@
+//! The archive: a volume's log and pages in an object store, from which any batch can be restored.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod cache;
+mod catalog;
+mod chain;
+mod collect;
+mod error;
+mod layer;
+mod manifests;
+mod merge;
+mod names;
+mod objects;
+mod pack;
+mod plan;
+mod seal;
+mod settings;
+mod snapshot;
+mod verify;
+mod volume;
+mod window;
+
+pub use catalog::Catalog;
+pub use chain::GroupLayers;
+pub use error::Error;
+pub use layer::{LayerId, LayerWriter};
+pub use manifests::Manifests;
+pub use merge::MergeError;
+pub use names::VolumeId;
+pub use pack::PackWriter;
+pub use plan::Merge;
+pub use seal::{ARCHIVE_VERSION, Key};
+pub use settings::{DEFAULT_RETENTION, Location, Settings, Tuning};
+pub use snapshot::{GroupPages, Snapshot};
+pub use volume::{Archive, Marker, volumes};
+pub use window::{Batch, Target, Window};

@@ -1,0 +1,111 @@
+//! Reads the layers of a chain side by side, page by page: to make one run of them, or to make pages.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_protocol::archiving::Stretch;
+
+use crate::chain::Link;
+use crate::layer::{Cursor, Entry, Kind, LayerId};
+use crate::objects::REQUESTS_AT_ONCE;
+use crate::{Archive, Error, LayerWriter, Merge, Tuning};
+
+#[derive(Debug)]
+pub struct MergeError {
+    pub error: Error,
+    /// The input that is missing or damaged, if that is the trouble.
+    pub input: Option<LayerId>,
+}
+
+impl MergeError {
+    fn of_input(input: LayerId) -> impl FnOnce(Error) -> Self {
+        move |error| Self { input: error.is_of_an_object().then_some(input), error }
+    }
+}
+
+impl From<Error> for MergeError {
+    fn from(error: Error) -> Self {
+        Self { error, input: None }
+    }
+}
+
+impl From<MergeError> for Error {
+    fn from(failure: MergeError) -> Self {
+        failure.error
+    }
+}
+
+pub(crate) struct Merged {
+    archive: Archive,
+    pub links: Arc<[Link]>,
+    /// One for each link. So a page's entries come in the order of their LSNs.
+    cursors: Vec<Cursor>,
+}
+
+impl Merged {
+    pub async fn open(archive: &Archive, links: Arc<[Link]>) -> Result<Self, MergeError> {
+        let mut cursors = Vec::new();
+        for some in links.chunks(REQUESTS_AT_ONCE) {
+            let mut opening = Vec::new();
+            for Link { layer, after, upto } in some {
+                let cursor = Cursor::open(archive, layer.clone(), Lsn(after.0 + 1)..=*upto);
+                opening.push(async { cursor.await.map_err(MergeError::of_input(layer.id)) });
+            }
+            cursors.extend(try_join_all(opening).await?);
+        }
+        Ok(Self { archive: archive.clone(), links, cursors })
+    }
+
+    pub fn fetched_bytes(&self) -> u64 {
+        self.cursors.iter().map(|cursor| cursor.fetched_bytes).sum()
+    }
+
+    fn page(&self) -> Option<PageId> {
+        self.cursors.iter().filter_map(Cursor::page).min()
+    }
+
+    /// Takes the page's next entry. `from` is the cursor that gave the last one, or zero.
+    async fn take(&mut self, page: PageId, from: &mut usize) -> Result<Option<Entry>, MergeError> {
+        while let Some(cursor) = self.cursors.get_mut(*from) {
+            if cursor.page() == Some(page) {
+                let blame = MergeError::of_input(cursor.layer.id);
+                return cursor.take(&self.archive, page).await.map_err(blame);
+            }
+            *from += 1;
+        }
+        Ok(None)
+    }
+
+    /// Makes the next page. The links must begin with a base, or with the group's first slice.
+    pub async fn next_page(&mut self) -> Result<Option<(PageId, Page)>, Error> {
+        let Some(id) = self.page() else { return Ok(None) };
+        let (mut page, mut from) = (Page::zeroed(), 0);
+        while let Some(entry) = self.take(id, &mut from).await? {
+            let object = &self.cursors[from].layer.object;
+            entry.apply_to(&mut page).map_err(|why| self.archive.damaged(object, why))?;
+        }
+        Ok(Some((id, page)))
+    }
+}
+
+impl Archive {
+    /// Writes one run with all that the merge's inputs have. It deletes nothing.
+    pub async fn merge(&self, merge: &Merge, tuning: Tuning) -> Result<(), MergeError> {
+        let (first, last) = (&merge.links[0], &merge.links[merge.links.len() - 1]);
+        let stretch = Stretch { upto: last.upto, ..first.layer.id.stretch };
+        let mut writer = LayerWriter::new(self, stretch, Kind::Run { level: merge.level }, tuning);
+        if merge.is_long(&tuning) {
+            writer = writer.paced();
+        }
+        let mut merged = Merged::open(self, merge.links.clone()).await?;
+        while let Some(page) = merged.page() {
+            let mut from = 0;
+            while let Some(entry) = merged.take(page, &mut from).await? {
+                writer.add_entry(&entry);
+                writer.spill().await?;
+            }
+        }
+        Ok(writer.commit().await?)
+    }
+}

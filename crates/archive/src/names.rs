@@ -1,0 +1,157 @@
+//! The names of objects. Numbers are hexadecimal and of fixed width, so names sort as they do.
+//!
+//! ```text
+//! volumes/VOLUME
+//! VOLUME/manifests/LSN-EPOCH-ROUND
+//! VOLUME/packs/LSN-NONCE-NUMBER
+//! VOLUME/layers/GROUP/UPTO-NOT_AFTER-KIND-NONCE-BYTES-SECONDS
+//! VOLUME/pieces/GROUP/UPTO-NOT_AFTER-KIND-NONCE-NUMBER
+//! ```
+//!
+//! A layer's start is written with its bits inverted, so that a merged run sorts after all its
+//! inputs. A listing that runs while they are replaced therefore sees either them or it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ledgerline_log::{Epoch, GroupId, Lsn, Malformed};
+use ledgerline_protocol::archiving::{ManifestId, Part, Stretch};
+
+use crate::layer::{Kind, Layer, LayerId};
+
+pub const MARKERS: &str = "volumes";
+
+/// Names one volume's archive among those at a URL. A restored volume has a cluster id of its own,
+/// and a volume that has gone on without some archived commits has a new timeline (R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct VolumeId {
+    pub cluster: u64,
+    pub timeline: u32,
+}
+
+impl fmt::Display for VolumeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{}", self.cluster, self.timeline)
+    }
+}
+
+impl FromStr for VolumeId {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let parse = || {
+            let (cluster, timeline) = text.split_once('-')?;
+            let cluster = u64::from_str_radix(cluster, 16).ok()?;
+            Some(Self { cluster, timeline: timeline.parse().ok()? })
+        };
+        parse().ok_or(Malformed("volume id"))
+    }
+}
+
+impl VolumeId {
+    pub(crate) fn marker(self) -> String {
+        format!("{MARKERS}/{self}")
+    }
+
+    pub(crate) fn manifests(self) -> String {
+        format!("{self}/manifests")
+    }
+
+    pub(crate) fn manifest(self, id: ManifestId) -> String {
+        format!("{}/{:016x}-{:08x}-{:016x}", self.manifests(), id.lsn.0, id.epoch.0, id.round)
+    }
+
+    pub(crate) fn packs(self) -> String {
+        format!("{self}/packs")
+    }
+
+    pub(crate) fn pack(self, lsn: Lsn, nonce: u64, number: u32) -> String {
+        format!("{}/{:016x}-{nonce:016x}-{number:08x}", self.packs(), lsn.0)
+    }
+
+    pub(crate) fn layers(self, group: GroupId) -> String {
+        format!("{self}/layers/{:05x}", group.0)
+    }
+
+    pub(crate) fn pieces(self, group: GroupId) -> String {
+        format!("{self}/pieces/{:05x}", group.0)
+    }
+
+    /// Returns the name of a layer's head. It says all that planning needs, so that a listing is
+    /// enough for that.
+    pub(crate) fn head(self, id: LayerId, bytes: u64, made_seconds: u64) -> String {
+        format!("{}/{}-{bytes:012x}-{made_seconds:010x}", self.layers(id.stretch.group), stem(id))
+    }
+
+    pub(crate) fn piece(self, id: LayerId, number: usize) -> String {
+        format!("{}/{}-{number:08x}", self.pieces(id.stretch.group), stem(id))
+    }
+
+    /// Describes a part of the manifest at `lsn` as a layer.
+    pub(crate) fn part(self, lsn: Lsn, part: &Part) -> Layer {
+        Layer {
+            id: LayerId { stretch: part.stretch, kind: Kind::Part, nonce: part.nonce },
+            object: self.pack(lsn, part.nonce, part.pack).into(),
+            head: part.offset..part.offset.saturating_add(part.length),
+            bytes: part.length,
+            made_seconds: 0,
+        }
+    }
+}
+
+fn stem(LayerId { stretch, kind, nonce }: LayerId) -> String {
+    let kind = match kind {
+        Kind::Run { level } => level,
+        Kind::Part => PART,
+        Kind::Base => BASE,
+        Kind::Lost => LOST,
+        Kind::Skipped => SKIPPED,
+    };
+    format!("{:016x}-{:016x}-{kind:02x}-{nonce:016x}", stretch.upto.0, !stretch.after.0)
+}
+
+/// Any other kind is the level of a run.
+const PART: u8 = 0x00;
+const BASE: u8 = 0xba;
+const SKIPPED: u8 = 0xfe;
+const LOST: u8 = 0xff;
+
+/// Returns the numbers in the last part of a name, if there are just so many. Objects with other
+/// names are not ours, and are left alone.
+fn numbers<const COUNT: usize>(name: &str) -> Option<[u64; COUNT]> {
+    let fields = name.rsplit('/').next()?.split('-');
+    fields.map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+fn layer_id(group: GroupId, [upto, not_after, kind, nonce]: [u64; 4]) -> Option<LayerId> {
+    let kind = match u8::try_from(kind).ok()? {
+        PART => Kind::Part,
+        BASE => Kind::Base,
+        LOST => Kind::Lost,
+        SKIPPED => Kind::Skipped,
+        level => Kind::Run { level },
+    };
+    let stretch = Stretch { group, after: Lsn(!not_after), upto: Lsn(upto) };
+    (stretch.after < stretch.upto).then_some(LayerId { stretch, kind, nonce })
+}
+
+pub fn parse_manifest(name: &str) -> Option<ManifestId> {
+    let [lsn, epoch, round] = numbers(name)?;
+    Some(ManifestId { lsn: Lsn(lsn), epoch: Epoch(epoch.try_into().ok()?), round })
+}
+
+/// Returns the LSN of the manifest that a pack was written for.
+pub fn parse_pack(name: &str) -> Option<Lsn> {
+    numbers(name).map(|[lsn, _, _]| Lsn(lsn))
+}
+
+pub fn parse_head(group: GroupId, name: &str, object_bytes: u64) -> Option<Layer> {
+    let [id @ .., bytes, made_seconds] = numbers::<6>(name)?;
+    let id = layer_id(group, id)?;
+    Some(Layer { id, object: name.into(), head: 0..object_bytes, bytes, made_seconds })
+}
+
+pub fn parse_piece(group: GroupId, name: &str) -> Option<LayerId> {
+    let [id @ .., _] = numbers::<5>(name)?;
+    layer_id(group, id)
+}

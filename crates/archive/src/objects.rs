@@ -1,0 +1,157 @@
+//! Calls to the object store, each with a time limit and retries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_host::{Backoff, Counter, Host, Listed, ObjectError, ObjectResult, ObjectStore};
+
+use crate::Error;
+
+/// No step has more requests under way than this.
+pub const REQUESTS_AT_ONCE: usize = 64;
+const ATTEMPTS: u32 = 6;
+/// The first attempt is given this long, and each later one twice as long as the last. So a lost
+/// request costs little, and a slow store is still served.
+const FIRST_LIMIT: Duration = Duration::from_secs(2);
+/// An attempt is also given this long for each byte: 2 MB a second.
+const NANOS_PER_BYTE: u64 = 500;
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_secs(1));
+/// This is the most that S3 lists in one request.
+const LISTED_AT_ONCE: usize = 1000;
+
+#[derive(Clone)]
+pub struct Objects {
+    pub host: Host,
+    store: Arc<dyn ObjectStore>,
+    puts: Counter,
+    gets: Counter,
+    lists: Counter,
+    deletes: Counter,
+    failures: Counter,
+    written_bytes: Counter,
+    read_bytes: Counter,
+}
+
+impl Objects {
+    pub fn new(host: &Host, store: Arc<dyn ObjectStore>) -> Self {
+        let all = &host.metrics;
+        let requests = |kind| {
+            all.counter_with("archive_requests", "Requests to the archive", &[("kind", kind)])
+        };
+        Self {
+            host: host.clone(),
+            store,
+            puts: requests("put"),
+            gets: requests("get"),
+            lists: requests("list"),
+            deletes: requests("delete"),
+            failures: all.counter("archive_failed_requests", "Requests that failed or timed out"),
+            written_bytes: all.counter("archive_written_bytes", "Bytes put in the archive"),
+            read_bytes: all.counter("archive_read_bytes", "Bytes read from the archive"),
+        }
+    }
+
+    /// Creates an object. A name is only ever given to one content, so if it is taken then an
+    /// earlier attempt, or another node, has done the work.
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let length = bytes.len() as u64;
+        let attempt = || -> BoxFuture<'_, _> {
+            let put = self.store.put(name, bytes.clone());
+            Box::pin(async {
+                put.await.or_else(|it| (it == ObjectError::Exists).then_some(()).ok_or(it))
+            })
+        };
+        self.call(&self.puts, name, length, attempt).await?;
+        self.written_bytes.inc_by(length);
+        Ok(())
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Bytes, Error> {
+        let bytes = self.call(&self.gets, name, 0, || self.store.get(name, None)).await?;
+        self.read_bytes.inc_by(bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Reads exactly this range.
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let length = range.end.saturating_sub(range.start);
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let attempt = || self.store.get(name, Some(range.clone()));
+        let bytes = self.call(&self.gets, name, length, attempt).await?;
+        self.read_bytes.inc_by(bytes.len() as u64);
+        if bytes.len() as u64 == length {
+            Ok(bytes)
+        } else {
+            Err(Error::damaged(name, "it is cut short"))
+        }
+    }
+
+    /// Lists a whole folder.
+    pub async fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
+        let mut all: Vec<Listed> = Vec::new();
+        loop {
+            let after = all.last().map(|it| it.name.as_str());
+            let attempt = || self.store.list(folder, after, LISTED_AT_ONCE);
+            let more = self.call(&self.lists, folder, 0, attempt).await?;
+            let is_last = more.len() < LISTED_AT_ONCE;
+            all.extend(more);
+            if is_last {
+                return Ok(all);
+            }
+        }
+    }
+
+    pub async fn delete_all(&self, names: Vec<String>) -> Result<(), Error> {
+        let delete = |name: String| async move {
+            self.call(&self.deletes, &name, 0, || self.store.delete(&name)).await
+        };
+        side_by_side(names.into_iter().map(delete).collect()).await.map(drop)
+    }
+
+    async fn call<'a, T>(
+        &self,
+        requests: &Counter,
+        name: &str,
+        bytes: u64,
+        attempt: impl Fn() -> BoxFuture<'a, ObjectResult<T>>,
+    ) -> Result<T, Error> {
+        let mut pauses = PAUSES;
+        let mut limit = FIRST_LIMIT + Duration::from_nanos(bytes.saturating_mul(NANOS_PER_BYTE));
+        let mut attempts = 0;
+        loop {
+            requests.inc();
+            attempts += 1;
+            let failure = match self.host.timeout(limit, attempt()).await {
+                Some(Ok(output)) => return Ok(output),
+                Some(Err(ObjectError::Missing)) => return Err(Error::Missing(name.to_owned())),
+                Some(Err(failure)) => failure,
+                None => ObjectError::Unavailable(format!("no answer came in {limit:.0?}")),
+            };
+            self.failures.inc();
+            if attempts == ATTEMPTS || matches!(failure, ObjectError::Refused(_)) {
+                return Err(Error::Unavailable(format!("{failure}, for {name}")));
+            }
+            self.host.sleep(pauses.pause(self.host.random())).await;
+            limit *= 2;
+        }
+    }
+}
+
+/// Runs requests [`REQUESTS_AT_ONCE`] at a time, and returns their results in order.
+pub async fn side_by_side<T>(
+    requests: Vec<impl Future<Output = Result<T, Error>>>,
+) -> Result<Vec<T>, Error> {
+    let numbered = requests.into_iter().enumerate();
+    let numbered: Vec<_> =
+        numbered.map(|(at, it)| async move { it.await.map(|result| (at, result)) }).collect();
+    let mut results: Vec<(usize, T)> =
+        stream::iter(numbered).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
+    results.sort_unstable_by_key(|&(at, _)| at);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}

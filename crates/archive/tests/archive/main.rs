@@ -1,0 +1,5 @@
+//! The archive by itself, written round by round without a cluster. The simulator tests it with one.
+
+mod formats;
+mod model;
+mod upkeep;

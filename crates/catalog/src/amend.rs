@@ -1,0 +1,147 @@
+//! The catalog of a transaction whose snapshot is older than the newest DDL.
+//!
+//! Its tables must be those of the snapshot, since they name the trees that the snapshot can read.
+//! But a right that was revoked, or a function that was replaced, must not stay in use for as long as
+//! someone keeps a transaction open. So those are taken from the newest catalog, as in PostgreSQL.
+
+use std::sync::Arc;
+
+use ledgerline_value::Result;
+
+use crate::lookups::{Lookup, note};
+use crate::{
+    Catalog, FIRST_USER_OID, Function, Object, Oid, Privileges, Relation, RelationKind, Role,
+    altered_concurrently,
+};
+
+/// The two committed catalogs of which an amended one is made.
+#[derive(Clone, Debug)]
+pub(crate) struct Sources {
+    pub in_snapshot: Arc<Catalog>,
+    pub newest: Arc<Catalog>,
+}
+
+impl Catalog {
+    /// Builds a catalog with the objects of the snapshot, and the newest roles, owners, grants and
+    /// functions' bodies.
+    pub(crate) fn amended(sources: Sources) -> Catalog {
+        let Sources { in_snapshot, newest } = &sources;
+        let mut catalog = Catalog::clone(in_snapshot);
+        // A name may have passed from one role to another, so all go before any comes back.
+        for role in in_snapshot.roles() {
+            catalog.remove(role.oid);
+        }
+        for role in in_snapshot.roles().filter(|role| newest.role(role.oid).is_none()) {
+            // The snapshot's objects may still name a role that was dropped. It has no powers left.
+            catalog.insert(Role::new(role.oid, &role.name).into());
+        }
+        for role in newest.roles() {
+            catalog.insert(Object::Role(role.clone()));
+        }
+        for old in in_snapshot.objects() {
+            if let Some(amended) = amend(old, newest.object(old.oid())) {
+                catalog.insert(amended);
+            }
+        }
+        catalog.variant ^= newest.generation().rotate_left(1);
+        catalog.sources = Some(sources);
+        catalog
+    }
+
+    /// Returns the catalog exactly as the snapshot has it, if this one is amended and not changed.
+    pub fn unamended(&self) -> Option<&Arc<Catalog>> {
+        self.sources.as_ref().filter(|_| !self.is_changed()).map(|sources| &sources.in_snapshot)
+    }
+
+    /// Returns the newest catalog, if this one is amended and not changed.
+    pub fn superseded_by(&self) -> Option<&Arc<Catalog>> {
+        self.sources.as_ref().filter(|_| !self.is_changed()).map(|sources| &sources.newest)
+    }
+
+    /// Returns the newest catalog with the transaction's own changes, if this one is amended.
+    pub fn newest_with_changes(&self) -> Option<Arc<Catalog>> {
+        let newest = self.sources.as_ref()?.newest.clone();
+        Some(match &self.changes {
+            Some(changes) => Arc::new(self.rebased(&changes.objects, newest)),
+            None => newest,
+        })
+    }
+
+    /// Returns the generation of the newest shared catalog that this one takes into account.
+    pub fn newest_shared_generation(self: &Arc<Self>) -> u64 {
+        let newest = self.sources.as_ref().map_or(self.committed(), |sources| &sources.newest);
+        newest.shared().generation()
+    }
+
+    /// Fails with 40001 if the newest rights could show `role` more of the snapshot's `relation` than
+    /// they were meant to. Whoever narrows a view or drops a column, and then grants what is left,
+    /// has not granted what was there before.
+    pub fn confirm_rights_apply(&self, role: Oid, relation: &Relation) -> Result<()> {
+        note(|| Lookup::RightsApply { role, relation: relation.oid });
+        if self.rights_apply(role, relation.oid) { Ok(()) } else { Err(altered_concurrently()) }
+    }
+
+    pub(crate) fn rights_apply(&self, role: Oid, relation: Oid) -> bool {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return true };
+        let Some(old) = in_snapshot.relation(relation) else { return true };
+        if newest.relation(old.oid).is_some_and(|new| shows_the_same(old, new)) {
+            return true;
+        }
+        // A view also reads with its owner's rights, which may have grown as well.
+        let is_view = matches!(old.kind, RelationKind::View(_));
+        let could_read = in_snapshot.privileges(role, &**old).contains(Privileges::SELECT);
+        could_read && !is_view
+    }
+}
+
+/// Whether all that can be read from `old` was left in place by the DDL that made `new` of it.
+fn shows_the_same(old: &Relation, new: &Relation) -> bool {
+    match (&old.kind, &new.kind) {
+        (RelationKind::View(old), RelationKind::View(new)) => {
+            (&old.query.sql, &old.options) == (&new.query.sql, &new.options)
+        }
+        (RelationKind::Table(was), RelationKind::Table(is)) => {
+            was.tree == is.tree && old.live_columns().all(|(id, _)| !new.columns[id].dropped)
+        }
+        _ => true,
+    }
+}
+
+/// Returns what takes the place of `old`, unless it can stay as it is. `new` is `None` if it was
+/// dropped.
+fn amend(old: &Object, new: Option<&Object>) -> Option<Object> {
+    match (old, new) {
+        (Object::Function(old), Some(Object::Function(new))) if old.oid >= FIRST_USER_OID => {
+            // Stored SQL names it as the snapshot does, and its types are linked to the snapshot's.
+            let mut function = Function {
+                schema: old.schema,
+                name: old.name.clone(),
+                returns: old.returns.clone(),
+                ..Function::clone(new)
+            };
+            for (parameter, was) in function.parameters.iter_mut().zip(&old.parameters) {
+                parameter.ty = was.ty.clone();
+            }
+            (function != **old).then(|| function.into())
+        }
+        // The snapshot's views and indexes may still call it, but it lends its owner's rights no more.
+        (Object::Function(old), None) if old.security_definer => {
+            Some(Function { security_definer: false, ..Function::clone(old) }.into())
+        }
+        // It holds the default privileges, which decide the grants on whatever the transaction makes.
+        (Object::Database(_), Some(new)) => (new != old).then(|| new.clone()),
+        (_, Some(new)) => {
+            let was = old.secured()?;
+            let is = new.secured()?;
+            if (was.owner(), was.acl()) == (is.owner(), is.acl()) {
+                return None;
+            }
+            let mut amended = old.clone();
+            let (owner, acl) = amended.owner_and_acl_mut()?;
+            *owner = is.owner();
+            *acl = is.acl().clone();
+            Some(amended)
+        }
+        (_, None) => None,
+    }
+}

@@ -1,0 +1,62 @@
+//! The few built-in functions that have oids, because drivers or triggers name them by one.
+
+use std::sync::LazyLock;
+
+use ledgerline_value::{Category, Oid, Type};
+
+/// PostgreSQL's oid for its built-in trigger function, which is what a trigger stores.
+pub const SUPPRESS_REDUNDANT_UPDATES: Oid = 1291;
+pub const SUPPRESS_REDUNDANT_UPDATES_NAME: &str = "suppress_redundant_updates_trigger";
+
+/// The input and receive functions by which drivers tell arrays, enums and records.
+const SUPPORT_FUNCTIONS: &[(Oid, &str)] = &[
+    (750, "array_in"),
+    (751, "array_out"),
+    (2400, "array_recv"),
+    (2401, "array_send"),
+    (3506, "enum_in"),
+    (3507, "enum_out"),
+    (3532, "enum_recv"),
+    (3533, "enum_send"),
+    (2290, "record_in"),
+    (2291, "record_out"),
+    (2402, "record_recv"),
+    (2403, "record_send"),
+    (6179, "array_subscript_handler"),
+];
+
+/// The support functions above, together with the ones of each built-in type, by which some drivers
+/// choose how to decode it. The latter have oids of our own.
+static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
+    const FIRST_OID: Oid = 6500;
+    let roles = |ty| ["in", "out", "recv", "send"].map(|role| format!("{}{role}", family(ty)));
+    let own = (FIRST_OID..).zip(Type::BUILTIN.iter().flat_map(roles));
+    SUPPORT_FUNCTIONS.iter().map(|&(oid, name)| (oid, name.to_owned())).chain(own).collect()
+});
+
+/// Returns what the names of a type's support functions begin with.
+pub fn family(ty: &Type) -> String {
+    use Type::*;
+    match ty {
+        Array(_) => "array_".into(),
+        Enum(_) => "enum_".into(),
+        Composite(_) => "record_".into(),
+        Json | Jsonb | Numeric | Uuid | Inet | PgNodeTree => ty.name() + "_",
+        _ if matches!(
+            ty.category(),
+            Category::DateTime | Category::Timespan | Category::Pseudo
+        ) =>
+        {
+            ty.name() + "_"
+        }
+        _ => ty.name(),
+    }
+}
+
+pub fn support_function_oid(name: &str) -> Option<Oid> {
+    ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.1 == name).map(|known| known.0)
+}
+
+pub(crate) fn support_function_name(oid: Oid) -> Option<&'static str> {
+    ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.0 == oid).map(|known| &*known.1)
+}

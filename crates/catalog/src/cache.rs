@@ -1,0 +1,178 @@
+//! The committed catalogs that a node's sessions share, and its counter of oids.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_engine::{Snapshot, Transaction};
+use ledgerline_memory::Charge;
+use ledgerline_value::panics::Mutex;
+use ledgerline_value::{Result, error};
+use tokio::sync::Notify;
+
+use crate::amend::Sources;
+use crate::load::load;
+use crate::store::{Origin, read_header};
+use crate::temporaries::Registry;
+use crate::{Catalog, EngineResult, Oid, TemporarySchema, is_temporary};
+
+/// A statement may take its snapshot, and only ask for that catalog after more DDL has committed.
+const KEPT_VERSIONS: usize = 4;
+
+pub struct CatalogCache {
+    /// The objects that are part of the program and not of the volume. Every catalog has them too.
+    system: &'static Catalog,
+    versions: Mutex<Versions>,
+    /// Waiters are notified here when a load ends, however it ends.
+    loaded: Notify,
+    /// This is above every oid that this node has given out, or has read a catalog with. Each
+    /// commit of DDL stores it, so no later writer gives out an oid that a committed object has
+    /// had.
+    next_oid: AtomicU32,
+    pub(crate) temporaries: Registry,
+}
+
+#[derive(Default)]
+struct Versions {
+    /// The cached catalogs, each with its [`Snapshot::catalog_version`], the newest first.
+    kept: VecDeque<(u64, Arc<Catalog>)>,
+    /// Whether a session is loading a catalog. After DDL one session reads the tree, and the rest
+    /// wait for it.
+    is_loading: bool,
+    /// The memory charged for the newest catalog, with which the others share most of their
+    /// objects.
+    memory: Option<Charge>,
+}
+
+/// The right to load, which is given up even if the load is abandoned.
+struct Loading<'a>(&'a CatalogCache);
+
+impl CatalogCache {
+    pub fn new(system: &'static Catalog) -> CatalogCache {
+        CatalogCache {
+            system,
+            versions: Mutex::default(),
+            loaded: Notify::new(),
+            next_oid: AtomicU32::new(0),
+            temporaries: Registry::default(),
+        }
+    }
+
+    /// Makes `catalog` the one that the transaction's next statement sees, for a caller that has no
+    /// temporary objects. It may start from the default; unless there was DDL, this compares two integers.
+    ///
+    /// Above READ COMMITTED this takes the transaction's snapshot, and the catalog is the one in it,
+    /// amended if there is a newer one. Returns the snapshot whose catalog it is.
+    pub async fn refresh(
+        &self,
+        txn: &mut Transaction,
+        catalog: &mut Arc<Catalog>,
+    ) -> Result<Snapshot> {
+        let snapshot = txn.statement().sql()?;
+        if !catalog.is_current(&snapshot) {
+            Box::pin(self.reload(txn, &snapshot, catalog, &[])).await?;
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns the newest committed catalog, whatever the transaction's isolation and its own
+    /// changes.
+    pub async fn newest(&self, txn: &mut Transaction) -> Result<Arc<Catalog>> {
+        let latest = txn.latest().sql()?;
+        self.committed(txn, &latest).await
+    }
+
+    /// Takes `count` consecutive oids. A rollback does not give them back.
+    pub fn allocate(&self, count: u32) -> Result<Oid> {
+        let advance = |next: Oid| Some(next + count).filter(|end| !is_temporary(*end));
+        let taken = self.next_oid.fetch_update(Relaxed, Relaxed, advance);
+        taken.map_err(|_| {
+            error!(PROGRAM_LIMIT_EXCEEDED, "the database has run out of object identifiers")
+        })
+    }
+
+    pub(crate) fn next_oid(&self) -> Oid {
+        self.next_oid.load(Relaxed)
+    }
+
+    /// Builds `catalog` again for `snapshot`, with the `overlaid` schemas and its transaction's changes.
+    pub async fn reload(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        catalog: &mut Arc<Catalog>,
+        overlaid: &[Arc<TemporarySchema>],
+    ) -> Result<()> {
+        let mut base = catalog.committed().shared().clone();
+        if base.origin != Origin::Committed(snapshot.catalog_version()) {
+            base = self.committed(txn, snapshot).await?;
+        }
+        base = Catalog::overlaid(base, overlaid).await?;
+        if base.origin != Origin::of(snapshot) {
+            let latest = txn.latest().sql()?;
+            let newest = Catalog::overlaid(self.committed(txn, &latest).await?, overlaid).await?;
+            let mut amended = Catalog::amended(Sources { in_snapshot: base, newest });
+            amended.origin = Origin::Amended {
+                in_snapshot: snapshot.catalog_version(),
+                newest: latest.catalog_version(),
+            };
+            base = Arc::new(amended);
+        }
+        *catalog = match &catalog.changes {
+            Some(changes) => Arc::new(catalog.rebased(&changes.objects, base)),
+            None => base,
+        };
+        Ok(())
+    }
+
+    /// Returns the catalog in a snapshot, without the transaction's own changes.
+    async fn committed(&self, txn: &mut Transaction, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+        let version = snapshot.catalog_version();
+        let known = loop {
+            let loaded = self.loaded.notified();
+            {
+                let mut versions = self.versions.lock();
+                if let Some((_, catalog)) = versions.kept.iter().find(|(it, _)| *it == version) {
+                    return Ok(catalog.clone());
+                } else if !std::mem::replace(&mut versions.is_loading, true) {
+                    break versions.kept.front().map(|(_, newest)| newest.clone());
+                }
+            }
+            loaded.await;
+        };
+        let _loading = Loading(self);
+
+        let snapshot = snapshot.without_own_writes();
+        let header = read_header(txn, &snapshot).await?;
+        self.next_oid.fetch_max(header.next_oid, Relaxed);
+        let mut catalog = match known.as_deref() {
+            Some(same) if same.header.generation == header.generation => same.clone(),
+            other => {
+                load(txn, &snapshot, header, other.unwrap_or(self.system), self.system).await?
+            }
+        };
+        catalog.origin = Origin::Committed(version);
+        let catalog = Arc::new(catalog);
+
+        let mut versions = self.versions.lock();
+        let place = versions.kept.partition_point(|(newer, _)| *newer > version);
+        if place == 0 {
+            let open = || txn.client().account().budget().open_account().charge();
+            catalog.charge_to(versions.memory.get_or_insert_with(open));
+        }
+        versions.kept.insert(place, (version, catalog.clone()));
+        let oldest = (versions.kept.len() > KEPT_VERSIONS).then(|| versions.kept.pop_back());
+        // Freeing a catalog takes long enough to be kept out of the lock.
+        drop(versions);
+        drop(oldest);
+        Ok(catalog)
+    }
+}
+
+impl Drop for Loading<'_> {
+    fn drop(&mut self) {
+        self.0.versions.lock().is_loading = false;
+        self.0.loaded.notify_waiters();
+    }
+}

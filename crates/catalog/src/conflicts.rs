@@ -1,0 +1,208 @@
+//! Which changes to the catalog may not be made side by side.
+//!
+//! Two transactions' changes are merged by taking each one's objects. That gives a sound catalog
+//! unless they write the same object, take the same name, or one relies on what the other changes.
+//! Each of those is a conflict between the [`Claim`]s that are read off an object's old and new
+//! versions, so no kind of DDL has rules of its own to get wrong.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
+
+use ledgerline_engine::{LockMode, LockName};
+
+use crate::{Catalog, FIRST_USER_OID, Object, Oid, Relation, StoredSql, is_pinned, is_temporary};
+
+/// Keeps an object as those who name it need it. It conflicts only with [`RESHAPE`].
+pub const REFER: LockMode = LockMode::AccessShare;
+/// Changes an object in a way that cannot matter to those who name it.
+pub const AMEND: LockMode = LockMode::Exclusive;
+/// Changes an object in any way, or takes or frees a name.
+pub const RESHAPE: LockMode = LockMode::AccessExclusive;
+
+/// The key with which names are hashed to locks. It is secret, so that no client can pick a name
+/// whose lock is another's.
+static NAME_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+/// A lock that a change holds until its transaction ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub name: LockName,
+    pub mode: LockMode,
+}
+
+#[derive(Clone, Copy, Hash, PartialEq, Eq)]
+enum Name<'a> {
+    Schema(&'a str),
+    Role(&'a str),
+    Extension(&'a str),
+    /// The name of a relation, an index or a type in a schema.
+    Class(Oid, &'a str),
+    /// The name that all the overloads of a function share in a schema.
+    Function(Oid, &'a str),
+    /// A cycle of roles can be closed by two grants that share no role, so grants take turns.
+    Memberships,
+}
+
+impl Claim {
+    pub fn on(oid: Oid, mode: LockMode) -> Claim {
+        Claim { name: LockName::Definition(oid.into()), mode }
+    }
+
+    fn on_name(name: Name) -> Claim {
+        // The high bit keeps it apart from every oid.
+        Claim { name: LockName::Definition(NAME_KEY.hash_one(name) | 1 << 63), mode: RESHAPE }
+    }
+
+    /// Returns the permanent object that it allows to be reshaped or dropped, if any.
+    pub fn reshaped_object(self) -> Option<Oid> {
+        let LockName::Definition(key) = self.name else { return None };
+        Oid::try_from(key).ok().filter(|oid| self.mode == RESHAPE && !is_temporary(*oid))
+    }
+
+    /// Whether it conflicts with a claim in `mode` on the same thing.
+    pub fn conflicts_with(self, mode: LockMode) -> bool {
+        !matches!((self.mode, mode), (REFER, REFER | AMEND) | (AMEND, REFER))
+    }
+}
+
+impl Catalog {
+    /// Returns what it takes to replace `old` by `new`. This catalog has all that `new` refers to.
+    pub fn claims_for(&self, old: Option<&Object>, new: Option<&Object>) -> Vec<Claim> {
+        let Some(oid) = old.or(new).map(Object::oid) else { return Vec::new() };
+        let is_amendment = old.zip(new).is_some_and(|(old, new)| is_amendment(old, new));
+        // Nobody can have named an object that did not exist.
+        let mode = if is_amendment || old.is_none() { AMEND } else { RESHAPE };
+        let mut claims = vec![Claim::on(oid, mode)];
+
+        let [old_names, new_names] = [old, new].map(|it| it.map(names).unwrap_or_default());
+        let taken = new_names.iter().filter(|name| !old_names.contains(name));
+        let freed = old_names.iter().filter(|name| !new_names.contains(name));
+        claims.extend(taken.chain(freed).map(|name| Claim::on_name(*name)));
+        if joins_a_role(old, new) {
+            claims.push(Claim::on_name(Name::Memberships));
+        }
+
+        let mut referred = new.map(|new| self.references(new)).unwrap_or_default();
+        // An amendment leaves the old parts as they are, so whoever changes what they name will
+        // find them, and conflict on this object if they need rewriting.
+        for kept in old.filter(|_| is_amendment).iter().flat_map(|old| self.references(old)) {
+            if let Some(at) = referred.iter().position(|other| *other == kept) {
+                referred.swap_remove(at);
+            }
+        }
+        // Or all sessions that make temporary objects would meet at these two locks.
+        referred.retain(|it| !(is_temporary(oid) && is_pinned(*it)));
+        referred.sort_unstable();
+        referred.dedup();
+        claims.extend(referred.into_iter().filter(|it| *it != oid).map(|it| Claim::on(it, REFER)));
+        claims
+    }
+
+    /// Returns the stored objects that `object` names, once for each mention. It must cover every
+    /// edge of `ddl/dependency.rs`, and all that keeps a role from being dropped.
+    pub fn references(&self, object: &Object) -> Vec<Oid> {
+        let types = object.types().into_iter().filter_map(|ty| self.type_definition(ty.oid()));
+        let mut named: Vec<Oid> = types.map(Object::oid).collect();
+        match object {
+            Object::Relation(relation) => add_named_by(relation, &mut named),
+            Object::Function(function) => {
+                named.extend(function.bound.iter().flat_map(|body| &body.uses));
+                let defaults = function.parameters.iter().flat_map(|it| &it.default);
+                named.extend(defaults.flat_map(|sql| &sql.uses));
+            }
+            _ => {}
+        }
+        let mut references = Vec::new();
+        for oid in named.into_iter().filter(|oid| *oid >= FIRST_USER_OID) {
+            let whole = self.index(oid).map_or(oid, |(table, _)| table.oid);
+            // Stored SQL spells out the schema of what it names, and is rewritten if that is renamed.
+            references
+                .extend(self.object(whole).and_then(Object::schema).into_iter().chain([whole]));
+        }
+
+        references.extend(object.schema());
+        if let Some(secured) = object.secured() {
+            references.push(secured.owner());
+            references.extend(secured.acl().iter().flatten().map(|grant| grant.grantee));
+        }
+        match object {
+            Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
+            Object::Database(database) => {
+                for defaults in &database.default_grants {
+                    references.extend(defaults.schema.into_iter().chain([defaults.role]));
+                    references.extend(defaults.grants.iter().map(|grant| grant.grantee));
+                }
+            }
+            _ => {}
+        }
+        references
+    }
+}
+
+fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
+    let mut texts: Vec<&StoredSql> = relation.columns.iter().flat_map(|it| &it.default).collect();
+    named.extend(relation.owning_column().map(|(table, _)| table));
+    if let Some(view) = relation.definition() {
+        texts.push(&view.query);
+        named.extend(view.sources.iter().chain(&view.row_sources).map(|source| source.relation));
+    }
+    if let Some(table) = relation.table() {
+        texts.extend(table.all_indexes().flat_map(|index| index.expressions()));
+        texts.extend(table.checks.iter().map(|check| &check.expression));
+        texts.extend(table.triggers.iter().flat_map(|trigger| &trigger.when));
+        named.extend(table.triggers.iter().map(|trigger| trigger.function));
+        named.extend(table.foreign_keys.iter().map(|key| key.parent));
+    }
+    named.extend(texts.into_iter().flat_map(|sql| &sql.uses));
+}
+
+fn names(object: &Object) -> Vec<Name<'_>> {
+    match object {
+        Object::Database(_) => Vec::new(),
+        Object::Schema(schema) => vec![Name::Schema(&schema.name)],
+        Object::Role(role) => vec![Name::Role(&role.name)],
+        Object::Enum(ty) => vec![Name::Class(ty.schema, &ty.name)],
+        Object::Function(function) => {
+            let extension = function.extension.as_deref().map(Name::Extension);
+            extension.into_iter().chain([Name::Function(function.schema, &function.name)]).collect()
+        }
+        Object::Relation(relation) => {
+            let all = [&relation.name].into_iter().chain(relation.indexes().map(|it| &it.name));
+            all.map(|name| Name::Class(relation.schema, name)).collect()
+        }
+    }
+}
+
+fn joins_a_role(old: Option<&Object>, new: Option<&Object>) -> bool {
+    // Nobody else can see a new role, so it closes a cycle only with its own transaction's help.
+    let (Some(Object::Role(old)), Some(Object::Role(new))) = (old, new) else { return false };
+    new.member_of.iter().any(|joined| old.member_of.iter().all(|it| it.role != joined.role))
+}
+
+/// Whether `new` differs only in its rights, or by parts that were added to it.
+fn is_amendment(old: &Object, new: &Object) -> bool {
+    match (old, new) {
+        // Roles are referred to by their oids alone, and nothing refers to the database.
+        (Object::Role(_) | Object::Database(_), _) => return true,
+        (Object::Schema(old), Object::Schema(new)) => return old.name == new.name,
+        _ => {}
+    }
+    let mut undone = new.clone();
+    if let (Some(was), Some((owner, acl))) = (old.secured(), undone.owner_and_acl_mut()) {
+        *owner = was.owner();
+        *acl = was.acl().clone();
+    }
+    if let (Object::Relation(old), Object::Relation(relation)) = (old, &mut undone)
+        && let (Some(was), Some(table)) = (old.table(), Arc::make_mut(relation).table_mut())
+    {
+        table.triggers.retain(|it| was.triggers.iter().any(|old| old.oid == it.oid));
+        table.foreign_keys.retain(|it| was.foreign_keys.iter().any(|old| old.oid == it.oid));
+        table.indexes.retain(|it| was.indexes.iter().any(|old| old.oid == it.oid));
+        // Nothing can rely on an index that is still being built.
+        for (index, old) in table.indexes.iter_mut().zip(&was.indexes).filter(|(_, it)| !it.valid) {
+            index.tree = old.tree;
+            index.valid = old.valid;
+        }
+    }
+    undone == *old
+}

@@ -1,0 +1,179 @@
+//! What hangs on a table: indexes, constraints and triggers.
+
+use ledgerline_value::Type;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::is_default;
+use crate::{ColumnId, Oid, StoredSql, TreeId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Index {
+    pub oid: Oid,
+    /// The index's name, which is also the name of its constraint, if it has one.
+    pub name: String,
+    #[serde(with = "crate::StoredTreeId")]
+    pub tree: TreeId,
+    pub keys: Vec<IndexKey>,
+    /// `INCLUDE` columns. They change no answer, and need not be stored.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub include: Vec<ColumnId>,
+    pub unique: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub nulls_not_distinct: bool,
+    /// Whether reads may use the index. It is false while the index is built `CONCURRENTLY`, or if
+    /// that failed, and writes keep the index up even then.
+    pub valid: bool,
+    /// The condition of a partial index. Only rows for which it is true are in the index.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub predicate: Option<StoredSql>,
+    /// The PRIMARY KEY or UNIQUE constraint that it enforces.
+    pub constraint: Option<Oid>,
+    /// `WITH (fillfactor = …)` and the like, which are only kept for dumps.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub options: Vec<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub constraint_comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexKey {
+    pub source: KeySource,
+    #[serde(with = "crate::types")]
+    pub ty: Type,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub descending: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub nulls_first: bool,
+    /// `text_pattern_ops` and its kin. Text sorts by bytes anyway, so this is only kept for dumps.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub operator_class: Option<String>,
+    /// The key's collation, if one was named that is not its column's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub collation: Option<crate::Collation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum KeySource {
+    Column(ColumnId),
+    Expression(StoredSql),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub expression: StoredSql,
+    /// Whether all rows are known to pass the check. After `NOT VALID` new rows are checked, but
+    /// old ones may break it.
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    pub child: Oid,
+    pub columns: Vec<ColumnId>,
+    pub parent: Oid,
+    /// Pairs with `columns` by position, which may differ from the order in `parent_index`.
+    pub parent_columns: Vec<ColumnId>,
+    /// The parent's primary key or a unique index, on exactly `parent_columns`.
+    pub parent_index: Oid,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
+    pub match_full: bool,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trigger {
+    pub oid: Oid,
+    pub name: String,
+    pub function: Oid,
+    pub arguments: Vec<String>,
+    pub before: bool,
+    pub for_each_row: bool,
+    pub on_insert: bool,
+    pub on_update: bool,
+    pub on_delete: bool,
+    pub on_truncate: bool,
+    pub constraint: Option<TriggerConstraint>,
+    /// The columns named in `UPDATE OF`. If there are none, an update of any column counts.
+    pub update_columns: Vec<ColumnId>,
+    /// The trigger's `WHEN` condition, which reads the rows `old` and `new`.
+    pub when: Option<StoredSql>,
+    pub enabled: bool,
+    pub comment: Option<String>,
+}
+
+/// What `CREATE CONSTRAINT TRIGGER` adds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TriggerConstraint {
+    pub oid: Oid,
+    pub deferrable: bool,
+    pub initially_deferred: bool,
+}
+
+impl IndexKey {
+    pub fn column(&self) -> Option<ColumnId> {
+        match self.source {
+            KeySource::Column(id) => Some(id),
+            KeySource::Expression(_) => None,
+        }
+    }
+}
+
+impl Index {
+    /// Returns the index's columns, if a foreign key could refer to them.
+    pub fn candidate_key(&self) -> Option<Vec<ColumnId>> {
+        if !self.unique || self.predicate.is_some() {
+            return None;
+        }
+        let column = |key: &IndexKey| match key.source {
+            KeySource::Column(id) => Some(id),
+            _ => None,
+        };
+        self.keys.iter().map(column).collect()
+    }
+
+    /// Returns the key's columns, unless some part of it is an expression.
+    pub fn key_columns(&self) -> Option<Vec<ColumnId>> {
+        self.keys.iter().map(IndexKey::column).collect()
+    }
+
+    pub fn expressions(&self) -> impl Iterator<Item = &StoredSql> {
+        let keys = self.keys.iter().filter_map(|key| match &key.source {
+            KeySource::Expression(expression) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+        keys.chain(&self.predicate)
+    }
+
+    /// Whether a change to this column can change the index.
+    pub fn reads(&self, column: ColumnId) -> bool {
+        self.keys.iter().any(|key| key.column() == Some(column))
+            || self.include.contains(&column)
+            || self.expressions().any(|expression| expression.columns.contains(&column))
+    }
+}

@@ -1,0 +1,178 @@
+//! The kinds of object that the catalog stores.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Acl, DATABASE_OWNER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
+    Relation, Role, Secured,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+impl Database {
+    /// Makes the one database, as a new volume has it.
+    pub fn new(owner: Oid) -> Database {
+        Database {
+            name: crate::DATABASE_NAME.into(),
+            owner,
+            acl: None,
+            comment: None,
+            default_grants: Vec::new(),
+            settings: Vec::new(),
+        }
+    }
+}
+
+impl Schema {
+    /// Makes the schema `public`, as a new volume has it.
+    pub fn public() -> Schema {
+        let owner = DATABASE_OWNER;
+        Schema {
+            oid: PUBLIC_SCHEMA,
+            name: "public".into(),
+            owner,
+            acl: Some(vec![
+                Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
+                Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+            ]),
+            comment: Some("standard public schema".into()),
+        }
+    }
+}
+
+/// The volume's one database.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Database {
+    pub default_grants: Vec<DefaultGrants>,
+    /// The settings from `ALTER DATABASE … SET`, which are applied at login, before the role's.
+    pub settings: Vec<(String, String)>,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EnumType {
+    pub oid: Oid,
+    pub array_oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+    /// The enum's labels, in sort order.
+    pub labels: Vec<EnumLabel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EnumLabel {
+    pub oid: Oid,
+    pub name: String,
+    /// The label's sort key, which never changes. See [`ledgerline_value::EnumLabel::rank`].
+    pub rank: Vec<u8>,
+}
+
+/// What is stored under one key of the catalog's tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Database(Arc<Database>),
+    Schema(Arc<Schema>),
+    Relation(Arc<Relation>),
+    Function(Arc<Function>),
+    Enum(Arc<EnumType>),
+    Role(Arc<Role>),
+}
+
+impl Object {
+    /// Returns the object as one that has an owner and privileges, which all but a role have.
+    pub fn secured(&self) -> Option<&dyn Secured> {
+        match self {
+            Object::Database(it) => Some(&**it),
+            Object::Schema(it) => Some(&**it),
+            Object::Relation(it) => Some(&**it),
+            Object::Function(it) => Some(&**it),
+            Object::Enum(it) => Some(&**it),
+            Object::Role(_) => None,
+        }
+    }
+
+    pub fn owner_and_acl_mut(&mut self) -> Option<(&mut Oid, &mut Acl)> {
+        macro_rules! fields {
+            ($object:expr) => {{
+                let object = Arc::make_mut($object);
+                Some((&mut object.owner, &mut object.acl))
+            }};
+        }
+        match self {
+            Object::Database(it) => fields!(it),
+            Object::Schema(it) => fields!(it),
+            Object::Relation(it) => fields!(it),
+            Object::Function(it) => fields!(it),
+            Object::Enum(it) => fields!(it),
+            Object::Role(_) => None,
+        }
+    }
+
+    /// Tells quickly that two objects are equal, though it may miss that they are.
+    pub(crate) fn is_same_copy(&self, other: &Object) -> bool {
+        match (self, other) {
+            (Object::Database(a), Object::Database(b)) => Arc::ptr_eq(a, b),
+            (Object::Schema(a), Object::Schema(b)) => Arc::ptr_eq(a, b),
+            (Object::Relation(a), Object::Relation(b)) => Arc::ptr_eq(a, b),
+            (Object::Function(a), Object::Function(b)) => Arc::ptr_eq(a, b),
+            (Object::Enum(a), Object::Enum(b)) => Arc::ptr_eq(a, b),
+            (Object::Role(a), Object::Role(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        }
+    }
+
+    /// Returns the schema that it lives in, if it lives in one.
+    pub fn schema(&self) -> Option<Oid> {
+        match self {
+            Object::Relation(it) => Some(it.schema),
+            Object::Function(it) => Some(it.schema),
+            Object::Enum(it) => Some(it.schema),
+            _ => None,
+        }
+    }
+
+    pub fn oid(&self) -> Oid {
+        match self {
+            Object::Database(_) => crate::DATABASE,
+            Object::Schema(schema) => schema.oid,
+            Object::Relation(relation) => relation.oid,
+            Object::Function(function) => function.oid,
+            Object::Enum(ty) => ty.oid,
+            Object::Role(role) => role.oid,
+        }
+    }
+}
+
+macro_rules! into_object {
+    ($($type:ty => $variant:ident),*) => {$(
+        impl From<$type> for Object {
+            fn from(object: $type) -> Object {
+                Object::$variant(Arc::new(object))
+            }
+        }
+    )*};
+}
+
+into_object!(
+    Database => Database, Schema => Schema, Relation => Relation, Function => Function,
+    EnumType => Enum, Role => Role
+);

@@ -1,0 +1,224 @@
+//! How a row becomes a key and a value.
+//!
+//! The key is the primary key's columns, or a row id. The value is every other column in order,
+//! and any key column that its key encoding does not give back exactly (`1.0` and `1.00` share one).
+//! Nulls at the end are left off, which is also why a column can be added without a rewrite. If
+//! it is added with a default, that is its value in shorter rows, and new rows always reach it.
+//!
+//! An index entry's key is the index's columns. If those are unique, its value is the row's key;
+//! if not, the row's key is appended to make them so, and the value is empty.
+//!
+//! A key of either kind that is too long for a tree is abbreviated (`long_key.rs`).
+
+use ledgerline_engine::{Columns, TreeId};
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Result, SqlError, Type, Value, row};
+
+use super::{Rows, long_key};
+use crate::{Column, ColumnId, Relation};
+
+pub struct Layout {
+    pub tree: TreeId,
+    pub width: usize,
+    /// The columns of the primary key. The list is empty if rows are keyed by id.
+    pub key: Vec<ColumnId>,
+    /// What the key gives back, in order; `None` for a part that it does not.
+    from_key: Vec<Option<(ColumnId, Type)>>,
+    /// What the value holds, in order; the type is `None` for a dropped column.
+    from_value: Vec<(ColumnId, Option<Type>)>,
+    /// What the value holds if it ends early, by the same positions, up to the last that is not null.
+    missing: Vec<Value>,
+}
+
+impl Layout {
+    pub fn of(relation: &Relation) -> Result<Layout> {
+        let table = relation.table().ok_or_else(|| SqlError::internal("not a table"))?;
+        let key = table.primary_key.as_ref().and_then(|key| key.key_columns()).unwrap_or_default();
+        let exact = |id: ColumnId| key::is_exact(&relation.columns[id].ty);
+        let from_key =
+            key.iter().map(|&id| exact(id).then(|| (id, relation.columns[id].ty.clone())));
+        let from_value = (relation.columns.iter().enumerate())
+            .filter(|(id, _)| !(key.contains(id) && exact(*id)))
+            .map(|(id, column)| (id, (!column.dropped).then(|| column.ty.clone())));
+        let from_value: Vec<_> = from_value.collect();
+        let mut missing = Vec::new();
+        for (at, (id, _)) in from_value.iter().enumerate() {
+            if let Column { missing: Some(bytes), ty, .. } = &relation.columns[*id] {
+                missing.resize(at, Value::Null);
+                missing.push(row::decode(&mut &bytes[..], ty)?);
+            }
+        }
+        Ok(Layout {
+            tree: table.tree,
+            width: relation.columns.len(),
+            from_key: from_key.collect(),
+            from_value,
+            missing,
+            key,
+        })
+    }
+
+    /// Returns the columns that a value holds, in order, dropped ones included.
+    pub(crate) fn stored_columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.from_value.iter().map(|(id, _)| *id)
+    }
+
+    /// Gives the whole key, however long.
+    #[inline]
+    pub fn encode_key(&self, row: &[Value], out: &mut Vec<u8>) {
+        out.clear();
+        for &id in &self.key {
+            key::encode(out, &row[id], Order::ASC);
+        }
+    }
+
+    /// Gives what is stored under `key`, which is the row's stored key.
+    #[inline]
+    pub fn encode_value(&self, key: &[u8], row: &[Value], out: &mut Vec<u8>) {
+        out.clear();
+        let stored = self.from_value.iter().rposition(|(id, _)| !row[*id].is_null());
+        for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1).max(self.missing.len())]
+        {
+            row::encode(out, &row[*id]);
+        }
+        if long_key::is_long(key) {
+            let mut whole = Vec::new();
+            self.encode_key(row, &mut whole);
+            *out = long_key::wrap(&whole, out);
+        }
+    }
+
+    /// Sets every live column of `row`.
+    #[inline]
+    pub fn decode(&self, key: &[u8], value: &[u8], row: &mut [Value]) -> Result<()> {
+        let (mut key, mut value) = long_key::unwrap(key, value)?;
+        for part in &self.from_key {
+            match part {
+                Some((id, ty)) => row[*id] = key::decode(&mut key, ty, Order::ASC)?,
+                None => key::skip(&mut key, Order::ASC)?,
+            }
+        }
+        for (at, (id, ty)) in self.from_value.iter().enumerate() {
+            match ty {
+                _ if value.is_empty() => {
+                    row[*id] = self.missing.get(at).cloned().unwrap_or_default()
+                }
+                Some(ty) => row[*id] = row::decode(&mut value, ty)?,
+                None => drop(row::skip(&mut value)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a decoder for some columns, and the order in which it gives them. `index` has the
+    /// column, if any, and the order of each key of the secondary index that is being read.
+    pub fn decoder(
+        &self,
+        wanted: &dyn Fn(ColumnId) -> bool,
+        index: Option<&[(Option<ColumnId>, Order)]>,
+        with_key: bool,
+    ) -> (Decoder, Vec<ColumnId>) {
+        let mut given = Vec::new();
+        let mut take = |column: Option<(ColumnId, &Type)>| {
+            let (id, ty) = column.filter(|(id, _)| wanted(*id) && !given.contains(id))?;
+            given.push(id);
+            Some(ty.clone())
+        };
+        let exact_type = |column: Option<ColumnId>| {
+            let (id, ty) = self.from_value.iter().find(|(id, _)| Some(*id) == column)?;
+            Some((*id, ty.as_ref().filter(|ty| key::is_exact(ty))?))
+        };
+        let index = index.map(|keys| {
+            keys.iter().map(|&(column, order)| (take(exact_type(column)), order)).collect()
+        });
+        let mut key: Vec<_> = self
+            .from_key
+            .iter()
+            .map(|part| take(part.as_ref().map(|(id, ty)| (*id, ty))))
+            .collect();
+        let mut value: Vec<_> =
+            self.from_value.iter().map(|(id, ty)| take(ty.as_ref().map(|ty| (*id, ty)))).collect();
+        for steps in [&mut key, &mut value] {
+            steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        }
+        let missing = self.missing.clone();
+        let columns = given.iter().copied().collect();
+        (Decoder { table: self.tree, columns, index, key, value, missing, with_key }, given)
+    }
+}
+
+/// Takes the columns that a scan needs out of stored rows. A step is `None` to pass one over.
+pub struct Decoder {
+    pub table: TreeId,
+    /// All that it gives, since replies wait only for changes to those (R2).
+    pub columns: Columns,
+    index: Option<Vec<(Option<Type>, Order)>>,
+    key: Vec<Option<Type>>,
+    value: Vec<Option<Type>>,
+    missing: Vec<Value>,
+    /// Whether the row's key follows its columns.
+    with_key: bool,
+}
+
+impl Decoder {
+    pub fn reads_index(&self) -> bool {
+        self.index.is_some()
+    }
+
+    /// Tells whether any column is read from the stored value. If none is, an index alone can
+    /// answer the scan.
+    pub fn needs_value(&self) -> bool {
+        !self.value.is_empty()
+    }
+
+    /// Starts a row from an index entry's whole key and bare value, and gives the row's key. That is whole if it ends the
+    /// entry's key, and otherwise as it is stored.
+    #[inline]
+    pub fn entry<'a>(
+        &self,
+        mut key: &'a [u8],
+        value: &'a [u8],
+        out: &mut Rows,
+    ) -> Result<&'a [u8]> {
+        for (ty, order) in self.index.iter().flatten() {
+            match ty {
+                Some(ty) => out.push_value(key::decode(&mut key, ty, *order)?),
+                None => key::skip(&mut key, *order)?,
+            }
+        }
+        Ok(if value.is_empty() { key } else { value })
+    }
+
+    /// Gives the row's key as [`Decoder::entry`] does, and decodes nothing.
+    pub fn row_key<'a>(&self, mut key: &'a [u8], value: &'a [u8]) -> Result<&'a [u8]> {
+        self.index.iter().flatten().try_for_each(|(_, order)| key::skip(&mut key, *order))?;
+        Ok(if value.is_empty() { key } else { value })
+    }
+
+    /// Decodes a stored key and value into `out`, which completes a row there.
+    #[inline]
+    pub fn row(&self, stored_key: &[u8], value: &[u8], out: &mut Rows) -> Result<()> {
+        let (mut key, mut value) = long_key::unwrap(stored_key, value)?;
+        for ty in &self.key {
+            match ty {
+                Some(ty) => out.push_value(key::decode(&mut key, ty, Order::ASC)?),
+                None => key::skip(&mut key, Order::ASC)?,
+            }
+        }
+        for (at, ty) in self.value.iter().enumerate() {
+            match ty {
+                Some(_) if value.is_empty() => {
+                    out.push_value(self.missing.get(at).cloned().unwrap_or_default())
+                }
+                Some(ty) => out.push_value(row::decode(&mut value, ty)?),
+                None if value.is_empty() => {}
+                None => drop(row::skip(&mut value)?),
+            }
+        }
+        if self.with_key {
+            out.push_value(Value::Bytea(stored_key.into()));
+        }
+        out.end_row();
+        Ok(())
+    }
+}

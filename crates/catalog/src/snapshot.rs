@@ -1,0 +1,457 @@
+//! One immutable version of the whole catalog, and the look-ups on it.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use imbl::shared_ptr::DefaultSharedPtr;
+use imbl::{GenericHashMap, OrdMap};
+use ledgerline_value::{Result, SqlError, bail, error};
+use rustc_hash::FxBuildHasher;
+
+use crate::amend::Sources;
+use crate::changes::Changes;
+use crate::load::Stored;
+use crate::lookups::{Lookup, note};
+use crate::store::{Header, Origin};
+use crate::{
+    Database, EnumType, ForeignKey, Function, Index, Layer, Object, Oid, PG_CATALOG, Privileges,
+    Relation, Role, Schema, TEMPORARY_PREFIX, denied, is_temporary,
+};
+
+/// Copies share all that they have in common, so a change costs the same however large the catalog.
+type SharedMap<K, V> = GenericHashMap<K, V, FxBuildHasher, DefaultSharedPtr>;
+
+/// The schemas in which a role's unqualified names are looked up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SearchPath {
+    pub role: Oid,
+    /// The schemas that the setting names, that exist, and that the role may use. `pg_catalog` is
+    /// searched before them unless it is among them.
+    pub schemas: Vec<Oid>,
+    /// The session's own schema, if it has one. It comes first of all, unless it is in `schemas`.
+    pub temporary: Option<Oid>,
+    /// Whether this is the path of stored SQL, which may name whatever its author could.
+    pub is_stored: bool,
+}
+
+impl SearchPath {
+    /// Refuses the use of a schema that holds another session's temporary objects.
+    pub fn refuse_foreign_temporary(&self, schema: Oid) -> Result<()> {
+        if crate::is_temporary(schema) && self.temporary != Some(schema) {
+            return Err(SqlError::unsupported("access to the temporary tables of other sessions"));
+        }
+        Ok(())
+    }
+
+    pub fn searched(&self) -> impl Iterator<Item = Oid> {
+        let implicit = self.temporary.into_iter().chain([PG_CATALOG]);
+        implicit.filter(|schema| !self.schemas.contains(schema)).chain(self.schemas.iter().copied())
+    }
+}
+
+/// The names in one schema.
+#[derive(Clone, Debug, Default)]
+struct Names {
+    /// Indexes share this name space with relations.
+    relations: SharedMap<String, Oid>,
+    functions: SharedMap<String, Vec<Oid>>,
+    enums: SharedMap<String, Oid>,
+}
+
+/// Every accessor notes what it reads for the compilation that may be calling it (`lookups.rs`).
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub(crate) header: Header,
+    pub(crate) origin: Origin,
+    /// Set exactly if the origin is [`Origin::Changed`].
+    pub(crate) changes: Option<Changes>,
+    /// Tells apart the catalogs that have the same header. It is zero unless this one is amended or
+    /// overlaid, and so differs from the stored catalog.
+    pub(crate) variant: u64,
+    /// The committed catalog under `layers`. Set exactly if there are any.
+    pub(crate) shared: Option<Arc<Catalog>>,
+    /// The sessions' temporary objects that it includes.
+    pub(crate) layers: Vec<Layer>,
+    /// The stored form of the committed catalog that the objects were read from.
+    pub(crate) stored: Arc<Stored>,
+    /// Set exactly if it is amended, or its base is.
+    pub(crate) sources: Option<Sources>,
+    /// The trees of indexes that the transaction built from rows newer than its snapshot.
+    pub(crate) withheld: Vec<crate::TreeId>,
+    /// Everything below this field is derived from it by `insert` and `remove`.
+    pub(crate) objects: OrdMap<Oid, Object>,
+    schemas: SharedMap<String, Oid>,
+    roles: SharedMap<String, Oid>,
+    names: SharedMap<Oid, Arc<Names>>,
+    index_tables: SharedMap<Oid, Oid>,
+    /// For each parent table, the child of each foreign key that refers to it.
+    children: SharedMap<Oid, Vec<Oid>>,
+}
+
+macro_rules! by_oid {
+    ($one:ident, $all:ident, $variant:ident, $type:ty) => {
+        pub fn $one(&self, oid: Oid) -> Option<&Arc<$type>> {
+            match self.object(oid)? {
+                Object::$variant(object) => Some(object),
+                _ => None,
+            }
+        }
+
+        /// Lists the objects of this kind in order of creation.
+        pub fn $all(&self) -> impl Iterator<Item = &Arc<$type>> {
+            self.objects().filter_map(|object| match object {
+                Object::$variant(object) => Some(object),
+                _ => None,
+            })
+        }
+    };
+}
+
+impl Catalog {
+    /// Returns a number that identifies the catalog. Two catalogs with the same generation are the
+    /// same.
+    #[inline]
+    pub fn generation(&self) -> u64 {
+        self.header.generation ^ self.variant
+    }
+
+    by_oid!(schema, schemas, Schema, Schema);
+    by_oid!(relation, relations, Relation, Relation);
+    by_oid!(function, functions, Function, Function);
+    by_oid!(enum_type, enum_types, Enum, EnumType);
+    by_oid!(role, roles, Role, Role);
+
+    pub fn object(&self, oid: Oid) -> Option<&Object> {
+        note(|| Lookup::Object(oid));
+        self.objects.get(&oid)
+    }
+
+    /// Lists all objects in order of creation.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        note(|| Lookup::Everything);
+        self.objects.values()
+    }
+
+    /// Returns all the objects that can be related to one in `schema`, or share a name space with
+    /// it.
+    pub fn objects_near(&self, schema: Oid) -> impl Iterator<Item = &Object> {
+        note(|| Lookup::Everything);
+        let first = if is_temporary(schema) { crate::FIRST_TEMPORARY_OID } else { 0 };
+        self.objects.range(first..).map(|(_, object)| object)
+    }
+
+    pub fn user_relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations().filter(|relation| relation.oid >= crate::FIRST_USER_OID)
+    }
+
+    /// Returns the sequences that go with a table's columns.
+    pub fn sequences_of(&self, table: Oid) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations().filter(move |it| it.owning_column().is_some_and(|(oid, _)| oid == table))
+    }
+
+    /// Returns the sequence of a serial or identity column.
+    pub fn sequence_of(&self, table: Oid, column: crate::ColumnId) -> Option<&Arc<Relation>> {
+        let owned =
+            self.sequences_of(table).filter(|it| it.owning_column() == Some((table, column)));
+        let default = self.relation(table)?.columns.get(column)?.default.as_ref();
+        owned.max_by_key(|it| default.is_some_and(|default| default.uses.contains(&it.oid)))
+    }
+
+    pub fn is_identity_sequence(&self, sequence: &Relation) -> bool {
+        let column =
+            sequence.owning_column().and_then(|(table, id)| self.relation(table)?.columns.get(id));
+        let default =
+            column.filter(|column| column.identity.is_some()).and_then(|c| c.default.as_ref());
+        default.is_some_and(|default| default.uses.contains(&sequence.oid))
+    }
+
+    pub fn role_name(&self, oid: Oid) -> &str {
+        self.role(oid).map_or("", |role| &role.name)
+    }
+
+    pub fn database(&self) -> &Arc<Database> {
+        match self.object(crate::DATABASE) {
+            Some(Object::Database(database)) => database,
+            _ => unreachable!("a catalog is only handed out after bootstrap"),
+        }
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
+        note(|| Lookup::SchemaNamed(name.to_owned()));
+        self.schema(*self.schemas.get(name)?)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Arc<Role>> {
+        note(|| Lookup::RoleNamed(name.to_owned()));
+        self.role(*self.roles.get(name)?)
+    }
+
+    pub fn schema_name(&self, oid: Oid) -> &str {
+        self.schema(oid).map_or("", |schema| &schema.name)
+    }
+
+    /// Finds an index by its oid, and returns it with its table.
+    pub fn index(&self, oid: Oid) -> Option<(&Arc<Relation>, &Index)> {
+        note(|| Lookup::TableOfIndex(oid));
+        let table = self.relation(*self.index_tables.get(&oid)?)?;
+        Some((table, table.indexes().find(|index| index.oid == oid)?))
+    }
+
+    /// Returns the foreign keys whose parent is this table.
+    pub fn references_to(&self, parent: Oid) -> Vec<&ForeignKey> {
+        let children = self.children_of(parent).into_iter();
+        let tables = children.filter_map(|child| self.relation(child)?.table());
+        tables.flat_map(|table| &table.foreign_keys).filter(|key| key.parent == parent).collect()
+    }
+
+    pub(crate) fn children_of(&self, parent: Oid) -> Vec<Oid> {
+        note(|| Lookup::ChildrenOf(parent));
+        let mut children = self.children.get(&parent).cloned().unwrap_or_default();
+        children.sort_unstable();
+        children.dedup();
+        children
+    }
+
+    /// Resolves the names in a `search_path` setting.
+    pub fn search_path(
+        &self,
+        role: Oid,
+        names: &[impl AsRef<str>],
+        temporary: Option<Oid>,
+    ) -> SearchPath {
+        let mut schemas = Vec::new();
+        for name in names {
+            let schema = match name.as_ref() {
+                "$user" => self.role(role).and_then(|role| self.schema_named(&role.name)),
+                "pg_temp" => temporary.and_then(|oid| self.schema(oid)),
+                name => self.schema_named(name),
+            };
+            if let Some(schema) = schema
+                && !schemas.contains(&schema.oid)
+                && !self.is_foreign_temporary(schema.oid, temporary)
+                && self.may_use(role, schema, temporary)
+            {
+                schemas.push(schema.oid);
+            }
+        }
+        SearchPath { role, schemas, temporary, is_stored: false }
+    }
+
+    /// Tells whether a role may use a schema. A temporary schema's access list is open to all, so
+    /// that its session can use it under any role. Other sessions are kept out here.
+    fn may_use(&self, role: Oid, schema: &Schema, own_temporary: Option<Oid>) -> bool {
+        if self.is_foreign_temporary(schema.oid, own_temporary) {
+            return self.is_superuser(role);
+        }
+        self.privileges(role, schema).contains(Privileges::USAGE)
+    }
+
+    fn is_foreign_temporary(&self, schema: Oid, own_temporary: Option<Oid>) -> bool {
+        is_temporary(schema) && own_temporary != Some(schema)
+    }
+
+    /// Fails if `schema` is another session's temporary schema. Not even a superuser may name
+    /// another session's objects, which are seldom in its catalog.
+    pub fn refuse_foreign_temporary(&self, path: &SearchPath, schema: &str) -> Result<()> {
+        if path.is_stored || !schema.starts_with(TEMPORARY_PREFIX) {
+            return Ok(());
+        }
+        if self.schema_named(schema).is_some_and(|it| path.temporary == Some(it.oid)) {
+            return Ok(());
+        }
+        if !self.is_superuser(path.role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {schema}");
+        }
+        bail!(FEATURE_NOT_SUPPORTED, "cannot access temporary objects of other sessions");
+    }
+
+    /// Returns the schemas in which to look for `name`; `qualifier` is empty if the name has none.
+    fn candidates(&self, path: &SearchPath, qualifier: &str, name: &str) -> Result<Vec<&Names>> {
+        self.refuse_foreign_temporary(path, qualifier)?;
+        let schemas: Vec<Oid> = match qualifier {
+            "" => path.searched().collect(),
+            "pg_temp" => path.temporary.into_iter().collect(),
+            _ => {
+                let Some(schema) = self.schema_named(qualifier) else { return Ok(Vec::new()) };
+                if !self.may_use(path.role, schema, path.temporary) {
+                    return Err(denied(&**schema));
+                }
+                return Ok(self.names_in(schema.oid, name).into_iter().collect());
+            }
+        };
+        // Noted in this way, a plan that names nothing temporary is good for every session.
+        if !path.is_stored {
+            note(|| Lookup::TemporaryName(name.to_owned()));
+        }
+        let names = schemas.into_iter().filter_map(|schema| match is_temporary(schema) {
+            true => self.names.get(&schema).map(|names| &**names),
+            false => self.names_in(schema, name),
+        });
+        Ok(names.collect())
+    }
+
+    /// Returns the names in a schema, for a caller that looks only at `name`.
+    fn names_in(&self, schema: Oid, name: &str) -> Option<&Names> {
+        note(|| Lookup::Name(schema, name.to_owned()));
+        self.names.get(&schema).map(|names| &**names)
+    }
+
+    /// Returns the relation, the type and the functions that have this name in a schema.
+    pub(crate) fn all_named(&self, schema: Option<Oid>, name: &str) -> Vec<Oid> {
+        let Some(names) = schema.and_then(|it| self.names_in(it, name)) else { return Vec::new() };
+        let functions = names.functions.get(name).into_iter().flatten();
+        functions.chain(names.relations.get(name)).chain(names.enums.get(name)).copied().collect()
+    }
+
+    /// Returns the relation or index of this name in one schema.
+    pub fn class_in(&self, schema: Oid, name: &str) -> Option<Oid> {
+        self.names_in(schema, name)?.relations.get(name).copied()
+    }
+
+    /// Returns the relation or index that a name means. `schema` is empty if the name is
+    /// unqualified.
+    pub fn find_class(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Oid>> {
+        Ok(self
+            .candidates(path, schema, name)?
+            .iter()
+            .find_map(|names| names.relations.get(name).copied()))
+    }
+
+    /// Returns the table, view or sequence that a name means, or PostgreSQL's error.
+    pub fn resolve_relation(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<&Arc<Relation>> {
+        let Some(oid) = self.find_class(path, schema, name)? else {
+            let is_system = matches!(schema, "information_schema" | "pg_catalog")
+                || schema.is_empty() && name.starts_with("pg_");
+            if is_system {
+                bail!(FEATURE_NOT_SUPPORTED, "the system view \"{name}\" is not supported");
+            }
+            let dot = if schema.is_empty() { "" } else { "." };
+            bail!(UNDEFINED_TABLE, "relation \"{schema}{dot}{name}\" does not exist");
+        };
+        self.relation(oid).ok_or_else(|| error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"))
+    }
+
+    pub fn functions_in(&self, schema: Oid, name: &str) -> impl Iterator<Item = &Arc<Function>> {
+        let oids = self.names_in(schema, name).and_then(|names| names.functions.get(name));
+        oids.into_iter().flatten().filter_map(|oid| self.function(*oid))
+    }
+
+    /// Returns the user functions that a call of this name could mean, less those hidden by one
+    /// with the same input types earlier in the path.
+    pub fn find_functions(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Vec<&Arc<Function>>> {
+        let mut found: Vec<&Arc<Function>> = Vec::new();
+        // Or anyone could stand in for a function that a more powerful role calls.
+        let is_hidden = |it: &Function| schema.is_empty() && Some(it.schema) == path.temporary;
+        for names in self.candidates(path, schema, name)? {
+            let oids = names.functions.get(name).into_iter().flatten();
+            for function in oids.filter_map(|oid| self.function(*oid)) {
+                let types = || function.inputs().map(|p| &p.ty);
+                if !is_hidden(function)
+                    && !found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types()))
+                {
+                    found.push(function);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn enum_in(&self, schema: Oid, name: &str) -> Option<&Arc<EnumType>> {
+        self.enum_type(*self.names_in(schema, name)?.enums.get(name)?)
+    }
+
+    pub fn find_enum(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Option<&Arc<EnumType>>> {
+        let candidates = self.candidates(path, schema, name)?;
+        Ok(candidates.iter().find_map(|names| self.enum_type(*names.enums.get(name)?)))
+    }
+
+    fn names_mut(&mut self, schema: Oid) -> &mut Names {
+        Arc::make_mut(self.names.entry(schema).or_default())
+    }
+
+    /// Adds an object, or replaces the one with its oid.
+    pub fn insert(&mut self, object: Object) {
+        let oid = object.oid();
+        self.remove(oid);
+        match &object {
+            Object::Database(_) => {}
+            Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
+            Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
+            Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
+            Object::Function(function) => {
+                let names = self.names_mut(function.schema);
+                let overloads = names.functions.entry(function.name.clone()).or_default();
+                overloads.insert(overloads.partition_point(|earlier| *earlier < oid), oid);
+            }
+            Object::Relation(relation) => {
+                self.names_mut(relation.schema).relations.insert(relation.name.clone(), oid);
+                for index in relation.indexes() {
+                    self.names_mut(relation.schema).relations.insert(index.name.clone(), index.oid);
+                    self.index_tables.insert(index.oid, oid);
+                }
+                for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
+                    self.children.entry(key.parent).or_default().push(oid);
+                }
+            }
+        }
+        self.objects.insert(oid, object);
+    }
+
+    pub fn remove(&mut self, oid: Oid) {
+        let object = self.objects.remove(&oid);
+        match &object {
+            None | Some(Object::Database(_)) => {}
+            Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
+            Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
+            Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
+            Some(Object::Function(function)) => {
+                remove_from(&mut self.names_mut(function.schema).functions, &function.name, oid);
+            }
+            Some(Object::Relation(relation)) => {
+                self.names_mut(relation.schema).relations.remove(&relation.name);
+                for index in relation.indexes() {
+                    self.names_mut(relation.schema).relations.remove(&index.name);
+                    self.index_tables.remove(&index.oid);
+                }
+                for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
+                    remove_from(&mut self.children, &key.parent, oid);
+                }
+            }
+        }
+        // Each catalog is made from an earlier one, so empty entries would pile up for good.
+        if let Some(schema) = object.and_then(|object| object.schema())
+            && self.names.get(&schema).is_some_and(|names| names.is_empty())
+        {
+            self.names.remove(&schema);
+        }
+    }
+}
+
+impl Names {
+    fn is_empty(&self) -> bool {
+        self.relations.is_empty() && self.functions.is_empty() && self.enums.is_empty()
+    }
+}
+
+fn remove_from<K: Clone + Eq + Hash>(lists: &mut SharedMap<K, Vec<Oid>>, key: &K, oid: Oid) {
+    let Some(list) = lists.get_mut(key) else { return };
+    list.retain(|other| *other != oid);
+    if list.is_empty() {
+        lists.remove(key);
+    }
+}

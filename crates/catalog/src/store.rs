@@ -1,0 +1,261 @@
+//! The catalog in the volume: one key for each object, and a header that each commit of DDL rewrites.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
+use ledgerline_value::{Result, SqlError, bail, error};
+use serde::{Deserialize, Serialize};
+
+use crate::amend::Sources;
+use crate::encoding::{CATALOG_VERSION, decode, encode};
+use crate::lookups::{Lookup, note};
+use crate::{
+    BOOTSTRAP_SUPERUSER, Catalog, Database, EngineResult, FIRST_USER_OID, Index, Object, Oid,
+    Relation, Role, Schema, ScramVerifier, is_temporary,
+};
+
+/// The key of the catalog's header. It sorts before every object, whose key is its oid.
+pub(crate) const HEADER_KEY: &[u8] = &[0];
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Header {
+    /// A number that is drawn at random for each change, so that a rolled-back version is never
+    /// mistaken for the one that took its place.
+    pub(crate) generation: u64,
+    pub(crate) next_oid: Oid,
+}
+
+impl Header {
+    /// Encodes the header. The version comes first and by itself, so that any build can tell which
+    /// one it has met.
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        [vec![CATALOG_VERSION], encode(&self)].concat()
+    }
+}
+
+/// Which snapshots a catalog in memory is right for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Origin {
+    #[default]
+    Unread,
+    /// The catalog is for the snapshots with this [`Snapshot::catalog_version`].
+    Committed(u64),
+    /// The catalog is for the snapshots of a transaction above READ COMMITTED that has
+    /// `in_snapshot`, while `newest` is the newest version. See `amend.rs`.
+    Amended { in_snapshot: u64, newest: u64 },
+    /// The catalog is for the snapshots of the transaction that changed it, for which its base is
+    /// right. It has exactly the changes that are among the transaction's writes: a rollback to a
+    /// savepoint puts back the earlier catalog, and the transaction's end calls
+    /// [`Catalog::expire`].
+    Changed,
+}
+
+impl Origin {
+    /// Returns the origin that a statement's catalog must have, if its transaction has not changed
+    /// the catalog.
+    #[inline]
+    pub(crate) fn of(snapshot: &Snapshot) -> Origin {
+        match (snapshot.catalog_version(), snapshot.newest_catalog_version()) {
+            (in_snapshot, newest) if in_snapshot == newest => Origin::Committed(newest),
+            (in_snapshot, newest) => Origin::Amended { in_snapshot, newest },
+        }
+    }
+}
+
+impl Catalog {
+    /// Whether this is the catalog in `snapshot`. A statement asks once it has its table locks and
+    /// its snapshot, and is planned again if not. On a replica nothing else keeps DDL out.
+    pub fn is_current(&self, snapshot: &Snapshot) -> bool {
+        self.unchanged().origin == Origin::of(snapshot)
+    }
+
+    /// Whether it is the committed catalog with this [`Snapshot::catalog_version`].
+    pub fn has_version(&self, version: u64) -> bool {
+        self.origin == Origin::Committed(version)
+    }
+
+    pub fn is_withheld(&self, index: &Index) -> bool {
+        note(|| Lookup::IsWithheld(index.tree));
+        self.withheld.contains(&index.tree)
+    }
+
+    /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
+    /// would then miss an index or a constraint. The caller locked the table before it found this
+    /// catalog to be current.
+    #[inline]
+    pub fn confirm_unaltered(&self, table: Oid) -> Result<()> {
+        let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
+        let seen = self.unchanged();
+        if newest.relation(table) == seen.relation(table)
+            && newest.references_to(table) == seen.references_to(table)
+        {
+            return Ok(());
+        }
+        Err(altered_concurrently())
+    }
+
+    /// Whether the columns of any of these tables have changed since the transaction's snapshot.
+    #[inline]
+    pub fn has_outdated_columns(&self, tables: &[Oid]) -> bool {
+        let Some(Sources { newest, .. }) = &self.sources else { return false };
+        let mut in_snapshot = tables.iter().filter_map(|&oid| self.unchanged().relation(oid));
+        in_snapshot
+            .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
+    }
+
+    /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
+    /// through which these tables would be read.
+    pub async fn confirm_readable_in(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        tables: &[Oid],
+    ) -> Result<()> {
+        if read_header(txn, snapshot).await?.generation == self.header.generation {
+            return Ok(());
+        }
+        let readable = |table: &Relation| -> Vec<TreeId> {
+            let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
+            indexes.chain(table.table().map(|table| table.tree)).collect()
+        };
+        for table in tables.iter().filter_map(|&oid| self.relation(oid)) {
+            let mut has_all = true;
+            if is_temporary(table.oid) {
+                for tree in readable(table) {
+                    has_all &= txn.has_temporary_tree(snapshot, tree).await.sql()?;
+                }
+            } else {
+                let then = read_relation(txn, snapshot, table.oid).await?;
+                let then = then.as_deref().map(readable).unwrap_or_default();
+                has_all = readable(table).iter().all(|tree| then.contains(tree));
+            }
+            if !has_all {
+                return Err(altered_concurrently());
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the transaction's own DDL changed how `table` is stored while a statement was
+    /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
+    #[inline]
+    pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        let trees = |table: &Relation| -> Vec<TreeId> {
+            table
+                .table()
+                .map(|it| it.tree)
+                .into_iter()
+                .chain(table.indexes().map(|it| it.tree))
+                .collect()
+        };
+        let same = |now: &Arc<Relation>| {
+            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+        };
+        let is_altered = self.changes.as_ref().is_some_and(|it| it.objects.contains(&table.oid));
+        if is_altered && !self.relation(table.oid).is_some_and(same) {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot alter \"{}\" because it is being used by active queries in this session",
+                table.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns a relation as the newest commit has it, for what acts outside any snapshot.
+    pub async fn newest_relation(
+        &self,
+        txn: &mut Transaction,
+        oid: Oid,
+    ) -> Result<Option<Arc<Relation>>> {
+        let snapshot = txn.latest().sql()?;
+        if is_temporary(oid) || self.is_current(&snapshot) {
+            return Ok(self.relation(oid).cloned());
+        }
+        read_relation(txn, &snapshot, oid).await
+    }
+}
+
+pub fn altered_concurrently() -> SqlError {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change")
+        .with_hint("The transaction might succeed if retried.")
+}
+
+/// Gives an empty volume its database, its `public` schema and its first superuser. Does nothing
+/// to a volume that has them, so every new writer calls it.
+pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
+    let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
+    let snapshot = txn.latest().sql()?;
+    if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let header = Header { generation: rand::random(), next_oid: FIRST_USER_OID };
+    if txn.insert(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let owner = BOOTSTRAP_SUPERUSER;
+    let superuser = Role {
+        superuser: true,
+        create_role: true,
+        create_db: true,
+        login: true,
+        verifier: Some(ScramVerifier::from_password(password, rand::random())),
+        ..Role::new(owner, user)
+    };
+    let database = Database::new(owner);
+    for object in [Object::from(superuser), Schema::public().into(), database.into()] {
+        txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
+    }
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+/// Gives a restored volume's first superuser the password of the cluster that it is in now. Does
+/// nothing if that role no longer has this name.
+pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
+    bootstrap(engine, user, password).await?;
+    // Every commit of DDL writes the header, so at this level one that comes between fails this one.
+    let mut txn = engine.connect(0).begin(Isolation::Serializable);
+    let snapshot = txn.statement().sql()?;
+    let header = Header { generation: rand::random(), ..read_header(&mut txn, &snapshot).await? };
+    let key = BOOTSTRAP_SUPERUSER.to_be_bytes();
+    let stored = txn.get(&snapshot, TreeId::CATALOG, &key).await.sql()?;
+    let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {
+        return Ok(());
+    };
+    if role.name != user || role.verifier.as_ref().is_some_and(|it| it.is_of(password)) {
+        return Ok(());
+    }
+    let verifier = Some(ScramVerifier::from_password(password, rand::random()));
+    let role = Object::from(Role { verifier, ..Role::clone(&role) });
+    txn.put(TreeId::CATALOG, &key, &encode(&role)).await.sql()?;
+    txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?;
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+pub(crate) async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
+    let Some(bytes) = txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()? else {
+        bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
+    };
+    let (&format, header) = bytes.split_first().unwrap_or((&0, &[]));
+    if format != CATALOG_VERSION {
+        bail!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the volume's catalog has format {format}, and this program reads format \
+             {CATALOG_VERSION}"
+        );
+    }
+    decode(header)
+}
+
+async fn read_relation(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    oid: Oid,
+) -> Result<Option<Arc<Relation>>> {
+    let stored = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+    match stored.map(|bytes| decode(&bytes)).transpose()? {
+        Some(Object::Relation(relation)) => Ok(Some(relation)),
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,241 @@
+//! Types in the catalog: stored by oid, and held in memory with their labels and fields.
+
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use ledgerline_value::{self as value, CompositeType, Field, Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{Node, TypeName, a_const};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::lookups::{Lookup, note};
+use crate::{
+    Catalog, EnumType, FIRST_USER_OID, Object, Oid, PG_CATALOG, Relation, RelationKind, SearchPath,
+};
+
+/// Types that PostgreSQL has and we do not, so that naming one is 0A000 and not "does not exist".
+const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
+    anycompatiblerange anymultirange anyrange bit box cid cidr circle cstring datemultirange \
+    daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange int4range \
+    int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
+    nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
+    pg_dependencies pg_lsn pg_mcv_list pg_ndistinct pg_snapshot point polygon refcursor \
+    regcollation regconfig regdictionary table_am_handler tid timetz tsm_handler tsmultirange \
+    tsquery tsrange tstzmultirange tstzrange tsvector txid_snapshot varbit xid8 xml";
+
+pub(crate) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
+    ty.oid().serialize(serializer)
+}
+
+/// Reads a stored type. A user's type comes back as a shell with just its oid, until
+/// [`Catalog::link_types_in`].
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
+    let oid = Oid::deserialize(deserializer)?;
+    let shell = || CompositeType { oid, array_oid: 0, name: String::new(), fields: Arc::new([]) };
+    Ok(Type::from_oid(oid).unwrap_or_else(|| Type::Composite(Arc::new(shell()))))
+}
+
+impl EnumType {
+    pub fn to_type(&self) -> Type {
+        let labels = self.labels.iter().map(|label| {
+            Arc::new(value::EnumLabel {
+                rank: label.rank.clone(),
+                name: label.name.as_str().into(),
+            })
+        });
+        Type::Enum(Arc::new(value::EnumType {
+            oid: self.oid,
+            array_oid: self.array_oid,
+            name: self.name.clone(),
+            labels: labels.collect(),
+        }))
+    }
+}
+
+impl Relation {
+    /// A user's relation takes three oids: its own, its row type's, and that type's array's.
+    pub const OIDS: u32 = 3;
+
+    /// Returns the type of a whole row: the columns that have not been dropped.
+    pub fn row_type(&self) -> Type {
+        let field = |(_, column): (_, &crate::Column)| Field {
+            name: column.name.clone(),
+            ty: column.ty.clone(),
+            typmod: column.typmod,
+        };
+        let fields: Arc<[Field]> = self.live_columns().map(field).collect();
+        if self.oid < FIRST_USER_OID {
+            return Type::record_of(fields);
+        }
+        let oid = self.oid + 1;
+        let array_oid = self.oid + 2;
+
+        Type::Composite(Arc::new(CompositeType { oid, array_oid, name: self.name.clone(), fields }))
+    }
+}
+
+impl Object {
+    /// Returns every type that the object mentions.
+    pub fn types(&self) -> Vec<&Type> {
+        match self {
+            Object::Relation(relation) => {
+                let keys = relation.indexes().flat_map(|index| &index.keys).map(|key| &key.ty);
+                relation.columns.iter().map(|column| &column.ty).chain(keys).collect()
+            }
+            Object::Function(function) => {
+                function.parameters.iter().map(|p| &p.ty).chain([&function.returns]).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn for_each_type(&mut self, mut visit: impl FnMut(&mut Type)) {
+        match self {
+            Object::Relation(relation) => {
+                let relation = Arc::make_mut(relation);
+                for column in &mut relation.columns {
+                    visit(&mut column.ty);
+                }
+                if let RelationKind::Table(table) = &mut relation.kind {
+                    let keys = table.all_indexes_mut().flat_map(|index| &mut index.keys);
+                    for key in keys {
+                        visit(&mut key.ty);
+                    }
+                }
+            }
+            Object::Function(function) => {
+                let function = Arc::make_mut(function);
+                for parameter in &mut function.parameters {
+                    visit(&mut parameter.ty);
+                }
+                visit(&mut function.returns);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the enum or relation that defines a user's type, or the element of its array.
+    pub fn type_definition(&self, oid: Oid) -> Option<&Object> {
+        if oid < FIRST_USER_OID {
+            return None;
+        }
+        note(|| Lookup::TypeDefinition(oid));
+        let (&defined, object) = self.objects.range(..=oid).next_back()?;
+        match (object, oid - defined) {
+            (Object::Enum(_), 0 | 1) | (Object::Relation(_), 1 | 2) => Some(object),
+            _ => None,
+        }
+    }
+
+    /// Finds a type by its oid, whether it is built in or not.
+    pub fn type_by_oid(&self, oid: Oid) -> Option<Type> {
+        let ty = match self.type_definition(oid) {
+            Some(Object::Enum(ty)) => ty.to_type(),
+            Some(Object::Relation(relation)) => relation.row_type(),
+            _ => return Type::from_oid(oid),
+        };
+        Some(if ty.oid() == oid { ty } else { ty.array() })
+    }
+
+    /// Gives each mention of a user's type in these objects its present labels or fields. Relations
+    /// go first, since a function may take one's row type, and a column cannot.
+    pub(crate) fn link_types_in(&mut self, oids: impl RangeBounds<Oid>) {
+        let mentions = |object: &&Object| object.types().iter().any(|t| t.oid() >= FIRST_USER_OID);
+        let objects = self.objects.range(oids).map(|(_, object)| object);
+        let mut users: Vec<Object> = objects.filter(mentions).cloned().collect();
+        users.sort_by_key(|object| matches!(object, Object::Function(_)));
+        for mut object in users {
+            object.for_each_type(|ty| {
+                if ty.oid() >= FIRST_USER_OID
+                    && let Some(linked) = self.type_by_oid(ty.oid())
+                {
+                    *ty = linked;
+                }
+            });
+            self.objects.insert(object.oid(), object);
+        }
+    }
+
+    /// Returns the type that a name means. `schema` is empty if the name is unqualified.
+    pub fn find_type(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Type>> {
+        if schema.is_empty() || schema == self.schema_name(PG_CATALOG) {
+            if let Some(ty) = Type::from_name(name) {
+                return Ok(Some(ty));
+            }
+            if REFUSED_TYPES.split_whitespace().any(|refused| refused == name) {
+                return Err(SqlError::unsupported(format_args!("type {name}")));
+            }
+        }
+        // These are domains. One that has no constraint behaves as the type under it does.
+        match (schema, name) {
+            ("information_schema", "sql_identifier") => return Ok(Some(Type::Name)),
+            ("information_schema", "character_data") => return Ok(Some(Type::Varchar)),
+            ("information_schema", "cardinal_number" | "time_stamp" | "yes_or_no") => {
+                return Err(SqlError::unsupported(format_args!("the domain {name}")));
+            }
+            _ => {}
+        }
+        if let Some(ty) = self.find_enum(path, schema, name)? {
+            return Ok(Some(ty.to_type()));
+        }
+        let relation = self.find_class(path, schema, name)?.and_then(|oid| self.relation(oid));
+        Ok(relation.map(|relation| relation.row_type()))
+    }
+
+    /// Returns the type and modifier that the parser's `name` means.
+    pub fn resolve_type(&self, path: &SearchPath, name: &TypeName) -> Result<(Type, i32)> {
+        let parts: Vec<&str> = name.names.iter().filter_map(string_of).collect();
+        self.resolve_type_parts(path, name, &parts).map_err(|error| error.at(name.location))
+    }
+
+    fn resolve_type_parts(
+        &self,
+        path: &SearchPath,
+        name: &TypeName,
+        parts: &[&str],
+    ) -> Result<(Type, i32)> {
+        let (ty, typmod) = match (name.pct_type, parts) {
+            (true, [schema @ .., table, column]) => {
+                let relation = self.resolve_relation(path, schema.last().unwrap_or(&""), table)?;
+                let Some(id) = relation.column_id(column) else {
+                    bail!(
+                        UNDEFINED_COLUMN,
+                        "column \"{column}\" of relation \"{table}\" does not exist"
+                    );
+                };
+                (relation.columns[id].ty.clone(), relation.columns[id].typmod)
+            }
+            (false, [schema @ .., last]) => {
+                let Some(ty) = self.find_type(path, schema.last().unwrap_or(&""), last)? else {
+                    bail!(UNDEFINED_OBJECT, "type \"{}\" does not exist", parts.join("."));
+                };
+                let modifiers = name.typmods.iter().map(modifier).collect::<Result<Vec<_>>>()?;
+                let typmod = if modifiers.is_empty() { -1 } else { ty.typmod(&modifiers)? };
+                (ty, typmod)
+            }
+            _ => bail!(SYNTAX_ERROR, "improper type name: {}", parts.join(".")),
+        };
+        Ok((if name.array_bounds.is_empty() { ty } else { ty.array() }, typmod))
+    }
+}
+
+fn string_of(node: &Node) -> Option<&str> {
+    match &node.node {
+        Some(NodeEnum::String(string)) => Some(&string.sval),
+        _ => None,
+    }
+}
+
+fn modifier(node: &Node) -> Result<i32> {
+    match &node.node {
+        Some(NodeEnum::AConst(constant)) => match &constant.val {
+            Some(a_const::Val::Ival(integer)) => Some(integer.ival),
+            Some(a_const::Val::Sval(string)) => string.sval.parse().ok(),
+            _ => None,
+        },
+        _ => None,
+    }
+    .ok_or_else(|| error!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers"))
+}

@@ -1,0 +1,236 @@
+//! Logging a large transaction's new pages before it is ordered, in small steps between other commits.
+//!
+//! The pages are reserved in memory and count as free in the log, so a crash or a rollback leaves
+//! nothing to clean up.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::PageId;
+
+use super::{CommitNumber, Handle, Task, Writes};
+use crate::tree::{Extent, PAGES_PER_STEP, Records, Reservation};
+use crate::{Client, Error, Result};
+
+/// Steps of new pages that may be on their way to storage. Any other commit waits behind these.
+const STEPS_IN_FLIGHT: usize = 3;
+/// Steps that may be in flight while nobody else is committing, so that storage's round trip does
+/// not bound a load.
+const STEPS_IN_FLIGHT_ALONE: usize = 16;
+/// A load gives way while so many small commits are ordered beside each of its steps. Their rate would
+/// be the wrong measure, since it falls when a few clients are being held up.
+const BUSY_COMMITS_PER_STEP: u64 = 8;
+/// Bounds a load's rest after one step, so that a stall does not delay it twice over, nor a cancel.
+const LONGEST_REST: Duration = Duration::from_millis(50);
+/// Each request for pages is for as many as there have been, within these bounds.
+const MIN_RESERVED_AT_ONCE: usize = 4;
+const MAX_RESERVED_AT_ONCE: usize = 512;
+/// A commit of up to this size goes through even if storage has become short of room, as one in memory does.
+const MAX_PAGES_WHILE_SHORT_OF_ROOM: usize = 1024;
+
+/// A step that may not be durable yet.
+#[derive(Clone, Copy)]
+struct Step {
+    commit: CommitNumber,
+    ordered: Instant,
+    /// The writer's count of small commits at that time.
+    small_commits: u64,
+}
+
+/// Paces the steps in which one commit's new pages are logged.
+///
+/// A step weighs as much as hundreds of small commits, on the same way to storage. So on a busy writer
+/// only one is in flight, and the next waits for as long again as that took. The longer commits
+/// wait, the less the load adds, and at least half of the batches have none of it.
+pub(crate) struct Steps {
+    pub handle: Arc<Handle>,
+    pub client: Client,
+    /// The last few steps, oldest first.
+    in_flight: VecDeque<Step>,
+    /// How many steps are known to be durable.
+    durable: usize,
+    /// The writer's count of small commits before the first step.
+    small_commits: u64,
+    /// Whether others wait for the last step in any case.
+    is_hurried: bool,
+    /// The small commits that were ordered beside a recent step. It rises at once and falls by a quarter
+    /// with each step, so that one quick step does not let a burst through.
+    commits_beside: u64,
+}
+
+impl Steps {
+    pub fn new(handle: Arc<Handle>, client: Client) -> Self {
+        let small_commits = handle.small_commits();
+        Self {
+            handle,
+            client,
+            in_flight: VecDeque::new(),
+            durable: 0,
+            small_commits,
+            is_hurried: false,
+            commits_beside: 0,
+        }
+    }
+
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// Orders a task that logs some new pages, no faster than storage takes them.
+    pub async fn take(&mut self, task: Task) -> Result<()> {
+        self.client.pause().await?;
+        while self.in_flight.len() >= self.window()
+            && let Some(oldest) = self.in_flight.pop_front()
+        {
+            self.finish(oldest).await?;
+        }
+        self.handle.admit().await?;
+        // A page beyond the groups would hold up every later commit.
+        if self.handle.log.has_outgrown_groups() {
+            return Err(Error::CannotGrow);
+        }
+        let commit = self.handle.writer.order_task(task, Writes::default())?;
+        let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
+        self.in_flight.push_back(Step { commit, ordered, small_commits });
+        Ok(())
+    }
+
+    /// Waits until a step is durable, and then rests if the writer is busy.
+    async fn finish(&mut self, step: Step) -> Result<()> {
+        let handle = &self.handle;
+        handle.wait_for_durable(step.commit).await?;
+        self.durable += 1;
+        let now = handle.host.now();
+        let others = handle.small_commits() - step.small_commits;
+        self.commits_beside = others.max(self.commits_beside * 3 / 4);
+        if self.gives_way() && self.in_flight.is_empty() {
+            let durable = handle.progress.durable_time(step.commit).unwrap_or(now);
+            let rested = durable + durable.since(step.ordered).min(LONGEST_REST);
+            if rested > now {
+                handle.host.sleep(rested.since(now)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until all steps so far are in batches.
+    pub async fn applied(&self) -> Result<()> {
+        let last = self.in_flight.back().map(|step| step.commit);
+        self.handle.progress.applied(last.unwrap_or_default()).await
+    }
+
+    fn gives_way(&self) -> bool {
+        self.commits_beside >= BUSY_COMMITS_PER_STEP && !self.is_hurried
+    }
+
+    /// How many steps may be in flight. That grows by one for each that has become durable, as long
+    /// as the load is hurried or nobody else has committed since its first step.
+    fn window(&self) -> usize {
+        if self.gives_way() {
+            return 1;
+        }
+        let is_alone = self.handle.small_commits() == self.small_commits;
+        let growth = if is_alone || self.is_hurried { self.durable } else { 0 };
+        (STEPS_IN_FLIGHT + growth).min(STEPS_IN_FLIGHT_ALONE)
+    }
+}
+
+/// Pages for a transaction that must know their ids before it fills them, and the logging of those.
+pub(crate) struct PageSupply {
+    pub steps: Steps,
+    /// Every page that it has been given.
+    reservation: Arc<Reservation>,
+    /// Pages that may be handed out, last first. None has a record that is not in a batch yet.
+    singles: Vec<PageId>,
+    /// More such pages, which are consecutive.
+    stretch: Range<u64>,
+    /// Pages that were handed out and given back since the last `flush`.
+    returned: Vec<PageId>,
+    /// The records that are still to be logged.
+    pub records: Records,
+    keep_cached: bool,
+}
+
+impl PageSupply {
+    pub fn new(handle: Arc<Handle>, client: Client) -> Self {
+        let (reservation, singles, stretch, returned, records) = Default::default();
+        let steps = Steps::new(handle, client);
+        Self { steps, reservation, singles, stretch, returned, records, keep_cached: false }
+    }
+
+    /// Has the pages from now on cached even if that evicts others. That is for inner pages, which the
+    /// applier would otherwise have to wait for.
+    pub fn keep_cached(&mut self) {
+        self.keep_cached = true;
+    }
+
+    /// Takes so many consecutive pages, and returns the first.
+    pub async fn take(&mut self, pages: u32) -> Result<PageId> {
+        let reserved = self.reservation.0.lock().len();
+        let more = reserved.clamp(MIN_RESERVED_AT_ONCE, MAX_RESERVED_AT_ONCE) as u32;
+        if pages == 1 {
+            if self.singles.is_empty() {
+                self.singles = self.reserve(more, 1).await?;
+                self.singles.reverse();
+            }
+            return Ok(self.singles.pop().expect("it has just been refilled"));
+        }
+        if self.stretch.end - self.stretch.start < pages.into() {
+            let fresh = self.reserve(1, pages * (more / pages).max(1)).await?;
+            let fresh = fresh[0].0..fresh[0].0 + fresh.len() as u64;
+            self.singles.extend(std::mem::replace(&mut self.stretch, fresh).map(PageId));
+        }
+        self.stretch.start += u64::from(pages);
+        Ok(PageId(self.stretch.start - u64::from(pages)))
+    }
+
+    /// Call before taking pages for new rows. Their statements found room, but took none of it. A delete
+    /// need not ask, as it frees more than it takes.
+    pub fn check_room(&self) -> Result<()> {
+        let is_refused = self.steps.handle.log.is_short_of_room()
+            && self.reservation.0.lock().len() > MAX_PAGES_WHILE_SHORT_OF_ROOM;
+        if is_refused { Err(Error::DiskFull) } else { Ok(()) }
+    }
+
+    pub fn give_back(&mut self, Extent { first, pages }: Extent) {
+        self.returned.extend((first.0..).take(pages as usize).map(PageId));
+    }
+
+    /// Call after adding a record.
+    pub async fn log_if_full(&mut self) -> Result<()> {
+        if self.records.len() >= PAGES_PER_STEP { self.log().await } else { Ok(()) }
+    }
+
+    /// Waits until every record is in a batch. A page may have only one record in a batch, so only
+    /// now can those that were given back be handed out again.
+    pub async fn flush(&mut self) -> Result<()> {
+        if self.records.len() > 0 {
+            self.log().await?;
+        }
+        self.steps.applied().await?;
+        self.singles.append(&mut self.returned);
+        Ok(())
+    }
+
+    /// After `flush`: all of its pages, and those of them that are not in use.
+    pub fn finish(mut self) -> (Arc<Reservation>, Vec<PageId>) {
+        self.singles.extend(self.stretch.map(PageId));
+        (self.reservation, self.singles)
+    }
+
+    async fn log(&mut self) -> Result<()> {
+        let records = std::mem::take(&mut self.records);
+        let pages = self.reservation.clone();
+        self.steps.take(Task::Fill { records, pages, keep_cached: self.keep_cached }).await
+    }
+
+    async fn reserve(&mut self, extents: u32, length: u32) -> Result<Vec<PageId>> {
+        let (before, pages) = (self.reservation.0.lock().len(), self.reservation.clone());
+        self.steps.take(Task::Reserve { extents, length, pages }).await?;
+        self.steps.applied().await?;
+        Ok(self.reservation.0.lock()[before..].to_vec())
+    }
+}

@@ -1,0 +1,57 @@
+//! Holding back other commits to some trees while a spilled commit is linked into them.
+//!
+//! A spilled commit replaces whole leaves (`tree/shadow`), so those must not change between its last
+//! look at them and the batch that links their replacements. Commits to other trees pass, and so do
+//! all reads. The holder waits only for the applier and for storage, so it is on no cycle of waits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Commit, CommitNumber, Task, Writer};
+use crate::tree::Shadow;
+use crate::{Client, Result, TreeId};
+
+/// How often a client that waits at the gate looks whether it has been cancelled.
+const CANCEL_CHECK: Duration = Duration::from_millis(20);
+
+/// A writer has one gate, which is closed for as long as this lives. So no batch has to link more
+/// than one spilled commit.
+pub(crate) struct Gate(Arc<Writer>);
+
+impl Gate {
+    /// No commit to `trees` is ordered after this returns, other than by [`Gate::order`].
+    pub async fn close(
+        writer: &Arc<Writer>,
+        trees: BTreeSet<TreeId>,
+        client: &Client,
+    ) -> Result<Self> {
+        while !writer.try_close_gate(&trees) {
+            Self::wait(writer, client).await?;
+        }
+        Ok(Self(writer.clone()))
+    }
+
+    /// Returns once the gate has been open, or after a while. The caller then tries again.
+    pub async fn wait(writer: &Writer, client: &Client) -> Result<()> {
+        let open = writer.progress.until(|| writer.is_gate_open());
+        writer.host.timeout(CANCEL_CHECK, open).await.transpose()?;
+        client.check_cancelled()
+    }
+
+    /// The gate must stay closed until the commit is applied.
+    pub fn order(
+        &self,
+        commit: Box<Commit>,
+        shadow: Shadow,
+        validate: impl FnOnce() -> Result<()>,
+    ) -> Result<CommitNumber> {
+        self.0.order_with_task(commit, Task::Link(Box::new(shadow)), validate)
+    }
+}
+
+impl Drop for Gate {
+    fn drop(&mut self) {
+        self.0.open_gate();
+    }
+}

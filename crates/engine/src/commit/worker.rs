@@ -1,0 +1,281 @@
+//! Planning and applying a round's commits, for one range of keys. The ranges share no page
+//! (`sharing.rs`), so in a large round several apply workers run side by side.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_log::page::compare_keys;
+use ledgerline_log::port::MAX_BATCH_BYTES;
+use ledgerline_log::{Lsn, PageId, prefetch};
+use rustc_hash::FxHashSet;
+use tokio::sync::Mutex;
+
+use super::sharing::{Grain, Ranges, Sample};
+use super::writes::Write;
+use super::{Chunk, Commit, Large, Writes};
+use crate::cache::Cache;
+use crate::tree::{
+    Anchored, AsRow, Candidate, LeafNotes, Lifts, Merger, Plan, Row, Space, Staged, Work,
+};
+use crate::{Result, TreeId};
+
+/// How many commits early their memory is prefetched.
+const LOOK_AHEAD: usize = 6;
+/// Bounds what the staged leaves of a round's commits add to its batch. One commit's always fit.
+const MAX_STAGED_BYTES: usize = MAX_BATCH_BYTES / 3;
+
+pub(super) struct Round {
+    pub cache: Arc<Cache>,
+    pub space: Arc<Mutex<Space>>,
+    pub notes: Arc<LeafNotes>,
+    /// The batch before this round's.
+    pub last_batch: Lsn,
+    pub chunks: Vec<Arc<Chunk>>,
+    /// The applier's own rows.
+    pub own: Writes,
+    pub ranges: Ranges,
+    pub grain: Grain,
+}
+
+/// What one worker made of a round.
+pub(super) struct Planned {
+    pub plan: Plan,
+    /// What its parents of leaves ask of the pages above them.
+    pub lifts: Lifts,
+    pub samples: Vec<Sample>,
+}
+
+/// What was prepared ahead and has turned out to be of no use.
+#[derive(Default)]
+struct Spoiled<'a> {
+    prebuilt_runs: Vec<Anchored<'a>>,
+    /// Staged leaves that another row of the round goes to.
+    leaves: FxHashSet<PageId>,
+    /// Trees with staged leaves that have been freed.
+    trees: FxHashSet<TreeId>,
+}
+
+impl Spoiled<'_> {
+    fn len(&self) -> usize {
+        self.prebuilt_runs.len() + self.leaves.len() + self.trees.len()
+    }
+}
+
+impl Round {
+    pub async fn plan(&self, worker: usize) -> Result<Planned> {
+        let chunks = self.chunks.iter();
+        let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
+        let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch);
+        let mut spoiled = Spoiled::default();
+        // The rows of whatever is spoiled join the others, and may spoil something else in turn.
+        loop {
+            let mut work = self.gather(worker, &commits, &spoiled);
+            let known = spoiled.len();
+            for &anchored in &work.prebuilt_runs {
+                if !ends_are_adjacent(&work.rows, anchored) || !merger.is_gap(anchored).await? {
+                    tracing::debug!("a key came between the ends of a prebuilt run");
+                    spoiled.prebuilt_runs.push(anchored);
+                }
+            }
+            if !work.staged.is_empty() {
+                Box::pin(spoil_shared_leaves(&merger, &work, &mut spoiled)).await?;
+            }
+            if spoiled.len() > known {
+                continue;
+            }
+            work.prebuilt_runs.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
+            work.full_leaves = self.notes.full_leaves.take(self.last_batch, |tree, key| {
+                self.ranges.worker_of(tree, || key) == worker
+                    && work.rows.binary_search_by_key(&tree, Sortable::tree).is_ok()
+            });
+            let samples = self.grain.sample(&work.rows);
+            let (plan, lifts) = merger.merge(work).await?;
+            return Ok(Planned { plan, lifts, samples });
+        }
+    }
+
+    #[inline]
+    fn worker_of(&self, writes: &Writes, write: &Write) -> usize {
+        self.ranges.worker_of(write.tree, || writes.key(write))
+    }
+
+    /// Sorts what a large commit has prepared for this worker into `work`. Returns the ranges of its
+    /// sorted rows that are thereby dealt with, in order.
+    fn take_prepared<'a>(
+        &self,
+        worker: usize,
+        (writes, large): (&'a Writes, &'a Large),
+        (spoiled, fits_batch): (&Spoiled<'a>, bool),
+        work: &mut Work<'a, Sortable<'a>>,
+    ) -> Vec<Range<usize>> {
+        let write = |at: usize| &writes.all()[large.sorted[at] as usize];
+        let mut taken = Vec::new();
+        for prebuilt_run in &large.prebuilt_runs {
+            let ends = [write(prebuilt_run.rows.start - 1), write(prebuilt_run.rows.end)];
+            let tree = ends[0].tree;
+            let is_spoiled =
+                spoiled.prebuilt_runs.iter().any(|it| std::ptr::eq(it.prebuilt_run, prebuilt_run));
+            if self.worker_of(writes, ends[0]) == worker && !is_spoiled {
+                taken.push(prebuilt_run.rows.clone());
+                work.prebuilt_runs.push(Anchored {
+                    prebuilt_run,
+                    tree,
+                    ends: ends.map(|end| writes.key(end)),
+                });
+            }
+        }
+        let Some(staged) = &large.staged else { return taken };
+        let is_own = |first_row| self.worker_of(writes, write(first_row)) == worker;
+        for leaf in staged.leaves.iter().filter(|leaf| is_own(leaf.rows.start)) {
+            let candidate = Candidate { staged, leaf, key: writes.key(write(leaf.rows.start)) };
+            let is_spoiled =
+                spoiled.leaves.contains(&leaf.id) || spoiled.trees.contains(&leaf.tree);
+            if fits_batch && !is_spoiled && staged.is_unchanged(leaf) {
+                taken.push(leaf.rows.clone());
+                work.staged.push(candidate);
+            } else {
+                work.discarded.push(candidate);
+            }
+        }
+        taken.sort_by_key(|rows| rows.start);
+        taken
+    }
+
+    /// The worker's share of the round.
+    fn gather<'a>(
+        &'a self,
+        worker: usize,
+        commits: &[&'a Commit],
+        spoiled: &Spoiled<'a>,
+    ) -> Work<'a, Sortable<'a>> {
+        let mut work = Work::default();
+        let mut rows = Vec::with_capacity(commits.len() * 8);
+        let mut has_blind_hints = false;
+        let mut add = |writes: &'a Writes, write: &'a Write| {
+            if self.worker_of(writes, write) == worker {
+                rows.push(Sortable::new(writes, write));
+                has_blind_hints |= write.hint.is_blind();
+            }
+        };
+        let mut staged_bytes = 0;
+        commits.iter().take(2 * LOOK_AHEAD).for_each(|commit| commit.prefetch());
+        commits.iter().take(LOOK_AHEAD).for_each(|commit| commit.writes.prefetch());
+        for (index, commit) in commits.iter().enumerate() {
+            if let Some(commit) = commits.get(index + 2 * LOOK_AHEAD) {
+                commit.prefetch();
+            }
+            if let Some(commit) = commits.get(index + LOOK_AHEAD) {
+                commit.writes.prefetch();
+            }
+            work.large_values |= commit.large_values;
+            let writes = &commit.writes;
+            let Some(large) = &commit.large else {
+                writes.all().iter().for_each(|write| add(writes, write));
+                continue;
+            };
+            staged_bytes += large.staged.as_ref().map_or(0, Staged::batch_bytes);
+            let usable = (spoiled, staged_bytes <= MAX_STAGED_BYTES);
+            let taken = self.take_prepared(worker, (writes, large), usable, &mut work);
+            let mut start = 0;
+            let all = large.sorted.len();
+            for skipped in taken.into_iter().chain(std::iter::once(all..all)) {
+                for &position in &large.sorted[start..skipped.start] {
+                    add(writes, &writes.all()[position as usize]);
+                }
+                start = skipped.end;
+            }
+        }
+        self.own.all().iter().for_each(|write| add(&self.own, write));
+
+        // The sort is stable, so of the writes to one key the last comes last.
+        rows.sort_by(Sortable::compare);
+        rows.dedup_by(|later, earlier| {
+            let same = later.compare(earlier).is_eq();
+            if same {
+                *earlier = *later;
+            }
+            same
+        });
+        Work { rows, has_blind_hints, ..work }
+    }
+}
+
+/// A page has one record in a batch. So a staged leaf is spoiled if any other row of the round goes
+/// to it, or if two commits have staged it.
+async fn spoil_shared_leaves<'a>(
+    merger: &Merger<'a>,
+    work: &Work<'a, Sortable<'a>>,
+    spoiled: &mut Spoiled<'a>,
+) -> Result<()> {
+    let mut leaves = FxHashSet::default();
+    let mut trees = FxHashSet::default();
+    for Candidate { leaf, .. } in &work.staged {
+        if !leaves.insert(leaf.id) {
+            spoiled.leaves.insert(leaf.id);
+        }
+        if trees.insert(leaf.tree) && !merger.has_tree(leaf.tree).await? {
+            spoiled.trees.insert(leaf.tree);
+        }
+    }
+    let rows = work.rows.iter().filter(|row| trees.contains(&row.tree()));
+    for leaf in merger.leaves_of(rows.map(AsRow::as_row)).await? {
+        if leaves.contains(&leaf) {
+            tracing::debug!("another row of the round goes to a staged leaf");
+            spoiled.leaves.insert(leaf);
+        }
+    }
+    Ok(())
+}
+
+/// Whether nothing else in the round touches the prebuilt run, its ends included.
+fn ends_are_adjacent(rows: &[Sortable<'_>], anchored: Anchored<'_>) -> bool {
+    let Anchored { tree, ends, .. } = anchored;
+    let first = rows.partition_point(|row| (row.tree(), row.as_row().key) < (tree, ends[0]));
+    let own = |row: &Sortable<'_>, end: &[u8]| std::ptr::eq(row.as_row().key, end);
+    matches!(&rows[first..], [low, high, ..] if own(low, ends[0]) && own(high, ends[1]))
+}
+
+/// One write, with what most comparisons need at hand.
+#[derive(Clone, Copy)]
+struct Sortable<'a> {
+    /// The tree, and the key's first bytes.
+    prefix: u128,
+    writes: &'a Writes,
+    write: &'a Write,
+}
+
+impl<'a> Sortable<'a> {
+    #[inline]
+    fn new(writes: &'a Writes, write: &'a Write) -> Self {
+        let key = writes.key(write);
+        let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+        let start = key.first_chunk().copied().unwrap_or_else(padded);
+        let prefix = u128::from(write.tree.0) << 64 | u128::from(u64::from_be_bytes(start));
+        Self { prefix, writes, write }
+    }
+
+    #[inline]
+    fn tree(&self) -> TreeId {
+        TreeId((self.prefix >> 64) as u64)
+    }
+
+    #[inline]
+    fn compare(&self, other: &Self) -> Ordering {
+        let keys = || compare_keys(self.writes.key(self.write), other.writes.key(other.write));
+        self.prefix.cmp(&other.prefix).then_with(keys)
+    }
+}
+
+impl AsRow for Sortable<'_> {
+    #[inline]
+    fn as_row(&self) -> Row<'_> {
+        self.writes.row(self.write)
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        prefetch::for_reading(self.write);
+        prefetch::for_reading(self.writes);
+    }
+}

@@ -1,0 +1,295 @@
+//! Moving a transaction's writes and row locks to disk once they have outgrown their share of memory,
+//! and committing from there.
+//!
+//! It happens only as an operation on a row begins, when no lock is half taken. Each step leaves the
+//! transaction whole, so the future may be dropped between any two.
+
+use std::sync::Arc;
+
+use super::Transaction;
+use crate::commit::{Commit, CommitNumber, Gate, PageSupply};
+use crate::lock::{LockFiles, SpilledLocks};
+use crate::spill::{FileWriter, Spill};
+use crate::tree::{Shadow, Shadower};
+use crate::{Error, Result};
+
+/// A transaction first spills at this fraction of the node's memory for clients, if that is below the
+/// configured threshold, so that several can run at once.
+const BUDGET_SHARE: usize = 16;
+/// After its first spill a transaction spills at this size at the latest, as it gains little from a
+/// large buffer.
+const LATER_SPILL_BYTES: usize = 8 << 20;
+/// Above this, a transaction also spills whenever the node is short of memory.
+const MIN_PRESSED_BYTES: usize = 1 << 20;
+/// Bounds the time for which sorting and writing one file keeps a thread.
+const LOCKS_PER_FILE: usize = 64 << 10;
+/// A pass that had to make no more pages than this leaves so little that the next can be the last.
+const FEW_PAGES: usize = 64;
+/// Later passes seek from leaf to leaf in every file. With this many to visit, they may keep up with the
+/// other writers only if the files are merged first.
+const MANY_LEAVES: usize = 512;
+
+/// What a transaction that has spilled keeps in memory about it. The writes' files are in its `writes`.
+pub(super) struct Spilling {
+    pub locks: Arc<SpilledLocks>,
+    /// How many of its row locks are in those files. They are older than all in `row_locks`.
+    listed_locks: usize,
+    /// The transaction's runs have no key with a lower stamp than this.
+    pub runs_since: u32,
+    /// What the last spill left in memory.
+    kept_bytes: usize,
+    /// The files' indexes and filters.
+    pub index_bytes: usize,
+}
+
+impl Transaction {
+    /// Charges for `bytes` of buffered writes and row locks, and notes whether it is time to spill.
+    pub(super) fn charge_for_many_rows(&mut self, bytes: usize) -> Result<()> {
+        let engine = self.client.engine();
+        let threshold = engine.spill_bytes().min(engine.memory().limit() / BUDGET_SHARE);
+        let (threshold, new_bytes, index_bytes) = match &self.spilling {
+            Some(Spilling { kept_bytes, index_bytes, .. }) => {
+                // Each spill copies what stays, so it must be worth that.
+                let threshold = threshold.min(LATER_SPILL_BYTES).max(kept_bytes / 8);
+                (threshold, bytes.saturating_sub(*kept_bytes), *index_bytes)
+            }
+            None => (threshold, bytes, 0),
+        };
+        let departures = size_of_val(&self.departed[..]);
+        let charged = (bytes + index_bytes + departures + self.increments.bytes)
+            .saturating_sub(super::UNCHARGED_BYTES);
+        self.is_spill_due = new_bytes > threshold
+            || new_bytes > MIN_PRESSED_BYTES && !self.row_memory.cover_if_plenty(charged);
+        self.row_memory.cover(charged).map_err(Error::OutOfMemory)
+    }
+
+    #[cold]
+    pub(super) async fn spill_to_disk(&mut self) -> Result<()> {
+        let (term, locks) = (self.writer()?.term, &self.client.engine().locks);
+        tracing::debug!("spilling a transaction to disk");
+        self.spilling.get_or_insert_with(|| Spilling {
+            locks: locks.start_spilling(self.client.owner(), term),
+            listed_locks: 0,
+            runs_since: 0,
+            kept_bytes: 0,
+            index_bytes: 0,
+        });
+        self.spill_writes().await?;
+        self.spill_runs().await?;
+        self.spill_listed_locks().await?;
+
+        let kept_bytes = self.writes.memory();
+        let of_writes = self.writes.spill_memory();
+        let spilling = self.spilling_mut();
+        let LockFiles { listed, from_runs, .. } = spilling.locks.files();
+        spilling.kept_bytes = kept_bytes;
+        spilling.index_bytes = of_writes + listed.memory() + from_runs.memory();
+        self.row_memory.shrink_to(0);
+        self.charge_for_many_rows(kept_bytes)
+    }
+
+    async fn spill_writes(&mut self) -> Result<()> {
+        // A row on disk would hide a later one that went straight to the pages of a new tree.
+        if let Some(trees) = &mut self.trees {
+            trees.stop_spilling();
+        }
+        self.writes.spill(&self.client).await
+    }
+
+    async fn spill_runs(&mut self) -> Result<()> {
+        let runs = self.runs_in_order();
+        let mut files = self.lock_files();
+        if !runs.is_empty() {
+            let keys = runs.iter().map(|run| run.len()).sum();
+            let mut file = FileWriter::new(self.client.engine().host(), keys)?;
+            for run in runs {
+                files.trees.add(run.tree());
+                let mut block = 0;
+                while run.copy_block(block, &mut file)? {
+                    block += 1;
+                    self.client.pause().await?;
+                }
+            }
+            files.from_runs.add(file)?;
+            files.from_runs.compact(&self.client).await?;
+            self.publish_lock_files(files);
+        }
+        self.end_runs();
+        self.spilling_mut().runs_since = self.writes.stamp();
+        Ok(())
+    }
+
+    async fn spill_listed_locks(&mut self) -> Result<()> {
+        while !self.row_locks.is_empty() {
+            let count = self.row_locks.len().min(LOCKS_PER_FILE);
+            let mut files = self.lock_files();
+            let first = self.spilling_mut().listed_locks;
+            if first + count >= u32::MAX as usize {
+                let what = "the number of this transaction's row locks";
+                return Err(Error::TooLarge { what, limit: u32::MAX as usize });
+            }
+            let file = FileWriter::new(self.client.engine().host(), count)?;
+            files.add_listed(file, first as u32, &self.row_locks[..count])?;
+            files.listed.compact(&self.client).await?;
+            self.publish_lock_files(files);
+
+            let locks = &self.client.engine().locks;
+            let owner = self.client.owner();
+            self.row_locks.drain(..count).for_each(|row| locks.unlock_row(owner, row));
+            self.spilling_mut().listed_locks += count;
+            self.client.pause().await?;
+        }
+        self.row_locks.shrink_to_fit();
+        Ok(())
+    }
+
+    fn spilling_mut(&mut self) -> &mut Spilling {
+        self.spilling.as_mut().expect("it has begun to spill")
+    }
+
+    fn lock_files(&mut self) -> LockFiles {
+        let mut files = self.spilling_mut().locks.files();
+        files.trees.add_all(self.locked_trees);
+        files
+    }
+
+    fn publish_lock_files(&mut self, files: LockFiles) {
+        let spilled = self.spilling_mut().locks.clone();
+        self.client.engine().locks.publish_spilled(&spilled, files);
+    }
+
+    /// Counts the transaction's row locks outside runs, in memory and on disk. Unlike a position in
+    /// `row_locks`, this count keeps its meaning across a spill.
+    #[inline]
+    pub(super) fn count_row_locks(&self) -> usize {
+        self.spilling.as_ref().map_or(0, |it| it.listed_locks) + self.row_locks.len()
+    }
+
+    /// Releases all row locks but the first `count` outside runs, and the keys that runs took
+    /// before `stamp`.
+    pub(super) fn unlock_rows_since(&mut self, count: usize, stamp: u32) {
+        let mut on_disk = 0;
+        if let Some(Spilling { locks, listed_locks, .. }) = &mut self.spilling {
+            on_disk = count.min(*listed_locks);
+            *listed_locks = on_disk;
+            self.client.engine().locks.truncate_spilled(locks, on_disk as u32, stamp);
+        }
+        self.unlock_rows(count - on_disk);
+        self.truncate_runs(stamp);
+    }
+
+    #[inline]
+    pub(super) fn end_spilling(&mut self) {
+        if let Some(Spilling { locks, .. }) = self.spilling.take() {
+            self.client.engine().locks.end_spilling(&locks);
+        }
+        (self.is_spill_due, self.locked_trees) = Default::default();
+    }
+
+    /// Orders a commit that has rows on disk, or some that can go there, and returns once it is in the pages.
+    pub(super) async fn order_spilled(&mut self) -> Result<CommitNumber> {
+        self.spill_writes().await?;
+        let spill = self.writes.spilled().expect("it has rows on disk").clone();
+        let mut commit = Commit::new(std::mem::take(&mut self.writes));
+        if !commit.writes.all().is_empty() {
+            self.prepare(&mut commit).await?;
+        }
+        let (shadow, gate) = self.shadow_leaves(spill).await?;
+
+        let handle = self.writer()?.clone();
+        let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
+        validate()?;
+        let number = gate.order(commit, shadow, validate)?;
+        // If the term ends first, the commit's ticket tells the client.
+        _ = handle.progress.applied(number).await;
+        Ok(number)
+    }
+
+    /// Makes new leaves for all of the rows. Others go on changing the old leaves, so each pass makes
+    /// again what they have changed since the one before. The last pass is behind the gate.
+    async fn shadow_leaves(&mut self, mut spill: Spill) -> Result<(Shadow, Gate)> {
+        tracing::debug!("building leaves for a spilled commit");
+        let handle = self.writer()?.clone();
+        let supply = PageSupply::new(handle.clone(), self.client.clone());
+        let mut shadower = Shadower::start(supply).await?;
+        let mut made = shadower.pass(&spill).await?;
+        if shadower.count_outdated() >= MANY_LEAVES {
+            spill.compact_fully(&self.client).await?;
+        }
+        // The second pass need not be shorter than the first, during which every leaf may have changed.
+        let mut made_before = usize::MAX;
+        while made > FEW_PAGES {
+            made = shadower.pass(&spill).await?;
+            tracing::debug!(pages = made, "made again the leaves that others had changed");
+            if made > std::mem::replace(&mut made_before, made) / 10 * 9 {
+                break;
+            }
+        }
+        shadower.fetch_parents().await?;
+        let gate = Gate::close(&handle.writer, spill.trees(), &self.client).await?;
+        shadower.hurry();
+        shadower.pass(&spill).await?;
+        Ok((shadower.finish().await?, gate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Bound::Unbounded;
+
+    use super::*;
+    use crate::{Direction, Engine, Isolation, RowLock, TreeId, Wait, testing};
+
+    const UNREADABLE: Option<Error> = Some(Error::TemporaryFile(std::io::ErrorKind::UnexpectedEof));
+
+    fn begin(engine: &Arc<Engine>) -> Transaction {
+        engine.connect(0).begin(Isolation::ReadCommitted)
+    }
+
+    /// A new tree, and an open transaction whose write and lock of its key "a" are on disk.
+    async fn spilled_write(engine: &Arc<Engine>) -> (TreeId, Transaction) {
+        let mut creator = begin(engine);
+        let tree = creator.create_tree().await.unwrap();
+        creator.commit().await.unwrap();
+        let mut writer = begin(engine);
+        writer.put(tree, b"a", b"1").await.unwrap();
+        writer.spill_to_disk().await.unwrap();
+        (tree, writer)
+    }
+
+    #[tokio::test]
+    async fn writes_that_cannot_be_read_back_fail_only_their_transaction() {
+        let engine = testing::writer();
+        let (tree, mut writer) = spilled_write(&engine).await;
+        writer.writes.spilled().unwrap().lose_contents();
+
+        let snapshot = writer.statement().unwrap();
+        assert_eq!(writer.get(&snapshot, tree, b"a").await.err(), UNREADABLE);
+        assert_eq!(writer.insert(tree, b"a", b"2").await.err(), UNREADABLE);
+        let mut cursor = writer.scan(&snapshot, tree, Unbounded, Unbounded, Direction::Backward);
+        assert_eq!(cursor.next(&mut writer).await.err(), UNREADABLE);
+        assert_eq!(writer.commit().await.err(), UNREADABLE);
+
+        let mut other = begin(&engine);
+        assert_eq!(other.insert(tree, b"a", b"3").await, Ok(None));
+        other.commit().await.unwrap().wait().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_lock_that_cannot_be_read_back_is_granted_to_nobody_else() {
+        let engine = testing::writer();
+        let (tree, mut writer) = spilled_write(&engine).await;
+        writer.lock_files().listed.lose_contents();
+
+        let mut rivals = [begin(&engine), begin(&engine)];
+        for rival in &mut rivals {
+            assert_eq!(
+                rival.lock_row(tree, b"a", RowLock::Update, Wait::No).await.err(),
+                UNREADABLE
+            );
+        }
+        writer.commit().await.unwrap();
+        let locked = rivals[0].lock_row(tree, b"a", RowLock::Update, Wait::No).await;
+        assert_eq!(locked.unwrap().as_deref(), Some(&b"1"[..]));
+    }
+}

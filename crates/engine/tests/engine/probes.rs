@@ -1,0 +1,220 @@
+//! Inserts under random keys, which ask storage whether the key is new and do not read their leaf (R14).
+
+use std::collections::BTreeSet;
+
+use ledgerline_engine::{KeyPrefetch, Purpose};
+use rand::prelude::*;
+
+use crate::*;
+
+const OLD_KEYS: usize = 200_000;
+const VALUE: [u8; 100] = [7; 100];
+/// The cache holds a fiftieth of the leaves.
+const CONFIG: Config = Config::with_cache(512 << 10);
+
+type RandomKey = [u8; 16];
+
+/// A tree of random keys, and a writer that has found out that few of its leaves are wanted twice.
+struct Index {
+    volume: Arc<MemoryVolume>,
+    writer: Arc<Engine>,
+    tree: TreeId,
+    keys: BTreeSet<RandomKey>,
+    rng: StdRng,
+}
+
+impl Index {
+    async fn load(seed: u64, config: Config) -> Self {
+        let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(seed));
+        let loader = volume.replica_with(CONFIG);
+        volume.promote(&loader);
+        let tree = tree_with(&loader, &[]).await;
+        let keys: BTreeSet<RandomKey> = (0..OLD_KEYS).map(|_| rng.random()).collect();
+        let mut transaction = begin(&loader);
+        for key in &keys {
+            transaction.insert(tree, key, &VALUE).await.unwrap();
+        }
+        commit(transaction).await;
+        let mut index = Self { writer: loader, volume, tree, keys, rng };
+        index.fail_over(config);
+        index.insert_new(500).await;
+        index
+    }
+
+    fn fail_over(&mut self, config: Config) {
+        self.writer = self.volume.replica_with(config);
+        self.volume.promote(&self.writer);
+    }
+
+    /// Inserts the key unless it is there, and checks the answer.
+    async fn insert(&mut self, key: RandomKey, is_announced: bool) {
+        let mut transaction = begin(&self.writer);
+        if is_announced {
+            let mut key_prefetch = Box::<KeyPrefetch>::default();
+            key_prefetch.add_new(self.tree, &key);
+            transaction.prefetch_keys(key_prefetch);
+        }
+        let old = transaction.insert(self.tree, &key, &VALUE).await.unwrap();
+        assert_eq!(old.is_none(), self.keys.insert(key));
+        commit(transaction).await;
+    }
+
+    /// Gives the keys, half of which were announced.
+    async fn insert_new(&mut self, count: usize) -> Vec<RandomKey> {
+        let keys: Vec<RandomKey> = (0..count).map(|_| self.rng.random()).collect();
+        for (turn, &key) in keys.iter().enumerate() {
+            self.insert(key, turn % 2 == 0).await;
+        }
+        keys
+    }
+
+    async fn check(&self) {
+        let mut reader = begin(&self.writer);
+        let snapshot = reader.statement().unwrap();
+        let stretch = reader.check_pages(&snapshot, self.tree, &[], usize::MAX).await.unwrap();
+        assert!(stretch.end.is_none() && stretch.bad_page.is_none(), "{stretch:?}");
+        let rows = all_rows(&mut reader, self.tree).await.unwrap();
+        assert!(rows.iter().map(|(key, _)| &key[..]).eq(self.keys.iter().map(|key| &key[..])));
+    }
+}
+
+#[tokio::test]
+async fn random_keys_are_inserted_without_their_leaves_and_are_duplicates_ever_after() {
+    let mut index = Index::load(1, CONFIG).await;
+    let (before, reads) = (index.writer.stats(), awaited_reads(&index.writer));
+    let keys = index.insert_new(1000).await;
+    let after = index.writer.stats();
+    assert!(awaited_reads(&index.writer) < reads + 150, "{before:?} {after:?}");
+    assert!(after.splits_ahead - before.splits_ahead < 150, "{before:?} {after:?}");
+    assert!(after.blind_writes - before.blind_writes > 750, "{before:?} {after:?}");
+
+    // These split many leaves.
+    index.insert_new(15_000).await;
+    index.fail_over(Config { always_probes: true, ..CONFIG });
+    for key in keys {
+        index.insert(key, false).await;
+    }
+    index.check().await;
+}
+
+#[tokio::test]
+async fn inserts_that_mostly_meet_old_keys_stop_probing() {
+    let mut index = Index::load(2, CONFIG).await;
+    let old_keys = index.keys.iter().copied().choose_multiple(&mut index.rng, 1000);
+    let before = index.writer.stats().probes;
+    for key in old_keys {
+        index.insert(key, false).await;
+    }
+    assert!(index.writer.stats().probes - before < 250);
+}
+
+#[tokio::test]
+async fn a_key_whose_record_is_not_durable_yet_is_a_duplicate() {
+    let mut index = Index::load(3, Config { always_probes: true, ..CONFIG }).await;
+    let (tree, writer) = (index.tree, index.writer.clone());
+    index.volume.set_stalled(true);
+    let keys: [RandomKey; 3] = index.rng.random();
+    for key in &keys {
+        let (before, mut transaction) = (writer.stats().blind_writes, begin(&writer));
+        transaction.insert(tree, key, &VALUE).await.unwrap();
+        transaction.commit().await.unwrap();
+        eventually(|| writer.stats().blind_writes > before).await;
+    }
+    // The first of the three has left the overlay by now.
+    let mut retry = begin(&writer);
+    assert!(retry.insert(tree, &keys[0], &VALUE).await.unwrap().is_some());
+    assert!(retry.ticket().check().is_none(), "the reply must wait for that commit");
+}
+
+#[tokio::test]
+async fn a_key_is_a_duplicate_though_a_split_moves_it_between_the_descent_and_the_probe() {
+    let mut index = Index::load(4, CONFIG).await;
+    index.fail_over(Config { always_probes: true, ..CONFIG });
+    let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 2).unwrap());
+    let mut slow = begin(&index.writer);
+    let mut insert = std::pin::pin!(slow.insert(tree, &key, &VALUE));
+    assert!(futures::poll!(&mut insert).is_pending(), "it waits for the root");
+
+    for below in (1..300).rev() {
+        index.insert((u128::from_be_bytes(key) - below).to_be_bytes(), false).await;
+    }
+    // These evict the leaf that had the key.
+    let mut reader = begin(&index.writer);
+    let snapshot = reader.statement().unwrap();
+    for other in index.keys.iter().step_by(10).take(OLD_KEYS / 30) {
+        reader.get(&snapshot, tree, other).await.unwrap();
+    }
+    assert!(insert.await.unwrap().is_some());
+}
+
+/// Each probe is a round trip, whereas leaves that are read ahead come side by side.
+#[tokio::test]
+async fn a_load_that_walks_through_the_leaves_reads_ahead_and_does_not_probe_them() {
+    let mut index = Index::load(0, Config { always_probes: true, ..CONFIG }).await;
+    let rising: BTreeSet<RandomKey> = (0..20_000).map(|_| index.rng.random()).collect();
+    let (mut loader, before) = (begin(&index.writer), index.writer.stats().probes);
+    for key in &rising {
+        assert_eq!(loader.insert(index.tree, key, &VALUE).await, Ok(None));
+    }
+    let probes = index.writer.stats().probes - before;
+    assert!(probes < 500, "{probes} probes");
+}
+
+impl Index {
+    /// Begins a transaction that has waited for storage, and has then had `key` probed ahead of time.
+    async fn begin_with_probe_of(&mut self, key: RandomKey) -> Transaction {
+        let mut transaction = begin(&self.writer);
+        let snapshot = transaction.statement().unwrap();
+        // This brings in the leaf's parent, unless the key is very near the parent's end.
+        let neighbour = (u128::from_be_bytes(key) ^ (1 << 118)).to_be_bytes();
+        transaction.get(&snapshot, self.tree, &neighbour).await.unwrap();
+        let before = self.writer.stats().probes;
+        transaction.foresee(Purpose::Insert, self.tree, &key);
+        assert_eq!(self.writer.stats().probes, before + 1);
+        transaction
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_is_inserted_between_its_early_probe_and_its_lock_is_a_duplicate() {
+    let mut index = Index::load(5, Config { always_probes: true, ..CONFIG }).await;
+    let key = index.rng.random();
+    let mut slow = index.begin_with_probe_of(key).await;
+    index.insert(key, false).await;
+    // These take that commit out of the overlay.
+    index.insert_new(3).await;
+    assert!(slow.insert(index.tree, &key, &VALUE).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_probe_of_later_pages_does_not_answer_an_older_snapshot() {
+    let mut index = Index::load(6, Config { always_probes: true, ..CONFIG }).await;
+    let (tree, key) = (index.tree, *index.keys.iter().nth(OLD_KEYS / 3).unwrap());
+    let old_snapshot = begin(&index.writer).statement().unwrap();
+    let mut deleter = begin(&index.writer);
+    deleter.delete(tree, &key).await.unwrap();
+    commit(deleter).await;
+    index.insert_new(3).await;
+    let mut reader = index.begin_with_probe_of(key).await;
+    assert!(reader.get(&old_snapshot, tree, &key).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_key_that_is_looked_for_and_then_inserted_costs_one_probe_and_no_leaf() {
+    let mut index = Index::load(7, CONFIG).await;
+    let (mut transaction, before) = (begin(&index.writer), index.writer.stats());
+    let reads = awaited_reads(&index.writer);
+    for _ in 0..1000 {
+        let key: RandomKey = index.rng.random();
+        transaction.restart(Isolation::ReadCommitted);
+        let snapshot = transaction.statement().unwrap();
+        assert_eq!(transaction.get(&snapshot, index.tree, &key).await, Ok(None));
+        assert_eq!(transaction.insert(index.tree, &key, &VALUE).await, Ok(None));
+        transaction.commit_in_place().await.unwrap().wait().await.unwrap();
+        index.keys.insert(key);
+    }
+    let after = index.writer.stats();
+    assert!(awaited_reads(&index.writer) < reads + 200, "{before:?} {after:?}");
+    assert!(after.probes - before.probes <= 1000, "{before:?} {after:?}");
+    index.check().await;
+}

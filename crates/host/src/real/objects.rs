@@ -1,0 +1,251 @@
+//! An S3-compatible bucket or a folder, through the `object_store` crate.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, RetryConfig};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Listed, ObjectError, ObjectResult, ObjectStore};
+
+/// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
+/// that carries commits. So all requests run on threads of their own.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut threads = Builder::new_multi_thread();
+    threads.worker_threads(WORKERS).max_blocking_threads(MAX_FILE_THREADS).thread_name("objects");
+    threads.enable_all().build().expect("cannot start the object store's threads")
+});
+const WORKERS: usize = 2;
+/// Bounds the threads that a folder on a hung mount can swallow.
+const MAX_FILE_THREADS: usize = 64;
+
+struct Store {
+    objects: Arc<dyn object_store::ObjectStore>,
+    /// Where the objects are, if they are files.
+    folder: Option<PathBuf>,
+}
+
+/// The settings that a URL's query may have. Credentials are not among them, since URLs are shown.
+const URL_SETTINGS: [&str; 3] = ["endpoint", "region", "virtual_hosted_style_request"];
+
+struct Url<'a> {
+    /// `None` for a folder.
+    bucket: Option<&'a str>,
+    path: &'a str,
+    prefix: Path,
+    settings: Vec<(&'a str, &'a str)>,
+}
+
+impl<'a> Url<'a> {
+    fn parse(url: &'a str) -> Result<Self, String> {
+        let (place, query) = url.split_once('?').unwrap_or((url, ""));
+        let (bucket, path) = match place.split_once("://") {
+            Some(("file", path)) if path.starts_with('/') && query.is_empty() => (None, path),
+            Some(("s3", rest)) if rest.starts_with(char::is_alphanumeric) => {
+                let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
+                (Some(bucket), path)
+            }
+            _ => return Err("write s3://BUCKET/PREFIX or file:///ABSOLUTE/FOLDER".to_owned()),
+        };
+        if bucket.is_some_and(|bucket| bucket.contains([':', '@'])) || query.contains('@') {
+            return Err("a URL is shown and stored, so give credentials as AWS_* variables".into());
+        }
+        let setting = |pair: &'a str| {
+            let setting = pair.split_once('=').filter(|(key, _)| URL_SETTINGS.contains(key));
+            setting.ok_or_else(|| format!("the query may set only {}", URL_SETTINGS.join(", ")))
+        };
+        let settings = query.split_terminator('&').map(setting).collect::<Result<_, _>>()?;
+        let prefix = Path::parse(path).map_err(|error| error.to_string())?;
+        Ok(Self { bucket, path, prefix, settings })
+    }
+}
+
+/// Says what is wrong with a URL, if [`object_store()`] would refuse it on any machine.
+pub fn check_object_store_url(url: &str) -> Result<(), String> {
+    Url::parse(url).map(drop)
+}
+
+/// Opens `s3://BUCKET/PREFIX` or `file:///FOLDER`, without a request. S3 takes its credentials,
+/// region and endpoint from the usual `AWS_*` variables, unless the URL ends as in
+/// `?endpoint=https://HOST&region=NAME`.
+pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
+    let refused = |why: String| ObjectError::Refused(format!("{url}: {why}"));
+    let Url { bucket, path, prefix, settings } = Url::parse(url).map_err(refused)?;
+    let objects: Arc<dyn object_store::ObjectStore> = match bucket {
+        Some(bucket) => Arc::new(s3(bucket, &settings).map_err(|it| refused(it.to_string()))?),
+        None => Arc::new(LocalFileSystem::new().with_fsync(true)),
+    };
+    let folder = bucket.is_none().then(|| path.into());
+    Ok(Arc::new(Store { objects: Arc::new(PrefixStore::new(objects, prefix)), folder }))
+}
+
+fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
+    // The HTTP client takes its TLS from the process's default, which an earlier call may have set.
+    super::crypto_provider().install_default().ok();
+    // The caller retries, so that it knows of every failure.
+    let once = RetryConfig { max_retries: 0, retry_timeout: Duration::ZERO, ..Default::default() };
+    // An endpoint is plain HTTP only if the operator has spelled it so.
+    let mut builder = AmazonS3Builder::from_env().with_allow_http(true).with_retry(once);
+    for (key, value) in settings {
+        builder = builder.with_config(key.parse()?, *value);
+    }
+    let _threads = THREADS.enter();
+    builder.with_bucket_name(bucket).with_disable_bulk_delete(true).build()
+}
+
+impl Store {
+    /// Runs a request on the store's own threads. Dropping the future ends the request.
+    fn run<T: Send + 'static, F: Future<Output = ObjectResult<T>> + Send + 'static>(
+        &self,
+        request: impl FnOnce(Arc<dyn object_store::ObjectStore>) -> F,
+    ) -> BoxFuture<'static, ObjectResult<T>> {
+        let (request, outcome) = request(self.objects.clone()).remote_handle();
+        Box::pin(async move {
+            THREADS.spawn(request);
+            outcome.await
+        })
+    }
+}
+
+impl ObjectStore for Store {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, ObjectResult<()>> {
+        let (path, file) = (Path::from(name), self.folder.as_ref().map(|root| root.join(name)));
+        self.run(|objects| async move {
+            match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Ok(_) => Ok(()),
+                Err(Error::AlreadyExists { .. }) => Err(match file {
+                    Some(file) => taken_file(file).await,
+                    // S3 also refuses a put that races with another, and neither need have made it.
+                    None => match objects.head(&path).await {
+                        Ok(_) => ObjectError::Exists,
+                        Err(error) => ObjectError::Unavailable(describe(&error)),
+                    },
+                }),
+                Err(error) => Err(without_object(error)),
+            }
+        })
+    }
+
+    fn get<'a>(
+        &'a self,
+        name: &'a str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'a, ObjectResult<Bytes>> {
+        let path = Path::from(name);
+        self.run(|objects| async move {
+            let options = GetOptions::new().with_range(range.clone());
+            let error = match objects.get_opts(&path, options).await {
+                Ok(found) => return found.bytes().await.map_err(sorted),
+                Err(error) => sorted(error),
+            };
+            // A range that starts past the end fails as an outage does, and would be retried for ever.
+            if let (ObjectError::Unavailable(_), Some(range)) = (&error, range)
+                && objects.head(&path).await.is_ok_and(|object| object.size <= range.start)
+            {
+                return Ok(Bytes::new());
+            }
+            Err(error)
+        })
+    }
+
+    fn list<'a>(
+        &'a self,
+        folder: &'a str,
+        after: Option<&'a str>,
+        limit: usize,
+    ) -> BoxFuture<'a, ObjectResult<Vec<Listed>>> {
+        let (folder, after) = (Path::from(folder), after.map(Path::from));
+        // S3 lists in order, and a folder in any order.
+        let enough = if self.folder.is_some() { usize::MAX } else { limit };
+        self.run(|objects| async move {
+            let found = match &after {
+                Some(after) => objects.list_with_offset(Some(&folder), after),
+                None => objects.list(Some(&folder)),
+            };
+            let found = found.take(enough);
+            let found = found.map_ok(|one| Listed { name: one.location.into(), bytes: one.size });
+            let mut listed: Vec<Listed> = found.try_collect().await.map_err(without_object)?;
+            listed.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+            listed.truncate(limit);
+            Ok(listed)
+        })
+    }
+
+    fn folders<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, ObjectResult<Vec<String>>> {
+        let folder = Path::from(folder);
+        self.run(|objects| async move {
+            let found = objects.list_with_delimiter(Some(&folder)).await.map_err(without_object)?;
+            let names = found.common_prefixes.iter().filter_map(Path::filename);
+            let mut names: Vec<String> = names.map(str::to_owned).collect();
+            names.sort_unstable();
+            Ok(names)
+        })
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>> {
+        let path = Path::from(name);
+        self.run(|objects| async move {
+            match objects.delete(&path).await {
+                Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(sorted(error)),
+            }
+        })
+    }
+}
+
+/// Decides what a put that collided may say. `Exists` lets the caller count the object as durable.
+async fn taken_file(file: PathBuf) -> ObjectError {
+    // Whoever made the file may have died before it synced the name.
+    let sync = move || std::fs::File::open(file.parent().unwrap_or(&file))?.sync_all();
+    match THREADS.spawn_blocking(sync).await.map_err(std::io::Error::other).flatten() {
+        Ok(()) => ObjectError::Exists,
+        Err(error) => ObjectError::Unavailable(error.to_string()),
+    }
+}
+
+/// Sorts the error of a call that names no existing object, so that what is missing is the bucket.
+fn without_object(error: Error) -> ObjectError {
+    match error {
+        Error::NotFound { .. } => ObjectError::Refused(describe(&error)),
+        error => sorted(error),
+    }
+}
+
+fn sorted(error: Error) -> ObjectError {
+    // A failed listing has its status only in its text.
+    const FINAL: [&str; 5] =
+        ["401 Unauthorized", "403 Forbidden", "404 Not Found", "Permission denied", "Read-only"];
+    let why = describe(&error);
+    match error {
+        Error::NotFound { .. } => ObjectError::Missing,
+        Error::Generic { .. } | Error::JoinError { .. }
+            if !FINAL.iter().any(|status| why.contains(status)) =>
+        {
+            ObjectError::Unavailable(why)
+        }
+        _ => ObjectError::Refused(why),
+    }
+}
+
+/// Puts an error in one line. Of S3's reply it keeps only the code, since the rest may repeat the
+/// request with its session token.
+fn describe(error: &dyn std::error::Error) -> String {
+    let text = error.to_string();
+    let line = text.split(['<', '\n']).next().unwrap_or_default().trim_end_matches([' ', ':']);
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+    let first_cause = std::iter::successors(error.source(), |it| it.source()).last();
+    let first_cause = first_cause.map(ToString::to_string).filter(|it| !text.contains(it));
+    match code.or(first_cause.as_deref()) {
+        Some(cause) => format!("{line}: {cause}"),
+        None => line.to_owned(),
+    }
+}

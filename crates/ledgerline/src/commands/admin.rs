@@ -1,0 +1,103 @@
+//! Operators' commands that change a running cluster.
+
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use ledgerline_protocol::layout::COPIES_PER_ZONE;
+use ledgerline_protocol::metadata::DATABASE_PREFIX;
+use ledgerline_volume::admin;
+use tokio::time::sleep;
+
+use super::local;
+use super::switchover::switchover;
+use crate::status::control::ControlRequest;
+use crate::status::{NodeRole, Observer, Status};
+
+const STOP_LIMIT: Duration = Duration::from_secs(2);
+const DRAIN_POLL: Duration = Duration::from_millis(250);
+
+pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
+    check_room(&observer.observe(false).await, name)?;
+    admin::drain(&*observer.meta, name).await?;
+    if !wait {
+        return Ok(());
+    }
+    let total = admin::segments_on(&*observer.meta, name).await? as u64;
+    let template = "draining {msg} {wide_bar} {pos}/{len} segments, {eta} left";
+    let bar = ProgressBar::new(total).with_style(ProgressStyle::with_template(template)?);
+    bar.set_message(name.to_owned());
+    loop {
+        // The drain is recorded, so it outlasts an outage of the store; so does this wait.
+        match admin::segments_on(&*observer.meta, name).await {
+            Ok(0) => break,
+            Ok(left) => bar.set_position(total.saturating_sub(left as u64)),
+            Err(_) => bar.tick(),
+        }
+        sleep(DRAIN_POLL).await;
+    }
+    bar.finish_and_clear();
+    println!("{name} is empty: {total} segments moved in {:.1} s", bar.elapsed().as_secs_f64());
+    Ok(())
+}
+
+/// Checks that a storage node's zone has other nodes to take its segments. A segment never leaves
+/// its zone, and no node holds two of one group.
+fn check_room(status: &Status, name: &str) -> anyhow::Result<()> {
+    let node = status.node(name)?;
+    ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+    let others = status.nodes.iter().filter(|other| {
+        other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
+    });
+    ensure!(
+        others.filter(|other| other.up && !other.draining).count() >= COPIES_PER_ZONE,
+        "zone {} needs two other working storage nodes to take {name}'s segments; add one first",
+        node.zone.as_deref().unwrap_or_default()
+    );
+    Ok(())
+}
+
+pub async fn undrain(observer: &Observer, name: &str) -> anyhow::Result<()> {
+    Ok(admin::undrain(&*observer.meta, name).await?)
+}
+
+pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    for name in names {
+        admin::vouch(&*observer.meta, name).await?;
+    }
+    Ok(())
+}
+
+pub async fn acknowledge_loss(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    for name in names {
+        let lost = admin::acknowledge_loss(&*observer.meta, name).await?;
+        println!("{name} will start afresh, though {lost}");
+    }
+    Ok(())
+}
+
+pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    let node = status.node(name)?;
+    match node.role {
+        NodeRole::Meta => bail!("a cluster cannot do without its metadata store"),
+        NodeRole::Storage => drain(observer, name, true).await?,
+        NodeRole::Writer => switchover(observer, None).await?,
+        NodeRole::Replica => {}
+    }
+    match &observer.dir {
+        Some(dir) => local::forget(dir, name).await?,
+        None => drop(observer.caller.call(&node.address, &ControlRequest::Stop, STOP_LIMIT).await),
+    }
+    if node.role == NodeRole::Storage {
+        admin::remove(&*observer.meta, name).await?;
+    } else {
+        let key = format!("{DATABASE_PREFIX}{name}");
+        while let Some(entry) = observer.meta.get(&key).await? {
+            let _deleted_or_rewritten = observer.meta.delete_if(&key, entry.version).await?;
+        }
+    }
+    println!("{name} is removed");
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! `ledgerline audit`: the command line of the black-box audit in `crates/audit`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anstream::{eprintln, print};
+use anyhow::{Context, ensure};
+use ledgerline_audit::client::Target;
+use ledgerline_audit::history::{self, HistoryWriter};
+use ledgerline_audit::record::Recorder;
+
+use crate::config::Locate;
+use crate::node::Signals;
+use crate::status::Observer;
+
+const REPORT_EVERY_SECONDS: u64 = 10;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Record what clients send and get back, while you break the cluster. Ctrl-C ends it early
+    Record(Box<RecordArgs>),
+    /// Check a record against the promises
+    Check { record: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct RecordArgs {
+    /// Where to write the record
+    #[arg(long, short, value_name = "FILE")]
+    out: PathBuf,
+    #[arg(long, short = 'T', default_value_t = 60)]
+    seconds: u64,
+    /// A libpq connection string that lists the writer and every replica
+    #[arg(long, env = "LEDGERLINE_DSN", hide_env_values = true)]
+    dsn: Option<String>,
+    /// Require TLS, and check the servers' certificates against this authority
+    #[arg(long, value_name = "PEM")]
+    authority: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Locate,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Record(args) => record(*args).await,
+        Command::Check { record } => check(&record),
+    }
+}
+
+async fn record(mut args: RecordArgs) -> anyhow::Result<()> {
+    if args.cluster.is_given() {
+        let observer = Observer::locate(args.cluster)?;
+        observer.cluster.password()?;
+        args.dsn = observer.observe(false).await.dsn;
+    }
+    let dsn = args.dsn.context("say where to connect, with --dir, --config or --dsn")?;
+    let target = Target::parse(&dsn, args.authority.as_deref())?;
+    let history = HistoryWriter::create(&args.out).context(args.out.display().to_string())?;
+    let mut signals = Signals::watch()?;
+    let recorder = Recorder::start(target, Arc::new(history)).await?;
+    eprintln!("recording");
+    for second in 1..=args.seconds {
+        tokio::select! {
+            () = tokio::time::sleep(Duration::from_secs(1)) => {}
+            _ = signals.next() => break,
+        }
+        if second % REPORT_EVERY_SECONDS == 0 {
+            eprintln!("{second:>5} s: {} transfers acknowledged", recorder.acknowledged());
+        }
+    }
+    eprintln!("reading the final state, once there is a writer");
+    tokio::select! {
+        outcome = recorder.finish() => Ok(outcome?),
+        _ = signals.next() => anyhow::bail!("interrupted, so the record has no final state"),
+    }
+}
+
+fn check(record: &Path) -> anyhow::Result<()> {
+    let events = history::read(record).context(record.display().to_string())?;
+    let verdict = ledgerline_audit::check::check(&events);
+    print!("{verdict}");
+    ensure!(verdict.passed(), "the database did not keep its word");
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! `psql` and `bench`, pointed at a cluster without its password passing through any arguments.
+
+use std::os::unix::process::CommandExt;
+
+use anstream::{eprint, print, println};
+use anyhow::{Context, ensure};
+use ledgerline_audit::bench;
+
+use crate::config::secrets::{AUTHORITY, DATABASE, SUPERUSER};
+use crate::status::Observer;
+
+pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    let answering = status.nodes.iter().filter(|node| node.up).filter_map(|node| node.sql.as_ref());
+    let (hosts, ports): (Vec<_>, Vec<_>) =
+        answering.map(|it| (it.host.trim_matches(['[', ']']), it.port.to_string())).unzip();
+    ensure!(!hosts.is_empty(), "no database node answers; see `ledgerline status`");
+    let mut psql = std::process::Command::new("psql");
+    psql.args(arguments).envs([
+        ("PGHOST", &*hosts.join(",")),
+        ("PGPORT", &ports.join(",")),
+        ("PGUSER", SUPERUSER),
+        ("PGDATABASE", DATABASE),
+        ("PGPASSWORD", &observer.cluster.password()?),
+        ("PGTARGETSESSIONATTRS", if status.read_only { "any" } else { "read-write" }),
+    ]);
+    if let Some(folder) = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls())
+    {
+        psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", folder.join(AUTHORITY));
+    }
+    Err(psql.exec()).context("cannot run psql; Debian has it in postgresql-client")
+}
+
+pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::Result<()> {
+    if let Some(observer) = cluster {
+        observer.cluster.password()?;
+        args.dsn = observer.observe(false).await.dsn;
+    }
+    let live = bench::Live::default();
+    let report = tokio::select! {
+        report = bench::run(&args, &live) => report?,
+        _ = stop_when_interrupted(&live) => std::process::exit(130),
+    };
+    let Some(report) = report else { return Ok(()) };
+    match &args.json {
+        Some(path) if path.as_os_str() == "-" => {
+            eprint!("{report}");
+            println!("{}", serde_json::to_string(&report)?);
+        }
+        Some(path) => {
+            print!("{report}");
+            std::fs::write(path, serde_json::to_vec(&report)?)
+                .context(path.display().to_string())?;
+        }
+        None => print!("{report}"),
+    }
+    ensure!(report.passed(), "the database did not keep its word");
+    Ok(())
+}
+
+/// Once the run has begun, lets Ctrl-C end it early, with its figures and its check. Returns on the
+/// second Ctrl-C.
+async fn stop_when_interrupted(live: &bench::Live) -> std::io::Result<()> {
+    live.next_second().await;
+    tokio::signal::ctrl_c().await?;
+    live.stop();
+    tokio::signal::ctrl_c().await
+}

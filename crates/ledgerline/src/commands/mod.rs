@@ -1,0 +1,332 @@
+//! The subcommands. `docs/cli.md` lists those that scripts rely on.
+
+mod admin;
+mod audit;
+mod backup;
+mod clients;
+mod demo;
+mod local;
+mod offline;
+mod switchover;
+mod verify;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anstream::{eprintln, println};
+use anyhow::ensure;
+use clap::error::{ContextKind, ErrorKind};
+use clap::{Parser, Subcommand};
+
+use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags, secrets};
+use crate::node;
+use crate::status::{Health, Observer};
+
+/// A relational database that ships only its log. Clients speak PostgreSQL.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Watch a cluster under load in the console, break it, and see it heal
+    Demo(demo::Args),
+    /// Create a cluster on this machine, or restart the one in the folder
+    Up {
+        #[arg(long)]
+        dir: PathBuf,
+        /// Return once a commit would succeed, and leave the cluster running
+        #[arg(long)]
+        detach: bool,
+        #[command(flatten)]
+        shape: local::Shape,
+    },
+    /// Stop every process of a local cluster, and keep its data
+    Down {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Start a node of a local cluster, on whatever its data folder now holds
+    Start {
+        name: String,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Add a replica or a storage node to a local cluster, while it runs
+    Add {
+        #[arg(value_parser = ["replica", "storage"])]
+        kind: String,
+        /// [default: the one with the fewest]
+        #[arg(long, value_parser = local::ZONES)]
+        zone: Option<String>,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Show the cluster's state, what is wrong, and what is being done about it
+    Status {
+        #[arg(long)]
+        json: bool,
+        /// List every storage node, however many there are
+        #[arg(long)]
+        all: bool,
+        /// Wait up to this long for the cluster to be healthy, and fail if it is not
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u32>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Open a SQL prompt on the writer
+    Psql {
+        #[command(flatten)]
+        cluster: Locate,
+        /// Passed on to psql, after `--`
+        #[arg(last = true)]
+        arguments: Vec<String>,
+    },
+    /// Load Farepath into any PostgreSQL-protocol server, drive it, and check the ledger
+    Bench {
+        #[command(flatten)]
+        args: ledgerline_audit::bench::Args,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Check the promises from outside, against what clients see while nodes fail
+    #[command(subcommand)]
+    Audit(audit::Command),
+    /// Check, online, that every index equals its table and that every constraint is true
+    Verify(Box<verify::Args>),
+    /// Show what an archive can restore, and prove it
+    Backups(backup::listing::Args),
+    /// Make a new cluster from an archive, as it was at any moment
+    Restore(Box<backup::restore::Args>),
+    /// Make a replica the writer
+    Switchover {
+        /// [default: the one that is furthest along]
+        #[arg(long, value_name = "NAME")]
+        to: Option<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Move every segment off a storage node
+    Drain {
+        name: String,
+        /// Return at once, and let the move go on
+        #[arg(long)]
+        no_wait: bool,
+        /// Let the node hold segments again
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Take a node out for good: a writer hands over first, and a storage node is drained first
+    Remove {
+        name: String,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// State that these nodes' disks lost nothing, so that recovery need not wait for a fourth copy.
+    /// If that is untrue, acknowledged commits can be lost
+    Vouch {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Accept that the commits which these storage nodes report are lost. The nodes then delete
+    /// them, so copy their data folders first
+    AcknowledgeLoss {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Read a storage node's data folder, without a node and without changing it
+    Inspect {
+        folder: PathBuf,
+        /// Check every block too, and fail if one is bad
+        #[arg(long)]
+        verify: bool,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Fill an empty metadata store from the storage nodes' disks, with the cluster stopped
+    RebuildMetadata {
+        /// Every storage node's data folder, or a file of its `inspect --json` [default: the
+        /// folders of the cluster's configuration]
+        sources: Vec<PathBuf>,
+        /// Storage nodes whose disks are gone for good. If such a disk returns, it is erased
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        lost: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
+    /// Make a cluster's certificates, password and console token, or issue a new node certificate
+    Certs {
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Names and addresses by which clients reach database nodes, and nodes reach etcd. Those
+        /// of an earlier certificate are kept
+        #[arg(long, value_delimiter = ',')]
+        hosts: Vec<String>,
+    },
+    /// Run one node of a configuration file
+    Node {
+        name: String,
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run a database node, which is a replica until it has to be the writer
+    Db(DbFlags),
+    /// Run a storage node
+    Storage(StorageFlags),
+    /// Run the embedded metadata store. Real clusters use etcd
+    Meta(MetaFlags),
+}
+
+/// A wrong flag gets one line, in place of clap's several paragraphs.
+pub fn parse() -> Command {
+    let error = match Cli::try_parse() {
+        Ok(cli) => return cli.command,
+        Err(error) => error,
+    };
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let problem: Vec<_> = text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
+    let meant = [ContextKind::SuggestedArg, ContextKind::SuggestedSubcommand];
+    match meant.into_iter().find_map(|kind| error.get(kind)) {
+        Some(meant) => eprintln!("{}; did you mean {meant}?", problem.join(" ")),
+        None => eprintln!("{}; see --help", problem.join(" ")),
+    }
+    std::process::exit(2)
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    let (cluster, node) = match command {
+        Command::Db(flags) => flags.describe()?,
+        Command::Storage(flags) => flags.describe()?,
+        Command::Meta(flags) => flags.describe()?,
+        Command::Node { name, config } => {
+            let cluster = Cluster::read(&config)?;
+            let node = cluster.node(&name)?.clone();
+            (cluster, node)
+        }
+        tool => return node::block_on(TOOL_THREADS, run_tool(tool)),
+    };
+    node::run(cluster, node)
+}
+
+/// Enough for `status` to shake hands with a thousand nodes in its two seconds.
+const TOOL_THREADS: usize = 4;
+const WAIT_POLL: Duration = Duration::from_millis(250);
+
+async fn run_tool(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(args) => demo::run(args).await,
+        Command::Up { dir, detach, shape } => up(&dir, &shape, detach).await,
+        Command::Down { dir } => local::down(&dir).await,
+        Command::Start { name, dir } => local::start(&dir, &name).await,
+        Command::Add { kind, zone, dir } => {
+            let role = if kind == "replica" { Role::Db } else { Role::Storage };
+            println!("{}", local::add(&dir, role, zone.as_deref()).await?);
+            Ok(())
+        }
+        Command::Status { json, all, wait, cluster } => {
+            status(&Observer::locate(cluster)?, json, all, wait).await
+        }
+        Command::Psql { cluster, arguments } => {
+            clients::psql(&Observer::locate(cluster)?, &arguments).await
+        }
+        Command::Bench { args, cluster } => {
+            let observer = cluster.is_given().then(|| Observer::locate(cluster)).transpose()?;
+            clients::bench(args, observer).await
+        }
+        Command::Audit(command) => audit::run(command).await,
+        Command::Verify(args) => verify::run(*args).await,
+        Command::Backups(args) => backup::listing::run(args).await,
+        Command::Restore(args) => backup::restore::run(*args).await,
+        Command::Switchover { to, cluster } => {
+            switchover::switchover(&Observer::locate(cluster)?, to).await
+        }
+        Command::Drain { name, cancel: true, cluster, .. } => {
+            admin::undrain(&Observer::locate(cluster)?, &name).await
+        }
+        Command::Drain { name, no_wait, cluster, .. } => {
+            admin::drain(&Observer::locate(cluster)?, &name, !no_wait).await
+        }
+        Command::Remove { name, cluster } => {
+            admin::remove(&Observer::locate(cluster)?, &name).await
+        }
+        Command::Vouch { names, cluster } => {
+            admin::vouch(&Observer::locate(cluster)?, &names).await
+        }
+        Command::AcknowledgeLoss { names, cluster } => {
+            admin::acknowledge_loss(&Observer::locate(cluster)?, &names).await
+        }
+        Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
+        Command::RebuildMetadata { sources, lost, cluster } => {
+            offline::rebuild_metadata(&Observer::locate(cluster)?, sources, &lost).await
+        }
+        Command::Certs { out, hosts } => {
+            secrets::create(&out, &hosts)?;
+            println!(
+                "Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.",
+                out.display()
+            );
+            Ok(())
+        }
+        Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {
+            unreachable!("nodes are not tools")
+        }
+    }
+}
+
+async fn status(
+    observer: &Observer,
+    json: bool,
+    all: bool,
+    wait: Option<u32>,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(0).into());
+    let mut status = observer.observe(true).await;
+    while status.health != Health::Healthy && Instant::now() < deadline {
+        tokio::time::sleep(WAIT_POLL).await;
+        status = observer.observe(true).await;
+    }
+    let status = status.without_series();
+    let text = if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
+    // A reader that has seen enough, such as `head`, is no error.
+    writeln!(std::io::stdout(), "{text}").ok();
+    ensure!(wait.is_none() || status.health == Health::Healthy, "the cluster is not healthy");
+    Ok(())
+}
+
+async fn up(dir: &Path, shape: &local::Shape, detach: bool) -> anyhow::Result<()> {
+    let start = async {
+        let cluster = local::up(dir, shape).await?;
+        let observer = Observer::connect(cluster.clone(), Some(dir))?;
+        local::print_welcome(dir, &cluster, &observer.observe(false).await)?;
+        anyhow::Ok(observer)
+    };
+    if detach {
+        return start.await.map(drop);
+    }
+    let mut signals = node::Signals::watch()?;
+    let run_in_foreground = async {
+        let observer = start.await?;
+        println!("\nCtrl-C stops the cluster.");
+        local::print_events(&observer).await;
+        Ok(())
+    };
+    tokio::select! {
+        outcome = run_in_foreground => return outcome,
+        _ = signals.next() => {}
+    }
+    local::down(dir).await
+}

@@ -1,0 +1,137 @@
+//! Commands that work on storage nodes' folders while the nodes are stopped.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Context, ensure};
+use ledgerline_host::real::Folder;
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_meta::Error::Unavailable;
+use ledgerline_protocol::{NodeId, SegmentId};
+use ledgerline_storage::Inspection;
+use ledgerline_volume::admin::{self, LostNode, Witness};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use super::local;
+use crate::config::Role;
+use crate::status::{NodeRole, Observer};
+
+/// A metadata store that has only just started may miss a call's time limit, so a rebuild goes on
+/// trying for this long. It is safe to run again.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+async fn read(folder: &Path, verify: bool) -> anyhow::Result<Inspection> {
+    let unreadable = || format!("cannot read a storage node's data in {}", folder.display());
+    let disk = Folder::read_only(folder).with_context(unreadable)?;
+    ledgerline_storage::inspect(&disk, verify).await.with_context(unreadable)
+}
+
+pub async fn inspect(folder: &Path, verify: bool, json: bool) -> anyhow::Result<()> {
+    let inspection = read(folder, verify).await?;
+    let text = if json { serde_json::to_string(&inspection)? } else { inspection.to_string() };
+    writeln!(std::io::stdout(), "{}", text.trim_end()).ok();
+    let bad = inspection.bad_layers();
+    ensure!(bad == 0, "{bad} layers are damaged; a running node replaces them from its peers");
+    Ok(())
+}
+
+pub async fn rebuild_metadata(
+    observer: &Observer,
+    mut sources: Vec<PathBuf>,
+    lost: &[String],
+) -> anyhow::Result<()> {
+    let describe = |name: &String| {
+        let node = observer.cluster.with_role(Role::Storage).find(|node| node.name == *name);
+        let node = node.with_context(|| format!("the configuration has no storage node {name}"))?;
+        let (zone, address) =
+            (node.zone.clone().unwrap_or_default(), node.advertised().to_string());
+        Ok(LostNode { name: name.clone(), zone, address })
+    };
+    let lost = lost.iter().map(describe).collect::<anyhow::Result<Vec<_>>>()?;
+    // A running writer could still be adding to what the disks say.
+    for node in observer.observe(false).await.nodes {
+        match (node.role, node.pid, &observer.dir) {
+            (NodeRole::Meta, None, Some(dir)) => local::start(dir, &node.name).await?,
+            (NodeRole::Meta, ..) => {}
+            (_, pid, _) => ensure!(
+                pid.is_none(),
+                "{} is running; stop every database and storage node first",
+                node.name
+            ),
+        }
+    }
+    if sources.is_empty() {
+        let folders =
+            observer.cluster.with_role(Role::Storage).filter_map(|node| node.data.clone());
+        // Whether a missing disk matters is for the rebuild to say.
+        sources.extend(
+            folders.filter(|it| it.read_dir().is_ok_and(|mut files| files.next().is_some())),
+        );
+    }
+    let mut witnesses = Vec::new();
+    for source in &sources {
+        witnesses.push(witness(source).await?);
+    }
+    // No disk names a node that shared no group with it, so only the configuration shows it missing.
+    let has_testified = |name: &str| {
+        let mut accounts = witnesses.iter().map(|witness| &witness.description);
+        accounts.any(|account| account.name == name && account.assignment.is_some())
+    };
+    let absent =
+        observer.cluster.with_role(Role::Storage).filter(|node| !has_testified(&node.name));
+    admin::check_absent(absent.filter_map(|node| node.zone.as_deref()))?;
+    let since = Instant::now();
+    let state = loop {
+        match admin::rebuild_metadata(&*observer.meta, &witnesses, &lost).await {
+            Err(admin::Error::Meta(Unavailable(_))) if since.elapsed() < STORE_PATIENCE => {
+                sleep(RETRY_PAUSE).await
+            }
+            outcome => break outcome?,
+        }
+    };
+    let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
+    println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
+    if !lost.is_empty() {
+        println!("If a group has only three disks left, `status` will ask you to vouch for them.");
+    }
+    Ok(())
+}
+
+async fn witness(source: &Path) -> anyhow::Result<Witness> {
+    #[derive(Deserialize)]
+    struct Disk {
+        id: NodeId,
+        epoch: Epoch,
+        segments: Vec<Held>,
+    }
+
+    #[derive(Deserialize)]
+    struct Held {
+        segment: SegmentId,
+        complete: Lsn,
+    }
+
+    if source.is_dir() {
+        let _stopped = Folder::lock(source)?;
+        let inspection = read(source, false).await?;
+        return Ok(Witness {
+            id: inspection.id,
+            epoch: inspection.epoch,
+            description: inspection.description(),
+            complete: inspection.segments.iter().map(|it| (it.segment, it.complete)).collect(),
+        });
+    }
+    let parse = || -> anyhow::Result<_> {
+        let json = std::fs::read(source)?;
+        let Disk { id, epoch, segments } = serde_json::from_slice(&json)?;
+        let complete = segments.iter().map(|it| (it.segment, it.complete)).collect();
+        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)?, complete })
+    };
+    parse().with_context(|| {
+        format!("cannot read {} as the output of `inspect --json`", source.display())
+    })
+}

@@ -1,0 +1,224 @@
+//! `ledgerline verify`: has a database node check every table, a step at a time.
+//!
+//! Each step is a statement of its own (`ledgerline_verify_step`), so no snapshot is held for long,
+//! and a run goes on from where it was if its node restarts or falls behind.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anstream::{eprintln, println};
+use anyhow::{Context, bail, ensure};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use ledgerline_audit::client::{Connection, Error, Target};
+
+use crate::config::Locate;
+use crate::config::secrets::AUTHORITY;
+use crate::status::{NodeRole, Observer};
+
+/// Rows or index entries for each statement, and so for each snapshot.
+const STEP_ENTRIES: u32 = 20_000;
+/// Longer than a failover or a restart takes.
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A node that is paused or cut off must not hold the run up for ever.
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+const STEP_LIMIT: Duration = Duration::from_secs(300);
+/// How often progress is printed where there is no terminal to draw a bar on.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+const UNDEFINED_TABLE: &str = "42P01";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Check only this table; may be repeated [default: every table and materialized view]
+    #[arg(long = "table", short = 't', value_name = "NAME")]
+    tables: Vec<String>,
+    /// Where to check [default: a replica of the cluster, or the writer if it has none]
+    #[arg(long, conflicts_with_all = ["dir", "config", "meta", "etcd"])]
+    dsn: Option<String>,
+    /// With --dsn: require TLS, and check the server's certificate against this authority
+    #[arg(long, value_name = "PEM", requires = "dsn")]
+    authority: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Locate,
+}
+
+struct Table {
+    oid: String,
+    name: String,
+}
+
+/// What a run has done so far.
+struct Progress {
+    bar: ProgressBar,
+    reported: Instant,
+    checked: u64,
+    problems: u64,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let target = match &args.dsn {
+        Some(dsn) => Target::parse(dsn, args.authority.as_deref())?,
+        None => replicas_first(args.cluster).await?,
+    };
+    let mut session = Session { target, connection: None, next_address: 0 };
+    let tables = list_tables(&mut session, &args.tables).await?;
+
+    let template = "{prefix} {wide_bar} {human_pos} of about {human_len} entries, {eta} left";
+    let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
+    let started = Instant::now();
+    let mut progress = Progress { bar, reported: started, checked: 0, problems: 0 };
+    for (number, table) in (1..).zip(&tables) {
+        progress.bar.reset();
+        progress.bar.set_prefix(format!("[{number}/{}] {}", tables.len(), table.name));
+        let checked = check_table(&mut session, table, &mut progress).await;
+        checked.with_context(|| format!("{} could not be checked", table.name))?;
+    }
+    progress.bar.finish_and_clear();
+
+    let summary = format!(
+        "{} tables, {} rows and index entries, in {:.1} s",
+        tables.len(),
+        HumanCount(progress.checked),
+        started.elapsed().as_secs_f64()
+    );
+    ensure!(progress.problems == 0, "{} problems in {summary}", progress.problems);
+    println!("No problems in {summary}");
+    Ok(())
+}
+
+/// The cluster's database nodes, with the fresh replicas before the writer.
+async fn replicas_first(cluster: Locate) -> anyhow::Result<Target> {
+    let observer = Observer::locate(cluster)?;
+    observer.cluster.password()?;
+    let status = observer.observe(false).await;
+    let secrets = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls());
+    let authority = secrets.map(|folder| folder.join(AUTHORITY));
+    let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
+    let mut target = Target::parse(dsn, authority.as_deref())?;
+
+    let mut nodes: Vec<_> = status.nodes.iter().collect();
+    nodes.sort_by_key(|node| (node.trouble.is_some(), node.role == NodeRole::Writer));
+    target.addresses =
+        nodes.iter().filter_map(|node| node.sql.as_ref()).map(ToString::to_string).collect();
+    Ok(target)
+}
+
+async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<Vec<Table>> {
+    let literal = |name: &String| format!("'{}'::regclass", name.replace('\'', "''"));
+    let wanted = match names {
+        [] => "c.relkind IN ('r', 'm') AND c.relpersistence <> 't' \
+               AND n.nspname NOT IN ('pg_catalog', 'information_schema')"
+            .to_owned(),
+        names => format!("c.oid IN ({})", Vec::from_iter(names.iter().map(literal)).join(", ")),
+    };
+    let sql = format!(
+        "SELECT c.oid, pg_catalog.format('%I.%I'::text, n.nspname, c.relname) \
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
+         WHERE {wanted} ORDER BY 2"
+    );
+    let table = |row: Vec<String>| match <[String; 2]>::try_from(row) {
+        Ok([oid, name]) => Ok(Table { oid, name }),
+        Err(_) => Err(Error::Protocol.into()),
+    };
+    session.query(&sql).await?.into_iter().map(table).collect()
+}
+
+async fn check_table(
+    session: &mut Session,
+    table: &Table,
+    progress: &mut Progress,
+) -> anyhow::Result<()> {
+    let mut position = "\\x".to_owned();
+    // The last step's position is null, which arrives as no text.
+    while !position.is_empty() {
+        let sql = format!(
+            "SELECT * FROM pg_catalog.ledgerline_verify_step(\
+             {}::oid::regclass, '{position}'::bytea, {STEP_ENTRIES})",
+            table.oid
+        );
+        let rows = match session.query(&sql).await {
+            Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
+                progress.bar.suspend(|| eprintln!("{} was dropped meanwhile", table.name));
+                return Ok(());
+            }
+            rows => rows?,
+        };
+        for row in rows {
+            let [kind, object, row_key, detail, checked, estimate, resume] = &row[..] else {
+                bail!(Error::Protocol);
+            };
+            if kind.is_empty() {
+                progress.advance(checked.parse()?, estimate.parse()?);
+                position.clone_from(resume);
+            } else {
+                let row = if row_key.is_empty() { String::new() } else { format!(" {row_key}") };
+                progress.problems += 1;
+                progress
+                    .bar
+                    .suspend(|| println!("{}{row}: {kind}: {object}: {detail}", table.name));
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Progress {
+    fn advance(&mut self, checked: u64, estimate: u64) {
+        self.checked += checked;
+        self.bar.inc(checked);
+        let (done, about) = (self.bar.position(), estimate.max(self.bar.position()));
+        self.bar.set_length(about);
+        if self.bar.is_hidden() && self.reported.elapsed() >= REPORT_EVERY {
+            self.reported = Instant::now();
+            let (done, about) = (HumanCount(done), HumanCount(about));
+            eprintln!("{}: {done} of about {about} entries", self.bar.prefix());
+        }
+    }
+}
+
+/// A connection that is made again, to the next node, when its own fails.
+struct Session {
+    target: Target,
+    connection: Option<Connection>,
+    next_address: usize,
+}
+
+impl Session {
+    async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
+        let mut failing_since = None;
+        loop {
+            let error = match self.try_query(sql).await {
+                Ok(rows) => return Ok(rows),
+                Err(error) => error,
+            };
+            let may_pass = match &error {
+                Error::Lost(_) => true,
+                Error::Server(error) => error.is_transient(),
+                Error::Protocol | Error::Setup(_) => false,
+            };
+            if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
+                return Err(error);
+            }
+            self.connection = None;
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn try_query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
+        let late = |_| Error::Lost(std::io::ErrorKind::TimedOut.into());
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            none => {
+                let addresses = &self.target.addresses;
+                let address = &addresses[self.next_address % addresses.len()];
+                self.next_address += 1;
+                let connecting = Connection::open(&self.target, address);
+                let connected = tokio::time::timeout(CONNECT_LIMIT, connecting).await;
+                let connection = none.insert(connected.map_err(late)??);
+                eprintln!("checking on {address}");
+                connection
+            }
+        };
+        tokio::time::timeout(STEP_LIMIT, connection.query(sql)).await.map_err(late)?
+    }
+}

@@ -1,0 +1,168 @@
+//! Where a cluster is archived, and where a restored one came from.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use jiff::{Span, SpanRelativeTo};
+use ledgerline_archive::{DEFAULT_RETENTION, Key, Location, Settings};
+use ledgerline_host::real;
+use ledgerline_protocol::origin::Origin;
+
+use super::{Cluster, secrets};
+
+/// The settings of storage nodes' continuous backup.
+#[derive(Clone, Default, clap::Args)]
+pub struct ArchiveFlags {
+    /// Back the volume up continuously, to s3://BUCKET/PREFIX or file:///FOLDER
+    #[arg(long, value_name = "URL", value_parser = checked_url)]
+    archive: Option<String>,
+    /// How far back the archive reaches, as in 36h or 30d [default: 7d]
+    #[arg(long, value_name = "TIME", value_parser = checked_retention)]
+    archive_retention: Option<String>,
+    /// Encrypt the archive with the 64 hex digits in this file, as from `openssl rand -hex 32`
+    #[arg(long, value_name = "FILE", value_parser = absolute)]
+    pub archive_key: Option<PathBuf>,
+}
+
+impl ArchiveFlags {
+    /// Applies the flags that were given, and says whether that changed anything.
+    pub fn apply(&self, cluster: &mut Cluster) -> bool {
+        fn set<T: Clone + PartialEq>(setting: &mut Option<T>, flag: &Option<T>) -> bool {
+            flag.is_some() && std::mem::replace(setting, flag.clone()) != *flag
+        }
+        set(&mut cluster.archive, &self.archive)
+            | set(&mut cluster.archive_retention, &self.archive_retention)
+            | set(&mut cluster.archive_key, &self.archive_key)
+    }
+}
+
+pub fn absolute(path: &str) -> std::io::Result<PathBuf> {
+    std::path::absolute(path)
+}
+
+pub fn checked_url(url: &str) -> Result<String, String> {
+    real::check_object_store_url(url).map(|()| url.to_owned())
+}
+
+fn checked_retention(text: &str) -> Result<String, String> {
+    retention(text).map(|_| text.to_owned())
+}
+
+fn retention(text: &str) -> Result<Duration, String> {
+    let span = text.parse::<Span>();
+    let span = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
+    let duration = span.ok().and_then(|span| Duration::try_from(span).ok());
+    (duration.filter(|duration| !duration.is_zero()))
+        .ok_or_else(|| format!("`{text}` is not a length of time; write it as 36h or 30d"))
+}
+
+/// Opens the store at a URL, and reads the key. It makes no request.
+pub fn location(url: &str, key_file: Option<&Path>) -> anyhow::Result<Location> {
+    let read_key = |path: &Path| {
+        let key = secrets::read_private(path)?.parse::<Key>().ok();
+        key.with_context(|| format!("{} must hold 64 hex digits", path.display()))
+    };
+    let key = key_file.map(read_key).transpose()?;
+    Ok(Location { url: url.to_owned(), store: real::object_store(url)?, key })
+}
+
+pub fn location_of(origin: &Origin) -> anyhow::Result<Location> {
+    location(&origin.url, origin.key_file.as_deref().map(Path::new))
+}
+
+/// Lets a storage node reach whichever archive a restore names.
+#[derive(Debug)]
+pub struct RealOrigins;
+
+impl ledgerline_storage::Origins for RealOrigins {
+    fn locate(&self, origin: &Origin) -> Result<Location, String> {
+        location_of(origin).map_err(|error| format!("{error:#}"))
+    }
+}
+
+impl Cluster {
+    pub fn archive_settings(&self) -> anyhow::Result<Option<Settings>> {
+        let Some(url) = &self.archive else { return Ok(None) };
+        let retention = self.archive_retention.as_deref().map_or(Ok(DEFAULT_RETENTION), retention);
+        Ok(Some(Settings {
+            location: location(url, self.archive_key.as_deref())?,
+            retention: retention.map_err(|why| anyhow!(why))?,
+            tuning: Default::default(),
+        }))
+    }
+
+    /// Fails with the key that is wrong, and how.
+    pub(super) fn check_archive(&self) -> Result<(), (&'static str, String)> {
+        self.archive.as_deref().map(checked_url).transpose().map_err(|why| ("archive", why))?;
+        let retention = self.archive_retention.as_deref().map(retention).transpose();
+        retention.map_err(|why| ("archive_retention", why))?;
+        let stray = match (&self.archive, &self.archive_key, &self.archive_retention) {
+            (None, Some(_), _) => "archive_key",
+            (None, _, Some(_)) => "archive_retention",
+            _ => return Ok(()),
+        };
+        Err((stray, format!("nothing is backed up yet; set archive to a URL, or drop {stray}")))
+    }
+}
+
+/// A time in microseconds since 1970, which prints as `--to-time` takes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment(pub i64);
+
+impl std::str::FromStr for Moment {
+    type Err = &'static str;
+
+    /// Reads RFC 3339, and what PostgreSQL prints. A time without an offset is in UTC.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.trim().trim_end_matches("UTC").trim_end();
+        let time = text.parse::<jiff::Timestamp>().or_else(|_| format!("{text}Z").parse());
+        let time = time.map_err(|_| "write it as 2027-01-31T14:05:00Z, or as SELECT now() does")?;
+        Ok(Self(time.as_microsecond()))
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match jiff::Timestamp::from_microsecond(self.0) {
+            Ok(time) => write!(f, "{time:.6}"),
+            Err(_) => write!(f, "{} µs after 1970", self.0),
+        }
+    }
+}
+
+impl serde::Serialize for Moment {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_read_as_postgresql_or_rfc_3339_writes_it() {
+        for text in [
+            "2027-01-31T14:05:00.25Z",
+            "2027-01-31 14:05:00.25+00",
+            "2027-01-31 19:35:00.250000+05:30",
+            "2027-01-31 14:05:00.25 UTC",
+            "2027-01-31 14:05:00.25",
+        ] {
+            assert_eq!(text.parse::<Moment>().unwrap().to_string(), "2027-01-31T14:05:00.250000Z");
+        }
+        for text in ["yesterday", "2027-01-31", "2027-01-31 14:05 PST", "1800000000"] {
+            assert!(text.parse::<Moment>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn retention_needs_a_unit_of_fixed_length() {
+        assert_eq!(retention("1d 12h"), Ok(Duration::from_secs(36 * 3600)));
+        for text in ["7", "0s", "-1d", "1mo"] {
+            assert!(retention(text).is_err(), "{text}");
+        }
+    }
+}

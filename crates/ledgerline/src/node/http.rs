@@ -1,0 +1,54 @@
+//! A bounded HTTP server, for metrics, health checks and the console.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use ledgerline_host::real::PendingConnections;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+const MAX_CONNECTIONS: usize = 512;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// A client has this long for the TLS handshake, and then for each request's head, idle time
+/// included.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Frees the place of a client that asks and never reads.
+const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
+    let pending = PendingConnections::new(MAX_CONNECTIONS);
+    loop {
+        let Ok((socket, peer)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let (tls, routes) = (tls.clone().map(TlsAcceptor::from), routes.clone());
+        tokio::spawn(pending.enter(peer.ip()).during(async move {
+            match tls {
+                None => serve_connection(socket, routes).await,
+                Some(tls) => {
+                    if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
+                        serve_connection(stream, routes).await;
+                    }
+                }
+            }
+        }));
+    }
+}
+
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin + Send, routes: Router) {
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(PATIENCE)
+        .max_buf_size(MAX_REQUEST_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
+    // A client's mistake concerns that client alone.
+    timeout(MAX_CONNECTION_AGE, connection).await.ok();
+}

@@ -1,0 +1,116 @@
+//! The processes of a local cluster, which outlive the command that started them.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::config::LOCAL_FILE;
+
+/// The kernel's flag for a task that has begun to exit.
+const PF_EXITING: u64 = 4;
+
+/// A process id with its start time, so that another process that reuses the id is left alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Process {
+    pub pid: u32,
+    started: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// The process is running, or is paused.
+    Running,
+    /// The process is ending, but may still hold its ports and its folder.
+    Dying,
+    Gone,
+}
+
+struct Stat {
+    started: u64,
+    state: State,
+}
+
+fn stat(pid: u32) -> Option<Stat> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The name in parentheses is field 2, and may hold spaces.
+    let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').collect();
+    let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+    let (zombie, flags, threads) = (matches!(fields[0], "Z" | "X"), number(9)?, number(20)?);
+    let killed = number(31)? >> (Signal::KILL.as_raw() - 1) & 1 == 1;
+    let state = match zombie || killed || flags & PF_EXITING != 0 {
+        true if zombie && threads <= 1 => State::Gone,
+        true => State::Dying,
+        false => State::Running,
+    };
+    Some(Stat { started: number(22)?, state })
+}
+
+fn pid_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("run").join(format!("{name}.pid"))
+}
+
+/// Apart from the id, so that `kill $(cat NAME.pid)` signals nothing else.
+fn start_time_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("run").join(format!("{name}.started"))
+}
+
+pub fn log_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("logs").join(format!("{name}.log"))
+}
+
+impl Process {
+    pub fn spawn(dir: &Path, name: &str) -> anyhow::Result<Self> {
+        fs::create_dir_all(dir.join("run"))?;
+        fs::create_dir_all(dir.join("logs"))?;
+        let log = fs::OpenOptions::new().create(true).append(true).open(log_file(dir, name))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", name, "--config"]).arg(std::path::absolute(dir.join(LOCAL_FILE))?);
+        // In a group of its own, so that Ctrl-C reaches only the command that started it.
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+        let mut child =
+            tokio::process::Command::from(command).spawn().context("cannot start a node")?;
+        let pid = child.id().context("a new process has an id")?;
+        let started = stat(pid).map_or(0, |stat| stat.started);
+        fs::write(start_time_file(dir, name), format!("{started}\n"))?;
+        fs::write(pid_file(dir, name), format!("{pid}\n"))?;
+        tokio::spawn(async move { child.wait().await });
+        Ok(Self { pid, started })
+    }
+
+    /// Returns the process last started for a node, unless it is gone.
+    pub fn find(dir: &Path, name: &str) -> Option<Self> {
+        let pid = fs::read_to_string(pid_file(dir, name)).ok()?.trim().parse().ok()?;
+        let started = fs::read_to_string(start_time_file(dir, name)).ok()?.trim().parse().ok()?;
+        let process = Self { pid, started };
+        (process.state() != State::Gone).then_some(process)
+    }
+
+    pub fn running(dir: &Path, name: &str) -> Option<Self> {
+        Self::find(dir, name).filter(|process| process.state() == State::Running)
+    }
+
+    pub fn state(self) -> State {
+        stat(self.pid)
+            .filter(|stat| stat.started == self.started)
+            .map_or(State::Gone, |it| it.state)
+    }
+
+    pub fn signal(self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.state() != State::Gone) {
+            // It can fail only if the process has just ended.
+            kill_process(pid, signal).ok();
+        }
+    }
+}
+
+/// Returns why a node stopped, as far as its log says.
+pub fn exit_reason(dir: &Path, name: &str) -> String {
+    let log = fs::read(log_file(dir, name)).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let line = log.lines().last().unwrap_or("its log is empty");
+    format!("{name} stopped: {}", line.trim_start_matches("error: "))
+}

@@ -1,0 +1,102 @@
+//! The state of continuous backup, as `status` and the console show it.
+
+use std::time::Duration;
+
+use ledgerline_protocol::status::ArchiveStatus;
+use serde::Serialize;
+
+use super::render::{count, size, span};
+use super::{Problem, unix_ms};
+
+/// The archive is meant to stay within this much of the last commit.
+const MOST_LAG: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize)]
+pub struct Archive {
+    /// The last batch that is in the archive.
+    pub lsn: String,
+    /// Commits that were acknowledged within this time may not be in it.
+    pub lag_ms: u64,
+    /// If not, the lag may be far greater than `lag_ms`.
+    pub lag_is_known: bool,
+    /// That batch cannot be restored until some groups have new bases.
+    pub open_gap: bool,
+    /// When the newest restorable window begins. It and the rest are as of the last survey.
+    pub window_start_unix_ms: Option<u64>,
+    pub windows: Option<u32>,
+    pub stored_bytes: Option<u64>,
+    pub summary: String,
+}
+
+impl From<&ArchiveStatus> for Archive {
+    fn from(status: &ArchiveStatus) -> Self {
+        let ArchiveStatus { archived, lag, has_open_gap, survey, .. } = *status;
+        let start = survey.and_then(|it| u64::try_from(it.window_start? / 1000).ok());
+        let lag_is_known = is_lag_known(status);
+        let bound = if lag_is_known { "" } else { "at least " };
+        let mut summary = format!("{bound}{:.1} s behind", lag.as_secs_f64());
+        if has_open_gap {
+            summary += ", and not restorable until it has new bases";
+        } else if let Some((start, survey)) = start.zip(survey) {
+            let back = span(unix_ms().saturating_sub(start) / 1000);
+            summary += &format!(", restorable for the last {back}");
+            if survey.windows > 1 {
+                summary +=
+                    &format!(" and in {}", count(survey.windows as usize - 1, "older window"));
+            }
+            summary += &format!(", {}", size(survey.stored_bytes));
+        }
+        Self {
+            lsn: archived.to_string(),
+            lag_ms: lag.as_millis() as u64,
+            lag_is_known,
+            open_gap: has_open_gap,
+            window_start_unix_ms: start,
+            windows: survey.map(|it| it.windows),
+            stored_bytes: survey.map(|it| it.stored_bytes),
+            summary,
+        }
+    }
+}
+
+/// Only the store knows how far earlier writers came. Until it answers, a new writer counts the lag
+/// from its own start, which would make a failover look like the end of the store's outage.
+fn is_lag_known(status: &ArchiveStatus) -> bool {
+    status.published_as_of.is_some()
+}
+
+pub(super) fn problems(status: &ArchiveStatus) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let behind = span(status.lag.as_secs());
+    let state = match (status.lag > MOST_LAG, is_lag_known(status)) {
+        (true, true) => Some(format!("The archive is {behind} behind")),
+        (true, false) => Some(format!("The archive is at least {behind} behind")),
+        (false, true) => status.problem.as_ref().map(|_| "Archiving is held up".to_owned()),
+        (false, false) => {
+            Some("The archive may be behind, as this writer has yet to add to it".to_owned())
+        }
+    };
+    if let Some(state) = state {
+        let cause = status.problem.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+        problems.push(Problem {
+            what: format!("{state}{cause}."),
+            remedy:
+                "Commits go on. Storage keeps up to `snapshot_log_mb` of log for it; beyond that \
+                     it will have a gap."
+                    .to_owned(),
+        });
+    }
+    if status.has_open_gap {
+        let waiting = status.survey.map(|it| it.groups_without_base).filter(|&groups| groups > 0);
+        let groups = waiting.map_or("some groups".to_owned(), |it| count(it as usize, "group"));
+        problems.push(Problem {
+            what: format!(
+                "The latest commits cannot be restored: the archive lacks a base for {groups}."
+            ),
+            remedy:
+                "Storage is writing the bases. `ledgerline backups` shows what can be restored."
+                    .to_owned(),
+        });
+    }
+    problems
+}

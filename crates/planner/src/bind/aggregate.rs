@@ -1,0 +1,131 @@
+//! Binding calls of aggregates, and deciding which query each belongs to.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Builtin, Result, SqlError, Type, bail, error};
+use pg_query::protobuf::FuncCall;
+
+use super::{Binder, ExprContext, each};
+use crate::expr::{AggregateCall, Expr, Kind};
+
+/// Tells whether `name` is one of the aggregates that are written with `WITHIN GROUP`.
+pub(super) fn is_ordered_set(name: &str) -> bool {
+    matches!(name, "percentile_cont" | "percentile_disc" | "mode")
+}
+
+impl Binder<'_> {
+    pub(super) fn allow_aggregate(&mut self, what: &str) -> Result<()> {
+        let place = self.level().place;
+        if !place.aggregates {
+            self.found.needs_plan = true;
+            bail!(GROUPING_ERROR, "{what} are not allowed in {}", place.name);
+        }
+        Ok(())
+    }
+
+    pub(super) fn aggregate(
+        &mut self,
+        call: &FuncCall,
+        function: &'static Builtin,
+        mut inputs: Vec<Expr>,
+        ty: Type,
+    ) -> Result<Expr> {
+        let name = function.name;
+        let arguments = inputs.len();
+        if arguments == 0 && !call.agg_star {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            );
+        }
+        if is_ordered_set(name) && !call.agg_within_group {
+            bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}");
+        }
+
+        // The sort keys and then the filter follow the arguments among the inputs.
+        let mut order = Vec::new();
+        for key in each!(call.agg_order, SortBy) {
+            let value = self.operand(&key.node)?;
+            let value = self.comparable(value, "ordering")?;
+            if call.agg_distinct && !inputs[..arguments].contains(&value) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+                );
+            }
+            inputs.push(value);
+            order.push(super::select::order_of(key)?);
+        }
+        for input in inputs[..arguments].iter().filter(|_| call.agg_distinct) {
+            self.comparable(input.clone(), "equality")?;
+        }
+        if let Some(filter) = &call.agg_filter {
+            let place =
+                ExprContext { aggregates: call.over.is_some(), ..ExprContext::plain("FILTER") };
+            let terms = self.condition(place, Some(filter))?;
+            inputs.push(Expr::all_of(terms).unwrap_or_else(|| Expr::constant(true, Type::Bool)));
+        }
+        let distinct = call.agg_distinct;
+        let filtered = call.agg_filter.is_some();
+        let aggregate = AggregateCall { function, arguments, order, distinct, filtered };
+
+        // With `OVER` it is a window function, whose arguments may hold aggregates.
+        if let Some(window) = &call.over {
+            if aggregate.sorts() {
+                return Err(SqlError::unsupported(
+                    "DISTINCT or ORDER BY in a window function's arguments",
+                ));
+            }
+            return self.over(
+                crate::logical::WindowFunction::Aggregate(aggregate),
+                inputs,
+                ty,
+                window,
+            );
+        }
+
+        // Otherwise its inputs must be computable from one row.
+        let call = Expr::new(Kind::Aggregate(Arc::new(aggregate)), inputs, ty);
+        let inside = |test: fn(&Expr) -> bool| call.args.iter().find_map(|arg| arg.find(&test));
+        if let Some(nested) =
+            inside(|expr| matches!(expr.kind, Kind::Aggregate(_) | Kind::Grouping))
+        {
+            return Err(error!(GROUPING_ERROR, "aggregate function calls cannot be nested")
+                .at(nested.location));
+        }
+        if inside(|expr| matches!(expr.kind, Kind::Window(_))).is_some() {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        if inside(Expr::returns_set).is_some() {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "aggregate function calls cannot contain set-returning function calls"
+            );
+        }
+        self.assign_to_query(call, name, "aggregate functions")
+    }
+
+    /// Assigns an aggregate or `GROUPING` to the innermost query whose columns it reads. If that is
+    /// an enclosing query, this gives a column that stands for the call. `what` names its kind.
+    pub(super) fn assign_to_query(&mut self, call: Expr, name: &str, what: &str) -> Result<Expr> {
+        let read = call.columns();
+        let owner = read.iter().map(|id| self.level_of(id)).max();
+        // An enclosing query's aggregate is a column here, which the test above did not see.
+        let is_nested =
+            |(id, level, _): &(_, usize, _)| Some(*level) == owner && read.contains(*id);
+        if self.outer_aggregates.iter().any(is_nested) {
+            bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
+        }
+        if let Some(level) = owner.filter(|level| level + 1 < self.levels.len()) {
+            let place = self.levels[level].place;
+            if !place.aggregates {
+                bail!(GROUPING_ERROR, "{what} are not allowed in {}", place.name);
+            }
+            let id = self.new_column(name);
+            self.outer_aggregates.push((id, level, call.clone()));
+            return Ok(call.stored_in(id));
+        }
+        self.allow_aggregate(what)?;
+        Ok(call)
+    }
+}

@@ -1,0 +1,208 @@
+//! Giving expressions the types that their places need.
+
+use ledgerline_catalog::Column;
+use ledgerline_value::{
+    Cast, Category, Coercion, NO_TYPMOD, Result, TimeZone, Type, Value, bail, common_type, error,
+    wire,
+};
+
+use super::{Binder, LocalLiteral};
+use crate::expr::{Expr, Kind};
+
+fn involves_time(ty: &Type) -> bool {
+    match ty {
+        Type::Array(element) => involves_time(element),
+        Type::Composite(ty) => ty.fields.iter().any(|field| involves_time(&field.ty)),
+        ty => ty.category() == Category::DateTime,
+    }
+}
+
+impl Binder<'_> {
+    /// Casts `expr` to `ty`, or returns `None` if there is no such cast. Literals and parameters of
+    /// unknown type take the type.
+    pub fn try_coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
+        if expr.ty == *ty || (*ty == Type::Record && matches!(expr.ty, Type::Composite(_))) {
+            return Ok(Some(expr));
+        }
+        let location = expr.location;
+        if let (Kind::Row(_), Type::Composite(target)) = (&expr.kind, ty) {
+            if target.fields.len() != expr.args.len() {
+                return Ok(None);
+            }
+            let fields = expr.args.into_iter().zip(target.fields.iter());
+            let args = fields.map(|(arg, field)| self.try_coerce(arg, &field.ty, how));
+            let args = args.collect::<Result<Option<Vec<_>>>>()?;
+            return Ok(args.map(|args| {
+                let typmods = target.fields.iter().map(|field| field.typmod);
+                let fit = |(arg, typmod)| Binder::fit(arg, typmod, how == Coercion::Explicit);
+                let args = args.into_iter().zip(typmods).map(fit).collect();
+                Expr::new(Kind::Row(target.fields.clone()), args, ty.clone()).at(location)
+            }));
+        }
+        let Some(cast) = Cast::find(&expr.ty, ty, how) else { return Ok(None) };
+        let retyped = |expr: Expr| expr.with_type(ty.clone());
+        match &expr.kind {
+            Kind::Param(at) if expr.ty == Type::Unknown && *at < self.found.params.len() => {
+                let inferred = self.found.params[*at].get_or_insert_with(|| ty.clone());
+                if inferred != ty {
+                    let message = error!(
+                        AMBIGUOUS_PARAMETER,
+                        "inconsistent types deduced for parameter ${}",
+                        at + 1
+                    );
+                    return Err(message
+                        .with_detail(format!("{inferred} versus {ty}"))
+                        .at(location));
+                }
+                return Ok(Some(retyped(expr)));
+            }
+            Kind::Const(text) if expr.ty == Type::Unknown => {
+                let value =
+                    cast.apply(self.env.eval, text.clone()).map_err(|error| error.at(location))?;
+                match &value {
+                    Value::Reg(oid, _) => self.note_use(*oid),
+                    Value::Enum(label)
+                        if self
+                            .env
+                            .uncommitted_labels
+                            .contains(&(ty.oid(), label.rank.clone())) =>
+                    {
+                        let error = error!(
+                            UNSAFE_NEW_ENUM_VALUE_USAGE,
+                            "unsafe use of new value \"{}\" of enum type {ty}", label.name
+                        );
+                        return Err(error.with_hint(
+                            "New enum values must be committed before they can be used.",
+                        ));
+                    }
+                    _ => {}
+                }
+                if !involves_time(ty) || self.reads_alike_everywhere(&cast, text, &value) {
+                    return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
+                }
+                if let Some(literals) = self.found.literals.as_mut().filter(|_| !self.in_stored_sql)
+                {
+                    let written = text.as_str().unwrap_or_default().to_owned();
+                    let fixed = wire::to_text(self.env.eval, &value).to_string();
+                    literals.push(LocalLiteral { location, written, fixed });
+                    return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
+                }
+            }
+            // These read their own type when they are evaluated.
+            Kind::Fit { .. } | Kind::Array | Kind::Cast(_) => {}
+            _ if cast.is_identity() && !self.keeps_casts => return Ok(Some(retyped(expr))),
+            _ => {}
+        }
+        Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)))
+    }
+
+    /// Whether a literal means the same in another time zone on another day. Sessions share plans,
+    /// so one that does not must be read when the plan is run.
+    fn reads_alike_everywhere(&self, cast: &Cast, text: &Value, value: &Value) -> bool {
+        const OVER_A_DAY: i64 = 200_000_000_123;
+        let mut elsewhere = self.env.eval.clone();
+        elsewhere.transaction_time += OVER_A_DAY;
+        ["UTC", "+05:45"].into_iter().flat_map(TimeZone::parse).all(|zone| {
+            elsewhere.time_zone = zone;
+            cast.apply(&elsewhere, text.clone()).is_ok_and(|other| other == *value)
+        })
+    }
+
+    /// Casts `expr` to a type that resolution has chosen, or that an explicit cast names. Fails if
+    /// there is no such cast.
+    pub(super) fn coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Expr> {
+        let from = expr.ty.clone();
+        let location = expr.location;
+        self.try_coerce(expr, ty, how)?
+            .ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type {from} to {ty}").at(location))
+    }
+
+    pub(super) fn coerce_all(&mut self, exprs: Vec<Expr>, types: &[Type]) -> Result<Vec<Expr>> {
+        exprs
+            .into_iter()
+            .zip(types)
+            .map(|(expr, ty)| self.coerce(expr, ty, Coercion::Implicit))
+            .collect()
+    }
+
+    /// Applies a type modifier.
+    pub fn fit(expr: Expr, typmod: i32, explicit: bool) -> Expr {
+        if typmod == NO_TYPMOD || typmod == expr.typmod {
+            return expr;
+        }
+        let ty = expr.ty.clone();
+        let location = expr.location;
+        Expr::new(Kind::Fit { explicit }, vec![expr], ty).with_typmod(typmod).at(location)
+    }
+
+    pub(super) fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {
+        let from = expr.ty.clone();
+        let location = expr.location;
+        match self.try_coerce(expr, &column.ty, Coercion::Assignment)? {
+            Some(expr) => Ok(Binder::fit(expr, column.typmod, false)),
+            None => Err(error!(
+                DATATYPE_MISMATCH,
+                "column \"{}\" is of type {} but expression is of type {from}",
+                column.name,
+                column.ty
+            )
+            .with_hint("You will need to rewrite or cast the expression.")
+            .at(location)),
+        }
+    }
+
+    /// Casts the operand of a construct that takes one type, such as `WHERE` or `LIMIT`.
+    pub(super) fn argument_of(&mut self, construct: &str, expr: Expr, ty: &Type) -> Result<Expr> {
+        let from = expr.ty.clone();
+        let location = expr.location;
+        if expr.find(&Expr::returns_set).is_some() {
+            bail!(DATATYPE_MISMATCH, "argument of {construct} must not return a set");
+        }
+        self.try_coerce(expr, ty, Coercion::Assignment)?.ok_or_else(|| {
+            error!(DATATYPE_MISMATCH, "argument of {construct} must be type {ty}, not type {from}")
+                .at(location)
+        })
+    }
+
+    /// Makes text of an expression to which nothing else gave a type.
+    pub fn settle(&mut self, expr: Expr) -> Result<Expr> {
+        match (&expr.kind, &expr.ty) {
+            (Kind::Param(at), Type::Unknown) if !self.is_parameterized(*at) => {
+                let ty = self.found.params.get(*at).cloned().flatten().unwrap_or(Type::Text);
+                self.coerce(expr, &ty, Coercion::Implicit)
+            }
+            (_, Type::Unknown) => self.coerce(expr, &Type::Text, Coercion::Implicit),
+            _ => Ok(expr),
+        }
+    }
+
+    /// Converts expressions to their common type, and gives it with the modifier that they share.
+    pub(super) fn unify(
+        &mut self,
+        construct: &str,
+        exprs: Vec<Expr>,
+    ) -> Result<(Vec<Expr>, Type, i32)> {
+        let types: Vec<_> = exprs.iter().map(|expr| expr.ty.clone()).collect();
+        let last = exprs.last().map_or(-1, |expr| expr.location);
+        let ty = common_type(construct, &types).map_err(|error| error.at(last))?;
+        let exprs = exprs.into_iter().map(|expr| self.coerce(expr, &ty, Coercion::Implicit));
+        let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        let shared = |typmod: &i32| exprs.iter().all(|expr| expr.typmod == *typmod);
+        let typmod = exprs.first().map(|first| first.typmod).filter(shared).unwrap_or(NO_TYPMOD);
+        Ok((exprs, ty, typmod))
+    }
+
+    /// Checks that rows can be sorted or grouped by `expr`. For the error message, `operator` is
+    /// `ordering` or `equality`.
+    pub(super) fn comparable(&mut self, expr: Expr, operator: &str) -> Result<Expr> {
+        let expr = self.settle(expr)?;
+        if !expr.ty.is_ordered() {
+            let error = error!(
+                UNDEFINED_FUNCTION,
+                "could not identify an {operator} operator for type {}", expr.ty
+            );
+            return Err(error.at(expr.location));
+        }
+        Ok(expr)
+    }
+}

@@ -1,0 +1,300 @@
+//! Binding `GROUP BY`, and checking that a grouped query reads only what its groups have.
+//!
+//! Grouping sets need no operator of their own. Each input row is paired with the number of each
+//! set, the keys that are not in that set are made null, and the number is one more key.
+
+use ledgerline_value::{Result, Type, Value, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
+
+use super::limits::check_width;
+use super::select::{Clause, Staged, Targets};
+use super::{Binder, ExprContext, inner};
+use crate::expr::{ColId, Expr, Kind};
+use crate::logical::{JoinKind, Logical};
+
+/// The most grouping sets that a query may have, which is PostgreSQL's limit.
+const MAX_SETS: usize = 4096;
+
+/// Positions in [`Groups::keys`], sorted and each at most once.
+type Set = Vec<usize>;
+
+#[derive(Default)]
+pub(super) struct Groups {
+    keys: Vec<Key>,
+    sets: Vec<Set>,
+}
+
+/// Two outputs that are written alike are different keys if `GROUP BY` names each, so that a grouping
+/// set can have one without the other.
+#[derive(PartialEq)]
+struct Key {
+    value: Expr,
+    /// The output that `GROUP BY` named, or else the first that is written like the key.
+    output: Option<usize>,
+}
+
+/// Returns the position of the key that an expression stands for, where it does not name an output.
+fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
+    (0..keys.len()).filter(|&at| keys[at].value == *expr).min_by_key(|&at| keys[at].output)
+}
+
+pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
+    let mut seen = crate::expr::ColumnSet::default();
+    ids.into_iter().filter(|id| seen.insert(*id)).collect()
+}
+
+fn check_set_count(count: usize) -> Result<()> {
+    if count > MAX_SETS {
+        bail!(STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum {MAX_SETS})");
+    }
+    Ok(())
+}
+
+fn union<'a>(sets: impl IntoIterator<Item = &'a Set>) -> Set {
+    let mut keys: Set = sets.into_iter().flatten().copied().collect();
+    keys.sort();
+    keys.dedup();
+    keys
+}
+
+fn product(a: &[Set], b: &[Set]) -> Result<Vec<Set>> {
+    check_set_count(a.len() * b.len())?;
+    Ok(a.iter().flat_map(|a| b.iter().map(move |b| union([a, b]))).collect())
+}
+
+impl Binder<'_> {
+    /// Binds a `GROUP BY` clause. Without one there is one grouping set, with no keys.
+    pub(super) fn group_by(
+        &mut self,
+        select: &SelectStmt,
+        targets: &mut Targets,
+    ) -> Result<Groups> {
+        let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
+        for node in &select.group_clause {
+            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
+            groups.sets = product(&groups.sets, &sets)?;
+        }
+        if select.group_distinct {
+            groups.sets.sort();
+            groups.sets.dedup();
+        }
+        Ok(groups)
+    }
+
+    /// Returns the grouping sets that one item of `GROUP BY` stands for. Its expressions are added
+    /// to `keys`.
+    fn grouping_item(
+        &mut self,
+        node: &Node,
+        keys: &mut Vec<Key>,
+        targets: &mut Targets,
+    ) -> Result<Vec<Set>> {
+        let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
+            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
+        };
+        match inner(node)? {
+            // `(a, b)` is one set of two keys, whereas `ROW(a, b)` is one key.
+            NodeEnum::RowExpr(row)
+                if row.row_format() == pg_query::protobuf::CoercionForm::CoerceImplicitCast =>
+            {
+                Ok(vec![union(parts(&row.args)?.iter().flatten())])
+            }
+            NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
+                let mut sets = Vec::new();
+                for node in &set.content {
+                    sets.extend(self.grouping_item(node, keys, targets)?);
+                    check_set_count(sets.len())?;
+                }
+                Ok(sets)
+            }
+            NodeEnum::GroupingSet(set) => {
+                check_set_count(set.content.len())?;
+                let parts = parts(&set.content)?;
+                match set.kind() {
+                    GroupingSetKind::GroupingSetRollup => Ok((0..=parts.len())
+                        .rev()
+                        .map(|length| union(parts[..length].iter().flatten()))
+                        .collect()),
+                    GroupingSetKind::GroupingSetCube => (parts.iter())
+                        .try_fold(vec![Vec::new()], |sets, part| {
+                            product(&sets, &[union(part), Vec::new()])
+                        }),
+                    _ => Ok(vec![union(parts.iter().flatten())]),
+                }
+            }
+            _ => {
+                // A single key, which may name an output column or give its position.
+                let named = self.output_position(node, Clause::GroupBy, targets)?;
+                let key = match named {
+                    Some(at) => {
+                        targets.exprs[at] = self.settle(targets.exprs[at].clone())?;
+                        targets.exprs[at].clone()
+                    }
+                    None => self.expr_in(ExprContext::plain("GROUP BY"), node)?,
+                };
+                match key.find(&|expr| {
+                    matches!(expr.kind, Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping)
+                }) {
+                    Some(Expr { kind: Kind::Window(_), .. }) => {
+                        bail!(WINDOWING_ERROR, "window functions are not allowed in GROUP BY")
+                    }
+                    Some(_) => {
+                        bail!(GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY")
+                    }
+                    None => {}
+                }
+                let value = self.comparable(key, "equality")?;
+                let output = named.or_else(|| targets.exprs.iter().position(|it| *it == value));
+                let key = Key { value, output };
+                let known = keys.iter().position(|other| *other == key);
+                keys.extend(known.is_none().then_some(key));
+                check_width("target lists", keys.len())?;
+                Ok(vec![vec![known.unwrap_or(keys.len() - 1)]])
+            }
+        }
+    }
+
+    /// Groups a query, and makes `exprs` read its groups.
+    pub(super) fn group(
+        &mut self,
+        mut query: Logical,
+        groups: Groups,
+        exprs: &mut [Expr],
+    ) -> Result<Logical> {
+        // Compute each key into a column.
+        let Groups { keys: written, sets } = groups;
+        let mut values: Vec<_> = written.iter().map(|key| key.value.clone()).collect();
+        query = self.extract_sets(query, &mut values)?;
+        let mut staged = Staged::default();
+        let mut keys: Vec<ColId> =
+            values.iter().map(|value| self.stage(&mut staged, value)).collect();
+        query = query.compute(staged.0);
+
+        // For several grouping sets, each row is repeated once for each set, with the number of that
+        // set, and with nulls for the keys that it lacks. One ordinary grouping then serves them all.
+        let mut number = None;
+        if sets.len() > 1 {
+            let id = *number.insert(self.new_column("grouping set"));
+            let rows =
+                (1..=sets.len()).map(|at| vec![Expr::constant(at as i64, Type::Int8)]).collect();
+            query = query.join(
+                JoinKind::Inner,
+                Logical::Values { rows, columns: vec![id] },
+                Vec::new(),
+            );
+            let mut masked = Vec::new();
+            for (at, (key, value)) in keys.iter_mut().zip(&values).enumerate() {
+                let kept = by_set(id, &sets, |set| set.contains(&at).into(), Type::Bool);
+                let choice = vec![kept, value.stored_in(*key), Expr::null(value.ty.clone())];
+                *key = self.new_column(&self.found.names[key.0].clone());
+                masked.push((*key, value.with_kind(Kind::Case, choice)));
+            }
+            query = query.compute(masked);
+        }
+
+        // Make the outputs read keys and the results of aggregates. Any other column must depend on a
+        // key that every set has, and then becomes a key itself.
+        let mut calls = Vec::<(ColId, Expr)>::new();
+        let mut dependents = Vec::new();
+        let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
+        let fixed: Vec<_> = (0..written.len())
+            .filter(in_all)
+            .filter_map(|at| written[at].value.as_column())
+            .collect();
+        for (output, expr) in exprs.iter_mut().enumerate() {
+            let is_this = |key: &Key| key.output == Some(output) && key.value == *expr;
+            if let Some(at) = written.iter().position(is_this) {
+                *expr = expr.stored_in(keys[at]);
+                continue;
+            }
+            *expr = expr.rewrite(&mut |node| {
+                if let Some(at) = key_like(&written, node) {
+                    return Ok(Some(node.stored_in(keys[at])));
+                }
+                match node.kind {
+                    Kind::Aggregate(_) => Ok(Some(node.stored_in(self.intern(&mut calls, node)))),
+                    Kind::Grouping => {
+                        self.count_nodes(sets.len())?;
+                        grouping_mask(node, &written, &sets, number).map(Some)
+                    }
+                    Kind::Column(id) if self.is_local(id) && !dependents.contains(&id) => {
+                        self.require_dependent(id, &fixed)
+                            .map_err(|error| error.at(node.location))?;
+                        dependents.push(id);
+                        Ok(None)
+                    }
+                    _ => Ok(None),
+                }
+            })?;
+        }
+
+        // An empty grouping set gives a row even if there is no input.
+        let keys = distinct(keys.into_iter().chain(dependents).chain(number));
+        let empty = sets.iter().enumerate().filter(|(_, set)| set.is_empty());
+        let always = empty.map(|(at, _)| {
+            keys.iter()
+                .map(|key| Value::from((Some(*key) == number).then_some(at as i64 + 1)))
+                .collect()
+        });
+        Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
+    }
+
+    /// Checks that a column that is not a key may be read, as it may if its table's primary key is
+    /// among the keys.
+    fn require_dependent(&mut self, id: ColId, keys: &[ColId]) -> Result<()> {
+        let table = self.found.tables.iter().find(|table| table.columns.contains(&id));
+        let primary = table.and_then(|table| table.indexes.first()).filter(|index| index.primary);
+        let grouped = |(key, _): &(Expr, _)| key.as_column().is_some_and(|key| keys.contains(&key));
+        if primary.is_some_and(|index| index.keys.iter().all(grouped)) {
+            let key = table.and_then(|table| table.relation.table()?.primary_key.as_ref());
+            if let Some(oid) = key.map(|key| key.oid) {
+                self.note_use(oid);
+            }
+            return Ok(());
+        }
+        for item in &self.level().items {
+            if item.presence == Some(id) {
+                return Ok(());
+            }
+            if let Some((name, _)) =
+                item.columns.iter().find(|(_, column)| column.as_column() == Some(id))
+            {
+                bail!(
+                    GROUPING_ERROR,
+                    "column \"{}.{name}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                    item.name
+                );
+            }
+        }
+        bail!(
+            GROUPING_ERROR,
+            "a column must appear in the GROUP BY clause or be used in an aggregate function"
+        )
+    }
+}
+
+/// Returns an expression whose value depends only on the number of the current set, from 1.
+fn by_set(number: ColId, sets: &[Set], value: impl Fn(&Set) -> Value, ty: Type) -> Expr {
+    let values = Expr::constant(Value::array(sets.iter().map(value)), ty.clone().array());
+    Expr::new(Kind::Element, vec![values, Expr::column(number, Type::Int8)], ty)
+}
+
+fn grouping_mask(call: &Expr, keys: &[Key], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
+    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key.value == *arg));
+    let positions =
+        positions.collect::<Option<Vec<_>>>().filter(|all| all.len() < 32).ok_or_else(|| {
+            error!(
+                GROUPING_ERROR,
+                "arguments to GROUPING must be grouping expressions of the associated query level"
+            )
+            .at(call.location)
+        })?;
+    let mask = |set: &Set| {
+        Value::Int(positions.iter().fold(0, |mask, at| mask << 1 | i64::from(!set.contains(at))))
+    };
+    Ok(match number {
+        Some(number) => by_set(number, sets, mask, Type::Int4),
+        None => Expr::constant(mask(&sets[0]), Type::Int4),
+    })
+}

@@ -1,0 +1,299 @@
+//! Binding operators, and the syntax that stands for them.
+
+use ledgerline_value::{
+    Builtin, Coercion, Comparison, Result, SqlError, Type, bail, builtin, common_type,
+};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
+
+use super::expr::sharing;
+use super::{Binder, inner, malformed, required, strings};
+use crate::expr::{Expr, Kind};
+
+fn items(node: &Option<Box<Node>>) -> Result<&[Node]> {
+    match inner(required(node)?)? {
+        NodeEnum::List(list) => Ok(&list.items),
+        _ => Err(malformed()),
+    }
+}
+
+fn is_row(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::RowExpr(_)))
+}
+
+/// Returns the call of a built-in whose arguments have their final types.
+pub(super) fn applied(function: &'static Builtin, args: Vec<Expr>, ty: Type) -> Expr {
+    let kind = match (function.comparison, function.int_op) {
+        (Some(comparison), _) => Kind::Compare(comparison),
+        (_, Some(operation)) if args.len() == 2 => Kind::Int(operation, function),
+        _ => Kind::Call(function),
+    };
+    Expr::new(kind, args, ty)
+}
+
+impl Binder<'_> {
+    /// Chooses an operator, and converts its operands.
+    pub(super) fn resolve_operator(
+        &mut self,
+        name: &str,
+        args: Vec<Expr>,
+    ) -> Result<(&'static Builtin, Vec<Expr>, Type)> {
+        let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
+        let chosen = builtin::operator(name, &types)?;
+        if chosen.target.comparison.is_some()
+            && let Some(ty) = chosen.args.iter().find(|ty| !ty.is_ordered())
+        {
+            bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
+        }
+        if let [Type::Composite(left), Type::Composite(right)] = &chosen.args[..]
+            && !left
+                .fields
+                .iter()
+                .map(|field| &field.ty)
+                .eq(right.fields.iter().map(|field| &field.ty))
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot compare records whose columns differ in type or number"
+            );
+        }
+        Ok((chosen.target, self.coerce_all(args, &chosen.args)?, chosen.returns))
+    }
+
+    pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        let (operator, args, ty) = self.resolve_operator(name, args)?;
+        Ok(applied(operator, args, ty))
+    }
+
+    pub(super) fn operation(&mut self, operation: &AExpr) -> Result<Expr> {
+        use AExprKind::*;
+        let name = match strings(&operation.name)[..] {
+            [name] | ["pg_catalog", name] => name,
+            _ => return Err(SqlError::unsupported("an operator outside pg_catalog")),
+        };
+        // A prefix operator has no left operand.
+        let Some(left) = &operation.lexpr else {
+            let operand = self.operand(&operation.rexpr)?;
+            return self.operator(name, vec![operand]);
+        };
+        let left_is_row = is_row(left);
+        let left = self.expr(left)?;
+        let right = required(&operation.rexpr)?;
+        match operation.kind() {
+            AexprOp | AexprLike | AexprIlike | AexprSimilar => {
+                self.binary(name, left, left_is_row, right)
+            }
+            AexprOpAny | AexprOpAll => {
+                let array = self.expr(right)?;
+                self.quantified(name, left, array, operation.kind() == AexprOpAll)
+            }
+            AexprDistinct | AexprNotDistinct => {
+                let rows = left_is_row && is_row(right);
+                let right = self.expr(right)?;
+                let test = self.distinct(left, right, rows)?;
+                Ok(if operation.kind() == AexprDistinct { test } else { test.negated() })
+            }
+            AexprNullif => {
+                // `NULLIF(a, b)` becomes `CASE WHEN a = b THEN NULL ELSE a END`.
+                let right = self.expr(right)?;
+                let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
+                let right = args.remove(1);
+                let left = args.remove(0);
+                sharing(left, |left| {
+                    let test = applied(equal, vec![left.clone(), right], Type::Bool);
+                    Ok(left.with_kind(
+                        Kind::Case,
+                        vec![test, Expr::null(left.ty.clone()), left.clone()],
+                    ))
+                })
+            }
+            AexprIn => self.in_list(name, left, left_is_row, items(&operation.rexpr)?),
+            kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
+                let [low, high] = items(&operation.rexpr)? else { return Err(malformed()) };
+                self.between(kind, left, left_is_row, [low, high])
+            }
+            Undefined => Err(malformed()),
+        }
+    }
+
+    fn between(
+        &mut self,
+        kind: AExprKind,
+        left: Expr,
+        is_row: bool,
+        bounds: [&Node; 2],
+    ) -> Result<Expr> {
+        use AExprKind::*;
+        let (names, inner, outer) = match kind {
+            AexprBetween | AexprBetweenSym => ([">=", "<="], Kind::And, Kind::Or),
+            _ => (["<", ">"], Kind::Or, Kind::And),
+        };
+        let mut range = |[low, high]: [&Node; 2]| -> Result<Expr> {
+            let first = self.copy(&left)?;
+            let second = self.copy(&left)?;
+            let above = self.binary(names[0], first, is_row, low)?;
+            Ok(Expr::test(inner.clone(), vec![above, self.binary(names[1], second, is_row, high)?]))
+        };
+        let forwards = range(bounds)?;
+        if matches!(kind, AexprBetween | AexprNotBetween) {
+            return Ok(forwards);
+        }
+        Ok(Expr::test(outer, vec![forwards, range([bounds[1], bounds[0]])?]))
+    }
+
+    /// Binds a binary operator. A row constructor is compared field by field with another, or with
+    /// a subquery's row.
+    fn binary(&mut self, name: &str, left: Expr, left_is_row: bool, right: &Node) -> Result<Expr> {
+        let fields = match inner(right)? {
+            NodeEnum::RowExpr(_) if left_is_row => self.expr(right)?.args,
+            NodeEnum::SubLink(link)
+                if left_is_row && link.sub_link_type() == SubLinkType::ExprSublink =>
+            {
+                let row = self.row_subquery(link)?;
+                self.expand_record(&row)?.into_iter().map(|(_, field)| field).collect()
+            }
+            _ => {
+                let right = self.expr(right)?;
+                return self.operator(name, vec![left, right]);
+            }
+        };
+        let (operator, mut left, right) = self.pair_up(name, left.args, fields)?;
+        let pairs = |kind| {
+            let tests = left
+                .iter()
+                .zip(&right)
+                .map(|(a, b)| applied(operator, vec![a.clone(), b.clone()], Type::Bool));
+            Expr::test(kind, tests.collect())
+        };
+        Ok(match operator.comparison {
+            Some(Comparison::Eq) | None => pairs(Kind::And),
+            Some(Comparison::Ne) => pairs(Kind::Or),
+            Some(comparison) => {
+                left.extend(right);
+                Expr::test(Kind::CompareRows(comparison), left)
+            }
+        })
+    }
+
+    /// Converts two rows' fields for comparing. With several, the operator is a plain comparison.
+    pub(super) fn pair_up(
+        &mut self,
+        name: &str,
+        left: Vec<Expr>,
+        right: Vec<Expr>,
+    ) -> Result<(&'static Builtin, Vec<Expr>, Vec<Expr>)> {
+        if left.len() != right.len() {
+            bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let several = left.len() > 1;
+        let mut chosen = None;
+        let mut sides = (Vec::new(), Vec::new());
+        for (a, b) in left.into_iter().zip(right) {
+            let (operator, mut args, ty) = self.resolve_operator(name, vec![a, b])?;
+            if ty != Type::Bool {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "row comparison operator must yield type boolean, not type {ty}"
+                );
+            }
+            if several && operator.comparison.is_none() {
+                return Err(SqlError::unsupported(format!("comparing these rows with {name}")));
+            }
+            chosen = Some(operator);
+            sides.extend([(args.remove(0), args.remove(0))]);
+        }
+        let chosen =
+            chosen.ok_or_else(|| SqlError::unsupported("comparing rows of zero length"))?;
+        Ok((chosen, sides.0, sides.1))
+    }
+
+    fn distinct(&mut self, left: Expr, right: Expr, rows: bool) -> Result<Expr> {
+        if rows {
+            if left.args.len() != right.args.len() {
+                bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+            }
+            let fields =
+                left.args.into_iter().zip(right.args).map(|(a, b)| self.distinct(a, b, false));
+            return Ok(Expr::test(Kind::Or, fields.collect::<Result<_>>()?));
+        }
+        let is_null = |expr: &Expr| {
+            expr.ty == Type::Unknown && expr.as_constant().is_some_and(|v| v.is_null())
+        };
+        if is_null(&left) || is_null(&right) {
+            let other = if is_null(&left) { right } else { left };
+            return Ok(Expr::test(Kind::Is(None), vec![other]).negated());
+        }
+        let (equal, args, _) = self.resolve_operator("=", vec![left, right])?;
+        Ok(Expr::test(Kind::Distinct(equal), args))
+    }
+
+    fn quantified(&mut self, name: &str, left: Expr, array: Expr, all: bool) -> Result<Expr> {
+        let element = match array.ty.element() {
+            Some(element) => element.clone(),
+            None if array.ty == Type::Unknown => Type::Unknown,
+            None => bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
+        };
+        let (operator, mut args, ty) =
+            self.resolve_operator(name, vec![left, Expr::null(element.clone())])?;
+        if ty != Type::Bool {
+            bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        if args[1].ty.element().is_some() {
+            bail!(UNDEFINED_OBJECT, "could not find array type for data type {}", args[1].ty);
+        }
+        args[1] = match args[1].ty == element {
+            true => array,
+            false => self.coerce(array, &args[1].ty.clone().array(), Coercion::Implicit)?,
+        };
+        Ok(Expr::test(Kind::Quantified { operator, all }, args))
+    }
+
+    /// Binds `IN` or `NOT IN` with a list. As in PostgreSQL, the items that read no column become
+    /// one array if they have a common type.
+    fn in_list(
+        &mut self,
+        name: &str,
+        left: Expr,
+        left_is_row: bool,
+        nodes: &[Node],
+    ) -> Result<Expr> {
+        let negated = name == "<>";
+        let mut tests = Vec::new();
+        if left_is_row {
+            // A row is compared with each item separately.
+            for node in nodes {
+                let left = self.copy(&left)?;
+                tests.push(self.binary(name, left, true, node)?);
+            }
+        } else {
+            // The items that read no column are tested as one array if possible, and the rest
+            // singly.
+            let (mut fixed, mut others): (Vec<_>, Vec<_>) =
+                self.exprs(nodes)?.into_iter().partition(|item| item.columns().is_empty());
+            let types: Vec<_> =
+                [&left].into_iter().chain(&fixed).map(|item| item.ty.clone()).collect();
+            match common_type("IN", &types) {
+                Ok(ty)
+                    if fixed.len() > 1
+                        && ty.element().is_none()
+                        && ty.oid() != Type::Record.oid() =>
+                {
+                    let items =
+                        fixed.into_iter().map(|item| self.coerce(item, &ty, Coercion::Implicit));
+                    let array = Expr::new(Kind::Array, items.collect::<Result<_>>()?, ty.array());
+                    tests.push(self.quantified(name, left.clone(), array, negated)?);
+                }
+                _ => others.append(&mut fixed),
+            }
+            for item in others {
+                let left = self.copy(&left)?;
+                tests.push(self.operator(name, vec![left, item])?);
+            }
+        }
+        // `IN` needs any one of the tests to hold, and `NOT IN` needs them all.
+        Ok(match tests.len() {
+            1 => tests.remove(0),
+            _ => Expr::test(if negated { Kind::And } else { Kind::Or }, tests),
+        })
+    }
+}

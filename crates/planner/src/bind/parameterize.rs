@@ -1,0 +1,99 @@
+//! Binding a statement's literals as parameters, so that its plan serves other values too.
+//!
+//! A literal is parameterized only where nothing but its type bears on the meaning. That leaves out the
+//! clauses whose expressions are matched against each other, such as `GROUP BY` and `ORDER BY`, and
+//! the places where the planner makes good use of a constant.
+
+use ledgerline_value::{Type, Value};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{AExpr, AExprKind};
+
+use super::{Binder, ExprContext, Found, strings};
+use crate::expr::{Expr, Kind, LEAST_SEARCHED_ITEMS, identical};
+
+/// A literal that the caller would like to supply at each run.
+pub struct Candidate {
+    /// The literal's position in the statement's text.
+    pub location: i32,
+    pub value: Value,
+    /// The literal's type, which is `Unknown` for a string.
+    pub ty: Type,
+}
+
+#[derive(Default)]
+pub struct Parameterization<'a> {
+    /// The literals that may become parameters, in order of location.
+    pub candidates: &'a [Candidate],
+    /// The statement's own parameters come before this one.
+    pub first_param: usize,
+}
+
+/// Whether an operator is planned better with constants: a pattern's prefix narrows a scan, and a
+/// long list is searched by halves.
+pub(super) fn wants_constants(operation: &AExpr) -> bool {
+    match (operation.kind(), operation.rexpr.as_ref().and_then(|right| right.node.as_ref())) {
+        (AExprKind::AexprIn, Some(NodeEnum::List(list))) => {
+            list.items.len() >= LEAST_SEARCHED_ITEMS
+        }
+        (AExprKind::AexprOpAny | AExprKind::AexprOpAll, _) => true,
+        _ => strings(&operation.name).last() == Some(&"~~"),
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn parameterizing(mut self, parameterizing: Parameterization<'a>) -> Binder<'a> {
+        self.found.params.resize(parameterizing.first_param, None);
+        self.parameterizing = parameterizing;
+        self
+    }
+
+    /// Returns a new parameter for the literal, or else the literal.
+    pub(super) fn parameterize(&mut self, location: i32, constant: Expr) -> Expr {
+        let allowed =
+            !self.in_stored_sql && self.levels.last().is_some_and(|it| it.place.parameterizes);
+        let candidates = self.parameterizing.candidates;
+        let found =
+            candidates.binary_search_by_key(&location, |it| it.location).ok().filter(|&at| {
+                // The parser must have read it as the caller did.
+                let Candidate { value, ty, .. } = &candidates[at];
+                constant.ty == *ty && constant.as_constant().is_some_and(|it| identical(it, value))
+            });
+        let Some(candidate) = found.filter(|_| allowed) else { return constant };
+        self.found.parameterized.push(candidate);
+        self.found.params.push(Some(constant.ty.clone()).filter(|ty| *ty != Type::Unknown));
+        Expr::new(Kind::Param(self.found.params.len() - 1), Vec::new(), constant.ty)
+    }
+
+    pub(super) fn is_parameterized(&self, param: usize) -> bool {
+        !self.found.parameterized.is_empty() && param >= self.parameterizing.first_param
+    }
+
+    pub(super) fn keeping_literals<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        match self.levels.last() {
+            Some(level) => self.in_place(ExprContext { parameterizes: false, ..level.place }, bind),
+            None => bind(self),
+        }
+    }
+}
+
+impl Found {
+    /// Returns the constants in the expressions and predicates of its tables' indexes. A statement
+    /// with one of these for a literal may be able to use an index that it could not with a
+    /// parameter.
+    pub fn index_constants(&self) -> Vec<Value> {
+        fn collect(expr: &Expr, constants: &mut Vec<Value>) {
+            constants.extend(expr.as_constant().cloned());
+            for arg in &expr.args {
+                collect(arg, constants);
+            }
+        }
+        let mut constants = Vec::new();
+        for index in self.tables.iter().flat_map(|table| &table.indexes) {
+            let exprs = index.keys.iter().map(|(key, _)| key).chain(&index.predicate);
+            for expr in exprs {
+                collect(expr, &mut constants);
+            }
+        }
+        constants
+    }
+}

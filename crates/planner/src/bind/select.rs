@@ -1,0 +1,532 @@
+//! Binding `SELECT`: its clauses, in the order in which they apply.
+
+use ledgerline_catalog::RowLock;
+use ledgerline_value::key::Order;
+use ledgerline_value::{Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    LimitOption, LockClauseStrength, LockWaitPolicy, Node, SelectStmt, SetOperation, SortBy,
+    SortByDir, SortByNulls, a_const,
+};
+
+use super::group::distinct;
+use super::limits::{check_depth, check_width};
+use super::{Binder, ExprContext, Item, each, inner, naming, required, strings, subquery};
+use crate::expr::{ColId, Expr, Kind};
+use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
+
+/// A query whose outputs are still expressions, so that whoever uses it can choose their types.
+pub struct Query {
+    pub logical: Logical,
+    pub outputs: Vec<(String, Expr)>,
+}
+
+/// The select list, followed by what only `ORDER BY` or `DISTINCT ON` needs.
+pub(super) struct Targets {
+    pub names: Vec<String>,
+    pub exprs: Vec<Expr>,
+}
+
+/// Expressions that an operator needs as columns.
+#[derive(Default)]
+pub(super) struct Staged(pub Vec<(ColId, Expr)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Clause {
+    GroupBy,
+    OrderBy,
+    DistinctOn,
+}
+
+pub(super) type LockRequest = (RowLock, WhenBusy);
+
+/// A level's `FOR UPDATE` and the like.
+#[derive(Default)]
+pub(super) struct Locking {
+    /// The row locks that are asked for, each with the item that it names, if it does not apply to
+    /// all.
+    pub requests: Vec<(Option<String>, LockRequest)>,
+    pub targets: Vec<LockTarget>,
+    pub recheck: Vec<Expr>,
+    /// The items that a request has applied to.
+    pub applied: Vec<String>,
+}
+
+pub(super) fn order_of(key: &SortBy) -> Result<Order> {
+    let descending = match (key.sortby_dir(), strings(&key.use_op).last()) {
+        (SortByDir::SortbyUsing, Some(&"<")) => false,
+        (SortByDir::SortbyUsing, Some(&">")) => true,
+        (SortByDir::SortbyUsing, _) => {
+            return Err(SqlError::unsupported("sorting by that operator"));
+        }
+        (direction, _) => direction == SortByDir::SortbyDesc,
+    };
+    let nulls_first = match key.sortby_nulls() {
+        SortByNulls::SortbyNullsFirst => true,
+        SortByNulls::SortbyNullsLast => false,
+        _ => descending,
+    };
+    Ok(Order { descending, nulls_first })
+}
+
+impl Binder<'_> {
+    /// Binds a node that holds a `SELECT`. `lock` is what an enclosing query asks of the rows that
+    /// this one reads.
+    pub(super) fn select_node(&mut self, node: &Node, lock: Option<LockRequest>) -> Result<Query> {
+        match inner(node)? {
+            NodeEnum::SelectStmt(select) => self.select_locking(select, lock),
+            other => Err(SqlError::unsupported(naming::kind(other))),
+        }
+    }
+
+    pub fn select(&mut self, select: &SelectStmt) -> Result<Query> {
+        self.select_locking(select, None)
+    }
+
+    fn select_locking(&mut self, select: &SelectStmt, lock: Option<LockRequest>) -> Result<Query> {
+        if select.into_clause.is_some() {
+            bail!(SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+        }
+        self.in_level(|binder| {
+            binder.with(select.with_clause.as_ref())?;
+            binder.level().locking.requests = lock_requests(select, lock);
+            binder.clauses(select)
+        })
+    }
+
+    fn clauses(&mut self, select: &SelectStmt) -> Result<Query> {
+        let is_set_operation =
+            !matches!(select.op(), SetOperation::SetopNone | SetOperation::Undefined);
+        let Query { logical: mut query, outputs } = if is_set_operation
+            || !select.values_lists.is_empty()
+        {
+            let query =
+                if is_set_operation { self.set_operation(select)? } else { self.values(select)? };
+            self.level().items.push(Item::new("*VALUES*", query.outputs.clone()));
+            query
+        } else {
+            self.filtered_outputs(select)?
+        };
+        let (names, exprs) = outputs.into_iter().unzip();
+        let mut targets = Targets { names, exprs };
+
+        let mut order = Vec::new();
+        for key in each!(select.sort_clause, SortBy) {
+            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            if !order.iter().any(|(other, _)| *other == at) {
+                order.push((at, order_of(key)?));
+            }
+        }
+        if is_set_operation && targets.exprs.len() > targets.names.len() {
+            return Err(error!(
+                FEATURE_NOT_SUPPORTED,
+                "invalid UNION/INTERSECT/EXCEPT ORDER BY clause"
+            )
+            .with_detail("Only result column names can be used, not expressions or functions."));
+        }
+        let mut distinct_on = Vec::new();
+        for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
+            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
+        }
+        let groups = self.group_by(select, &mut targets)?;
+        let Targets { names, mut exprs } = targets;
+        let having = ExprContext { aggregates: true, ..ExprContext::plain("HAVING") };
+        let count = exprs.len();
+        exprs.extend(self.condition(having, select.having_clause.as_deref())?);
+
+        let holds = |exprs: &[Expr], test: fn(&Expr) -> bool| {
+            exprs.iter().any(|expr| expr.find(&test).is_some())
+        };
+        let is_grouped = !select.group_clause.is_empty()
+            || select.having_clause.is_some()
+            || holds(&exprs, |expr| matches!(expr.kind, Kind::Aggregate(_) | Kind::Grouping));
+        let locks = !self.level().locking.requests.is_empty();
+        let unlockable = [
+            (is_set_operation, "UNION/INTERSECT/EXCEPT"),
+            (!select.distinct_clause.is_empty(), "DISTINCT clause"),
+            (is_grouped, "aggregate functions or GROUP BY"),
+            (holds(&exprs, |expr| matches!(expr.kind, Kind::Window(_))), "window functions"),
+            (holds(&exprs, Expr::returns_set), "set-returning functions in the target list"),
+        ];
+        if let Some((_, what)) = unlockable.into_iter().find(|(present, _)| locks && *present) {
+            bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with {what}");
+        }
+        if is_grouped {
+            query = self.group(query, groups, &mut exprs)?;
+        }
+        query = query.filter(exprs.split_off(count));
+        query = self.extract_windows(query, &mut exprs)?;
+        // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless those need them.
+        let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
+        let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
+        let sorts_sets = sorted_by.any(|&at| exprs[at].find(&Expr::returns_set).is_some());
+        if is_distinct || sorts_sets || order.is_empty() {
+            query = self.extract_sets(query, &mut exprs)?;
+        }
+        if is_distinct {
+            if exprs.len() > names.len() {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                );
+            }
+            query = self.deduplicate(query, &mut exprs)?;
+        }
+
+        // Locked rows may change, so their outputs are computed after the sort, and afresh.
+        let mut sorted = exprs.clone();
+        let (mut query, keys) = self.sort(query, &mut sorted, order, &distinct_on)?;
+        if locks {
+            query = self.lock(query)?;
+        } else {
+            exprs = sorted;
+        }
+        query = self.extract_sets(query, &mut exprs)?;
+        // The rows that OFFSET skips have their effects too.
+        let mut staged = Staged::default();
+        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && it.is_volatile())
+        {
+            *expr = expr.stored_in(self.stage(&mut staged, expr));
+        }
+        let logical = self.limit(query.compute(staged.0), select, &keys)?;
+        Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
+    }
+
+    fn filtered_outputs(&mut self, select: &SelectStmt) -> Result<Query> {
+        let from = self.from(Logical::unit(), &select.from_clause)?;
+        for window in each!(select.window_clause, WindowDef) {
+            if self.level().windows.iter().any(|other| other.name == window.name) {
+                bail!(WINDOWING_ERROR, "window \"{}\" is already defined", window.name);
+            }
+            let whole = self.inherit(window)?;
+            self.level().windows.push(whole);
+        }
+        let matched = [&select.sort_clause, &select.group_clause, &select.distinct_clause];
+        let place = ExprContext {
+            parameterizes: matched.iter().all(|clause| clause.is_empty()),
+            ..ExprContext::OUTPUT
+        };
+        let outputs = self.outputs(place, &select.target_list)?;
+        let terms =
+            self.condition(ExprContext::parameterizing("WHERE"), select.where_clause.as_deref())?;
+        let logical = subquery::filtered(from, &terms);
+        self.level().locking.recheck.extend(terms);
+        Ok(Query { logical, outputs })
+    }
+
+    /// Binds a select list, or a `RETURNING` list.
+    pub(super) fn outputs(
+        &mut self,
+        place: ExprContext,
+        list: &[Node],
+    ) -> Result<Vec<(String, Expr)>> {
+        let mut outputs = Vec::new();
+        for target in each!(list, ResTarget) {
+            let node = required(&target.val)?;
+            match self.in_place(place, |binder| binder.star(node))? {
+                Some(columns) => outputs.extend(columns),
+                None => {
+                    let name = if target.name.is_empty() {
+                        naming::output_name(node)
+                    } else {
+                        &target.name
+                    };
+                    outputs.push((name.to_owned(), self.expr_in(place, node)?));
+                }
+            }
+            check_width("target lists", outputs.len())?;
+        }
+        Ok(outputs)
+    }
+
+    /// Returns the output that a clause's item names, by its number or its name.
+    pub(super) fn output_position(
+        &mut self,
+        node: &Node,
+        clause: Clause,
+        targets: &Targets,
+    ) -> Result<Option<usize>> {
+        let words = match clause {
+            Clause::GroupBy => "GROUP BY",
+            Clause::OrderBy => "ORDER BY",
+            Clause::DistinctOn => "DISTINCT ON",
+        };
+        // An integer constant is a position in the select list, and a bare name may be an output's.
+        let error = match inner(node)? {
+            NodeEnum::AConst(constant) => match &constant.val {
+                Some(a_const::Val::Ival(number))
+                    if (1..=targets.names.len() as i32).contains(&number.ival) =>
+                {
+                    return Ok(Some(number.ival as usize - 1));
+                }
+                Some(a_const::Val::Ival(number)) => {
+                    error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "{words} position {} is not in select list", number.ival
+                    )
+                }
+                _ => error!(SYNTAX_ERROR, "non-integer constant in {words}"),
+            },
+            NodeEnum::ColumnRef(reference) if reference.fields.len() == 1 => {
+                let name = strings(&reference.fields).pop().unwrap_or_default();
+                // In `GROUP BY`, an input column wins over an output of the same name.
+                if clause == Clause::GroupBy && self.has_local_column(name) {
+                    return Ok(None);
+                }
+                let mut named = (0..targets.names.len()).filter(|&at| targets.names[at] == name);
+                let Some(first) = named.next() else { return Ok(None) };
+                if named.all(|at| targets.exprs[at] == targets.exprs[first]) {
+                    return Ok(Some(first));
+                }
+                error!(AMBIGUOUS_COLUMN, "{words} \"{name}\" is ambiguous")
+            }
+            _ => return Ok(None),
+        };
+        Err(error.at(naming::location(node)))
+    }
+
+    /// Finds a sort key among the targets, or adds it.
+    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
+        let at = match self.output_position(node, clause, targets)? {
+            Some(at) => at,
+            None => {
+                let expr = self.expr_in(ExprContext::OUTPUT, node)?;
+                targets.exprs.iter().position(|other| *other == expr).unwrap_or_else(|| {
+                    targets.exprs.push(expr);
+                    targets.exprs.len() - 1
+                })
+            }
+        };
+        check_width("target lists", targets.exprs.len())?;
+        let operator = if clause == Clause::OrderBy { "ordering" } else { "equality" };
+        targets.exprs[at] = self.comparable(targets.exprs[at].clone(), operator)?;
+        Ok(at)
+    }
+
+    /// Returns the column that holds an expression, among some that are being computed together.
+    pub(super) fn intern(&mut self, computed: &mut Vec<(ColId, Expr)>, expr: &Expr) -> ColId {
+        if let Some((id, _)) =
+            computed.iter().find(|(_, other)| other == expr && !expr.is_volatile())
+        {
+            return *id;
+        }
+        let name = match &expr.kind {
+            Kind::Aggregate(call) => format!("{}(…)", call.function.name),
+            _ => "?column?".to_owned(),
+        };
+        let id = self.new_column(&name);
+        computed.push((id, expr.clone()));
+        id
+    }
+
+    pub(super) fn stage(&mut self, staged: &mut Staged, expr: &Expr) -> ColId {
+        match expr.as_column() {
+            Some(id) if self.is_local(id) => id,
+            _ => self.intern(&mut staged.0, expr),
+        }
+    }
+
+    /// Replaces the outermost nodes that pass a test by columns, and adds them to `found`.
+    pub(super) fn extract(
+        &mut self,
+        exprs: &mut [Expr],
+        found: &mut Vec<(ColId, Expr)>,
+        test: fn(&Expr) -> bool,
+    ) -> Result<()> {
+        for expr in exprs.iter_mut().filter(|expr| expr.find(&test).is_some()) {
+            *expr = expr.rewrite::<SqlError>(&mut |node| {
+                Ok(test(node).then(|| node.stored_in(self.intern(found, node))))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Moves set-returning calls out of `exprs`, the innermost first.
+    pub(super) fn extract_sets(
+        &mut self,
+        mut query: Logical,
+        exprs: &mut [Expr],
+    ) -> Result<Logical> {
+        loop {
+            let mut found = Vec::new();
+            self.extract(exprs, &mut found, |expr| {
+                expr.returns_set()
+                    && expr.args.iter().all(|arg| arg.find(&Expr::returns_set).is_none())
+            })?;
+            if found.is_empty() {
+                return Ok(query);
+            }
+            let calls = found.into_iter().map(|(id, call)| SetCall {
+                call,
+                columns: vec![id],
+                fields: None,
+                on_demand: true,
+            });
+            query = Logical::Expand {
+                input: Box::new(query),
+                calls: calls.collect(),
+                ordinality: None,
+            };
+        }
+    }
+
+    pub(super) fn deduplicate(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {
+        let mut staged = Staged::default();
+        let mut keys = Vec::new();
+        for expr in exprs {
+            let value = self.comparable(expr.clone(), "equality")?;
+            keys.push(self.stage(&mut staged, &value));
+            *expr = value.stored_in(keys[keys.len() - 1]);
+        }
+        let input = Box::new(query.compute(staged.0));
+        Ok(Logical::Aggregate {
+            input,
+            keys: distinct(keys),
+            calls: Vec::new(),
+            always: Vec::new(),
+        })
+    }
+
+    /// Applies `ORDER BY` and `DISTINCT ON`, which give positions in `exprs`. Gives the keys of the
+    /// former.
+    fn sort(
+        &mut self,
+        query: Logical,
+        exprs: &mut [Expr],
+        mut order: Vec<(usize, Order)>,
+        distinct_on: &[usize],
+    ) -> Result<(Logical, Vec<ColId>)> {
+        let written = order.len();
+        let leading = order.iter().take_while(|(at, _)| distinct_on.contains(at)).count();
+        for at in distinct_on {
+            if !order[..leading].iter().chain(&order[written..]).any(|(other, _)| other == at) {
+                if leading < written {
+                    bail!(
+                        INVALID_COLUMN_REFERENCE,
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                    );
+                }
+                order.push((*at, Order::ASC));
+            }
+        }
+        if order.is_empty() {
+            return Ok((query, Vec::new()));
+        }
+        let mut staged = Staged::default();
+        let mut keys = Vec::<SortKey>::new();
+        for (at, order) in order {
+            let id = self.stage(&mut staged, &exprs[at]);
+            exprs[at] = exprs[at].stored_in(id);
+            keys.push((id, order));
+        }
+        let ids = keys[..written].iter().map(|(id, _)| *id).collect();
+        let mut query = Logical::Sort { input: Box::new(query.compute(staged.0)), keys };
+        if !distinct_on.is_empty() {
+            let keys = distinct_on.iter().filter_map(|at| exprs[*at].as_column()).collect();
+            query = Logical::FirstOfRun { input: Box::new(query), keys };
+        }
+        Ok((query, ids))
+    }
+
+    fn lock(&mut self, query: Logical) -> Result<Logical> {
+        let Locking { requests, targets, recheck, applied } =
+            std::mem::take(&mut self.level().locking);
+        let mut names = requests.iter().filter_map(|(name, _)| name.as_ref());
+        if let Some(name) = names.find(|name| !applied.contains(name)) {
+            if self.level().items.iter().any(|item| item.name == *name) {
+                bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to \"{name}\"");
+            }
+            bail!(
+                UNDEFINED_TABLE,
+                "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
+            );
+        }
+        Ok(if targets.is_empty() {
+            query
+        } else {
+            Logical::Lock { input: Box::new(query), targets, recheck }
+        })
+    }
+
+    fn limit(&mut self, query: Logical, select: &SelectStmt, keys: &[ColId]) -> Result<Logical> {
+        let mut bound = |name, node: &Option<Box<Node>>| {
+            let Some(node) = node else { return Ok(None) };
+            let expr = self.expr_in(ExprContext::plain(name), node)?;
+            if expr.columns().iter().any(|id| self.is_local(id)) {
+                return Err(error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "argument of {name} must not contain variables"
+                )
+                .at(expr.location));
+            }
+            self.argument_of(name, expr, &Type::Int8).map(Some)
+        };
+        let offset = bound("OFFSET", &select.limit_offset)?;
+        let count = bound("LIMIT", &select.limit_count)?;
+        if offset.is_none() && count.is_none() {
+            return Ok(query);
+        }
+        let with_ties = select.limit_option() == LimitOption::WithTies;
+        if with_ties
+            && count.as_ref().and_then(Expr::as_constant).is_some_and(|count| count.is_null())
+        {
+            bail!(
+                INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                "row count cannot be null in FETCH FIRST ... WITH TIES clause"
+            );
+        }
+        let ties = if with_ties { keys.to_vec() } else { Vec::new() };
+        Ok(Logical::Limit { input: Box::new(query), count, offset, ties })
+    }
+
+    /// Makes text of the outputs that have no type yet.
+    pub(super) fn settled(&mut self, Query { logical, outputs }: Query) -> Result<Query> {
+        let outputs = outputs.into_iter().map(|(name, expr)| Ok((name, self.settle(expr)?)));
+        Ok(Query { logical, outputs: outputs.collect::<Result<_>>()? })
+    }
+
+    /// Computes a query's outputs, and gives references to them.
+    pub fn branch(&mut self, query: Query) -> Result<(Branch, Vec<(String, Expr)>)> {
+        let Query { logical, mut outputs } = self.settled(query)?;
+        let made = logical.made();
+        let mut computed = Vec::new();
+        let mut columns = Vec::new();
+        for (name, expr) in &mut outputs {
+            let id = expr
+                .as_column()
+                .filter(|id| made.contains(*id))
+                .unwrap_or_else(|| self.new_column(name));
+            let value = std::mem::replace(expr, expr.stored_in(id));
+            computed.extend((value.as_column() != Some(id)).then_some((id, value)));
+            columns.push(id);
+        }
+        let query = logical.compute(computed);
+        check_depth(query.depth())?;
+        self.check_columns()?;
+        Ok((Branch { query, columns }, outputs))
+    }
+}
+
+fn lock_requests(
+    select: &SelectStmt,
+    inherited: Option<LockRequest>,
+) -> Vec<(Option<String>, LockRequest)> {
+    let mut requests: Vec<_> = inherited.map(|request| (None, request)).into_iter().collect();
+    for clause in each!(select.locking_clause, LockingClause) {
+        let mode = match clause.strength() {
+            LockClauseStrength::LcsForkeyshare => RowLock::KeyShare,
+            LockClauseStrength::LcsForshare => RowLock::Share,
+            LockClauseStrength::LcsFornokeyupdate => RowLock::NoKeyUpdate,
+            _ => RowLock::Update,
+        };
+        let when_busy = match clause.wait_policy() {
+            LockWaitPolicy::LockWaitSkip => WhenBusy::Skip,
+            LockWaitPolicy::LockWaitError => WhenBusy::Fail,
+            _ => WhenBusy::Wait,
+        };
+        let named = each!(clause.locked_rels, RangeVar).map(|table| Some(table.relname.clone()));
+        let names = named.chain(clause.locked_rels.is_empty().then_some(None));
+        requests.extend(names.map(|name| (name, (mode, when_busy))));
+    }
+    requests
+}

@@ -1,0 +1,233 @@
+//! Binding the SQL that the catalog keeps: views, defaults, checks and index expressions.
+
+use ledgerline_catalog::parse::{parse, parse_expression, too_deep};
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, ColumnId, Index, KeySource, Relation, SearchPath, StoredSql, View,
+};
+use ledgerline_value::key::Order;
+use ledgerline_value::{Coercion, Result, SqlError, Type};
+use pg_query::NodeEnum;
+use pg_query::protobuf::Node;
+
+use super::from::item_of;
+use super::select::LockRequest;
+use super::{Binder, ExprContext, Item, malformed};
+use crate::PlanEnv;
+use crate::expr::{ColId, Expr};
+use crate::logical::{BoundIndex, Branch, Logical};
+
+const MAX_DEFAULT_DEPTH: usize = 16;
+
+/// Returns the search path for stored SQL, which names all but built-in objects with their schemas,
+/// and was allowed to when it was stored.
+pub(super) fn path() -> SearchPath {
+    SearchPath { role: BOOTSTRAP_SUPERUSER, is_stored: true, ..SearchPath::default() }
+}
+
+impl Binder<'_> {
+    /// Binds SQL that can see nothing of the statement that uses it.
+    fn apart<T>(
+        &mut self,
+        stored: &StoredSql,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let saved = (
+            std::mem::take(&mut self.levels),
+            std::mem::replace(&mut self.path, path()),
+            self.variables.take(),
+            std::mem::replace(&mut self.in_stored_sql, true),
+            self.stored_uses.replace(stored.uses.clone()),
+        );
+        let result = self.in_level(bind);
+        (self.levels, self.path, self.variables, self.in_stored_sql, self.stored_uses) = saved;
+        result.map_err(|mut error| {
+            error.position = None;
+            error
+        })
+    }
+
+    pub(super) fn stored_expr(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+        self.apart(stored, |binder| {
+            binder.level().items = items;
+            binder
+                .expr_in(ExprContext::plain("a stored expression"), &parse_expression(&stored.sql)?)
+        })
+    }
+
+    /// Binds a parameter's default, which may call a function that has defaults, even the same one.
+    pub(super) fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
+        if self.default_depth == MAX_DEFAULT_DEPTH {
+            return Err(too_deep());
+        }
+        self.default_depth += 1;
+        let bound = self.stored_expr(stored, Vec::new());
+        self.default_depth -= 1;
+        bound
+    }
+
+    pub(super) fn view(
+        &mut self,
+        relation: &Relation,
+        view: &View,
+        lock: Option<LockRequest>,
+    ) -> Result<Branch> {
+        let reader = self.reader;
+        let role = if view.is_security_invoker() { self.env.path.role } else { relation.owner };
+        self.reader = reader.and(Some(role));
+        let branch = self.apart(&view.query, |binder| {
+            let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
+            let mut query = binder.select_node(&Node { node: Some(node) }, lock)?;
+            if query.outputs.len() < relation.columns.len() {
+                return Err(SqlError::internal(format!(
+                    "view \"{}\" has lost columns",
+                    relation.name
+                )));
+            }
+            for ((_, output), column) in query.outputs.iter_mut().zip(&relation.columns) {
+                *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
+            }
+            Ok(binder.branch(query)?.0)
+        });
+        self.reader = reader;
+        let mut branch = branch?;
+        if view.is_security_barrier() {
+            branch.query = Logical::Barrier { input: Box::new(branch.query) };
+        }
+        Ok(branch)
+    }
+
+    /// Binds the stored definition of an index. `ids` are those of the table's columns.
+    pub(super) fn index(
+        &mut self,
+        relation: &Relation,
+        index: &Index,
+        ids: &[ColId],
+    ) -> Result<BoundIndex> {
+        let items = || vec![item_of(relation, &relation.name, ids)];
+        let mut keys = Vec::new();
+        for key in &index.keys {
+            let value = match &key.source {
+                KeySource::Column(id) => Expr::column(ids[*id], key.ty.clone()),
+                KeySource::Expression(stored) => self.stored_expr(stored, items())?,
+            };
+            keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
+        }
+        let predicate = match &index.predicate {
+            Some(stored) => self.stored_condition(stored, items())?.into_conjuncts(),
+            None => Vec::new(),
+        };
+        Ok(BoundIndex {
+            name: index.name.clone(),
+            tree: index.tree,
+            primary: relation.table().is_some_and(|table| table.tree == index.tree),
+            unique: index.unique,
+            nulls_not_distinct: index.nulls_not_distinct,
+            withheld: self.env.catalog.is_withheld(index),
+            keys,
+            predicate,
+        })
+    }
+
+    fn stored_condition(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+        let condition = self.stored_expr(stored, items)?;
+        self.coerce(condition, &Type::Bool, Coercion::Assignment)
+    }
+
+    /// Returns what a column gets when a write gives it no value. A generated one is computed
+    /// later.
+    pub(super) fn default(&mut self, relation: &Relation, id: ColumnId) -> Result<Expr> {
+        let column = &relation.columns[id];
+        match column.default.as_ref().filter(|_| !column.generated && !column.dropped) {
+            Some(stored) => {
+                let value = self.stored_expr(stored, Vec::new())?;
+                self.assign(value, column)
+            }
+            None => Ok(Expr::null(column.ty.clone())),
+        }
+    }
+
+    /// Numbers a table's columns by their places in its row. Must come before any other column.
+    fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
+        relation.columns.iter().map(|column| self.new_column(&column.name)).collect()
+    }
+
+    /// Binds an expression that stands alone, over a table's row or over nothing.
+    pub fn lone_expr(
+        &mut self,
+        node: &Node,
+        table: Option<&Relation>,
+        place: &'static str,
+    ) -> Result<Expr> {
+        self.forbids_subqueries = Some(place);
+        self.in_level(|binder| {
+            if let Some(table) = table {
+                let ids = binder.row_columns(table);
+                binder.level().items = vec![binder.relation_item(table, &ids)];
+            } else if let Some(NodeEnum::ColumnRef(reference)) = &node.node
+                && super::scope::is_star(reference)
+            {
+                binder.found.needs_plan = true;
+                return Err(SqlError::unsupported(format!("* in {place}")));
+            }
+            binder.expr_in(ExprContext::plain(place), node)
+        })
+    }
+}
+
+/// Binds over a table's row, for [`crate::expr::lower_over_table`].
+fn over_row<T>(
+    env: PlanEnv<'_>,
+    relation: &Relation,
+    bind: impl FnOnce(&mut Binder<'_>, Vec<ColId>) -> Result<T>,
+) -> Result<T> {
+    let mut binder = Binder::new(env, &[], None);
+    binder.forbids_subqueries = Some("a stored expression");
+    let ids = binder.row_columns(relation);
+    bind(&mut binder, ids)
+}
+
+/// Binds a stored condition over a relation's row, such as a `CHECK`.
+pub fn bind_stored(env: PlanEnv<'_>, relation: &Relation, stored: &StoredSql) -> Result<Expr> {
+    over_row(env, relation, |binder, ids| {
+        binder.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
+    })
+}
+
+pub(crate) fn bind_generated(
+    env: PlanEnv<'_>,
+    relation: &Relation,
+    id: ColumnId,
+    stored: &StoredSql,
+) -> Result<Expr> {
+    over_row(env, relation, |binder, ids| {
+        let value = binder.stored_expr(stored, vec![item_of(relation, &relation.name, &ids)])?;
+        binder.assign(value, &relation.columns[id])
+    })
+}
+
+pub fn bind_default(env: PlanEnv<'_>, relation: &Relation, id: ColumnId) -> Result<Expr> {
+    over_row(env, relation, |binder, _| binder.default(relation, id))
+}
+
+pub(crate) fn bind_index(
+    env: PlanEnv<'_>,
+    relation: &Relation,
+    index: &Index,
+) -> Result<BoundIndex> {
+    over_row(env, relation, |binder, ids| binder.index(relation, index, &ids))
+}
+
+/// Binds a trigger's condition, over the old row followed by the new.
+pub(crate) fn bind_trigger_condition(
+    env: PlanEnv<'_>,
+    relation: &Relation,
+    stored: &StoredSql,
+) -> Result<Expr> {
+    over_row(env, relation, |binder, old| {
+        let new = binder.row_columns(relation);
+        binder.stored_condition(
+            stored,
+            vec![item_of(relation, "old", &old), item_of(relation, "new", &new)],
+        )
+    })
+}

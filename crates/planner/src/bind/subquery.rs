@@ -1,0 +1,157 @@
+//! Binding subqueries in expressions.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Field, Result, Type, bail};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{SubLink, SubLinkType};
+
+use super::{Binder, Query, malformed, required, strings};
+use crate::expr::{Expr, Kind};
+use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
+        let calls = self.volatile_calls;
+        let mut query = self.subquery(link)?;
+        let mut left = Vec::new();
+        let mut typmod = ledgerline_value::NO_TYPMOD;
+        // The kind of subquery decides the test, the result's type and how many columns are
+        // allowed.
+        let (test, ty) = match (link.sub_link_type(), &query.outputs[..]) {
+            (SubLinkType::ExistsSublink, _) => {
+                query.outputs.clear();
+                (SubqueryTest::Exists, Type::Bool)
+            }
+            (SubLinkType::ExprSublink, [(_, only)]) => {
+                typmod = only.typmod;
+                (SubqueryTest::Scalar, only.ty.clone())
+            }
+            (SubLinkType::ArraySublink, [(_, only)]) => {
+                (SubqueryTest::Array, only.ty.clone().array())
+            }
+            (SubLinkType::ExprSublink | SubLinkType::ArraySublink, _) => {
+                bail!(SYNTAX_ERROR, "subquery must return only one column")
+            }
+            (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), outputs) => {
+                // Pair the left operand's fields with the subquery's columns, and convert each
+                // pair.
+                let operand = required(&link.testexpr)?;
+                left = match &operand.node {
+                    Some(NodeEnum::RowExpr(row)) => self.expanded(&row.args)?,
+                    _ => vec![self.expr(operand)?],
+                };
+                if left.len() != outputs.len() {
+                    let amount = if left.len() < outputs.len() { "many" } else { "few" };
+                    bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
+                }
+                let name = strings(&link.oper_name).pop().unwrap_or("=");
+                let (names, right): (Vec<_>, Vec<_>) = query.outputs.into_iter().unzip();
+                let (operator, converted, right) = self.pair_up(name, left, right)?;
+                left = converted;
+                query.outputs = names.into_iter().zip(right).collect();
+                (
+                    SubqueryTest::Quantified { operator, all: kind == SubLinkType::AllSublink },
+                    Type::Bool,
+                )
+            }
+            _ => return Err(malformed()),
+        };
+        Ok(self.as_expr(query, test, left, ty, calls)?.with_typmod(typmod))
+    }
+
+    /// Returns a subquery's one row, as a record.
+    pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Expr> {
+        let calls = self.volatile_calls;
+        let query = self.subquery(link)?;
+        let field = |(name, expr): &(String, Expr)| Field::new(name, expr.ty.clone());
+        let fields: Arc<[Field]> = query.outputs.iter().map(field).collect();
+        self.as_expr(
+            query,
+            SubqueryTest::Row(fields.clone()),
+            Vec::new(),
+            Type::record_of(fields),
+            calls,
+        )
+    }
+
+    fn subquery(&mut self, link: &SubLink) -> Result<Query> {
+        if let Some(place) = self.forbids_subqueries {
+            self.found.needs_plan = true;
+            bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in {place}");
+        }
+        self.nesting.subqueries += 1;
+        let query = self.select_node(required(&link.subselect)?, None)?;
+        self.nesting.subqueries -= 1;
+        self.settled(query)
+    }
+
+    /// Makes an expression of a bound subquery. `calls` is how many volatile calls had been bound
+    /// before the subquery.
+    fn as_expr(
+        &mut self,
+        query: Query,
+        test: SubqueryTest,
+        mut args: Vec<Expr>,
+        ty: Type,
+        calls: usize,
+    ) -> Result<Expr> {
+        let (body, _) = self.branch(query)?;
+        let params: Vec<_> = body.query.free().iter().collect();
+        args.extend(params.iter().map(|&id| {
+            let aggregate = self
+                .outer_aggregates
+                .iter()
+                .find(|(column, ..)| *column == id && self.is_local(id));
+            aggregate.map_or_else(|| Expr::column(id, Type::Unknown), |(.., call)| call.clone())
+        }));
+        let id = self.new_id("subquery");
+        let volatile = self.volatile_calls > calls;
+        let depth = body.query.depth();
+        Ok(Expr::new(
+            Kind::Subquery(Arc::new(Subquery { id, body, test, params, volatile, depth })),
+            args,
+            ty,
+        ))
+    }
+}
+
+/// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
+/// needs no index to be quick.
+pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
+    /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
+    const MAX_JOINS: usize = 100;
+    let made = query.made();
+    let mut plain = Vec::new();
+    let mut joins = Vec::new();
+    for term in terms {
+        let (kind, test) = match term.kind {
+            Kind::Not => (JoinKind::Anti, &term.args[0]),
+            _ => (JoinKind::Semi, term),
+        };
+        match &test.kind {
+            _ if joins.len() == MAX_JOINS => plain.push(term.clone()),
+            Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) && !sub.volatile => {
+                let mut body = &sub.body.query;
+                // Some ORMs write `EXISTS (… LIMIT 1)`.
+                if let Logical::Limit { input, count: Some(count), offset: None, .. } = body
+                    && count
+                        .as_constant()
+                        .and_then(|count| count.as_int())
+                        .is_some_and(|count| count > 0)
+                {
+                    body = input;
+                }
+                match body {
+                    Logical::Filter { input, terms } if test.columns().intersects(&made) => {
+                        joins.push((kind, (**input).clone(), terms.clone()));
+                    }
+                    _ => plain.push(term.clone()),
+                }
+            }
+            _ => plain.push(term.clone()),
+        }
+    }
+    query = query.filter(plain);
+    joins.into_iter().fold(query, |left, (kind, right, on)| left.join(kind, right, on))
+}

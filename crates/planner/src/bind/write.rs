@@ -1,0 +1,517 @@
+//! Binding `INSERT`, `UPDATE` and `DELETE`.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{
+    Column, ColumnId, Identity, LockMode, Privileges, Relation, RelationKind, TreeId,
+};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{
+    InferClause, InsertStmt, Node, OnConflictAction, OnConflictClause, OverridingKind, RangeVar,
+    ResTarget, ReturningClause, SubLinkType,
+};
+
+use super::from::{aliased, item_of};
+use super::limits::check_width;
+use super::{Binder, ExprContext, each, inner, naming, required, subquery};
+use crate::Command;
+use crate::expr::{ColumnSet, Expr, Kind, implies};
+use crate::logical::{
+    Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
+};
+use crate::write_rules::Target;
+
+/// The named outputs of a write, which are `None` without `RETURNING`.
+type Returned = Option<Vec<(String, Expr)>>;
+
+fn is_default(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::SetToDefault(_)))
+}
+
+fn column_named(relation: &Relation, target: &ResTarget) -> Result<ColumnId> {
+    relation.column_id(&target.name).ok_or_else(|| {
+        error!(
+            UNDEFINED_COLUMN,
+            "column \"{}\" of relation \"{}\" does not exist", target.name, relation.name
+        )
+        .at(target.location)
+    })
+}
+
+fn generated_detail(column: &Column) -> String {
+    let what = if column.generated {
+        "a generated column"
+    } else {
+        "an identity column defined as GENERATED ALWAYS"
+    };
+    format!("Column \"{}\" is {what}.", column.name)
+}
+
+impl Binder<'_> {
+    pub fn write(&mut self, statement: &NodeEnum) -> Result<(Write, Returned)> {
+        self.in_level(|binder| match statement {
+            NodeEnum::InsertStmt(insert) => {
+                binder.with(insert.with_clause.as_ref())?;
+                let table = binder.written_table(required(&insert.relation)?, Command::Insert)?;
+                let action = binder.insert(insert, &table)?;
+                binder.finish_write(table, Command::Insert, action, &insert.returning_clause)
+            }
+            NodeEnum::UpdateStmt(update) => {
+                binder.with(update.with_clause.as_ref())?;
+                let table = binder.written_table(required(&update.relation)?, Command::Update)?;
+                let (source, recheck) =
+                    binder.victims(&table, &update.from_clause, &update.where_clause)?;
+                let assignments = Some(binder.assignments(&table, &update.target_list)?);
+                let action = Action::Change { source, recheck, assignments };
+                binder.finish_write(table, Command::Update, action, &update.returning_clause)
+            }
+            NodeEnum::DeleteStmt(delete) => {
+                binder.with(delete.with_clause.as_ref())?;
+                let table = binder.written_table(required(&delete.relation)?, Command::Delete)?;
+                let (source, recheck) =
+                    binder.victims(&table, &delete.using_clause, &delete.where_clause)?;
+                let action = Action::Change { source, recheck, assignments: None };
+                binder.finish_write(table, Command::Delete, action, &delete.returning_clause)
+            }
+            NodeEnum::MergeStmt(merge) => {
+                binder.with(merge.with_clause.as_ref())?;
+                let table = binder.written_table(required(&merge.relation)?, Command::Merge)?;
+                let action = binder.merge(merge, &table)?;
+                binder.finish_write(table, Command::Merge, action, &None)
+            }
+            other => Err(SqlError::unsupported(naming::kind(other))),
+        })
+    }
+
+    /// Looks up the table that a statement writes, and makes it the level's first item.
+    fn written_table(&mut self, name: &RangeVar, command: Command) -> Result<Arc<Table>> {
+        let relation = self.relation(name).map_err(|error| error.at(name.location))?;
+        let (word, privilege) = match command {
+            Command::Insert => ("INSERT", Privileges::INSERT),
+            Command::Update => ("UPDATE", Privileges::UPDATE),
+            Command::Merge => ("MERGE", Privileges::NONE),
+            _ => ("DELETE", Privileges::DELETE),
+        };
+        match relation.kind {
+            RelationKind::Table(_) if relation.materialized().is_none() => {
+                self.require(&relation, privilege)?
+            }
+            RelationKind::Table(_) | RelationKind::Sequence(_) | RelationKind::Composite => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change {} \"{}\"", relation.noun(), relation.name)
+            }
+            RelationKind::View(_) => {
+                return Err(SqlError::unsupported(format!("{word} on a view")));
+            }
+            RelationKind::System => {
+                return Err(SqlError::unsupported(format!("{word} on a system table")));
+            }
+        }
+        self.found.modifies = Some(word);
+        let alias = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname);
+        let table = self.table(&relation, alias, LockMode::RowExclusive)?;
+        let item = aliased(self.relation_item(&relation, &table.columns), name.alias.as_ref())?;
+        self.level().items.push(item);
+        Ok(table)
+    }
+
+    pub(super) fn write_target(
+        &mut self,
+        table: &Table,
+        event: Command,
+        assignments: Option<&Assignments>,
+    ) -> Result<Target> {
+        let assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
+        let target = Target::compile(self.env, &table.relation, event, &assigned)?;
+        for key in &target.parents {
+            self.note_lock(key.parent, LockMode::RowShare);
+        }
+        Ok(target)
+    }
+
+    fn finish_write(
+        &mut self,
+        table: Arc<Table>,
+        event: Command,
+        action: Action,
+        returning: &Option<ReturningClause>,
+    ) -> Result<(Write, Returned)> {
+        let mut returned = None;
+        let mut xmax = None;
+        if let Some(clause) = returning {
+            if !clause.options.is_empty() {
+                return Err(SqlError::unsupported("RETURNING WITH"));
+            }
+            xmax = (event == Command::Insert).then(|| self.new_column("xmax"));
+            self.level().items[0].xmax = xmax;
+            let outputs = self.outputs(ExprContext::plain("RETURNING"), &clause.exprs)?;
+            returned =
+                Some(self.settled(super::Query { logical: Logical::unit(), outputs })?.outputs);
+        }
+        let returning: Option<Vec<_>> =
+            returned.as_ref().map(|outputs| outputs.iter().map(|(_, expr)| expr.clone()).collect());
+        let mut read = ColumnSet::read_by(returning.iter().flatten());
+        let mut assigned = None;
+        if let Action::Change { recheck, assignments, .. } = &action {
+            assigned = assignments.as_ref();
+            read = read.and_read_by(
+                recheck.iter().chain(assignments.iter().flatten().map(|(_, value)| value)),
+            );
+        }
+        if table.columns.iter().chain(&xmax).any(|id| read.contains(*id)) {
+            self.require(&table.relation, Privileges::SELECT)?;
+        }
+        let target = self.write_target(&table, event, assigned)?;
+        let xmax = xmax.filter(|id| read.contains(*id));
+        Ok((Write { table, target, action, returning, xmax }, returned))
+    }
+
+    fn victims(
+        &mut self,
+        table: &Arc<Table>,
+        from: &[Node],
+        condition: &Option<Box<Node>>,
+    ) -> Result<(Logical, Vec<Expr>)> {
+        let joined = self.from(Logical::Scan(table.clone()), from)?;
+        // The check for SELECT on the table does not look into these items, so none may read it.
+        let mut rest = &joined;
+        while let Logical::Join { left, right, .. } = rest {
+            let read = right.free();
+            if table.columns.iter().any(|id| read.contains(*id)) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "invalid reference to FROM-clause entry for table \"{}\"",
+                    table.alias
+                );
+            }
+            rest = left;
+        }
+        let terms = self.condition(ExprContext::parameterizing("WHERE"), condition.as_deref())?;
+        Ok((subquery::filtered(joined, &terms), terms))
+    }
+
+    pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
+        // Each assignment to an element of one column wraps the one before it.
+        check_width("target lists", list.len())?;
+        let relation = &table.relation;
+        let mut assignments = Assignments::new();
+        let mut row = Vec::new();
+        for target in each!(list, ResTarget) {
+            let id = column_named(relation, target)?;
+            let column = &relation.columns[id];
+            let node = required(&target.val)?;
+            let value = match inner(node)? {
+                NodeEnum::MultiAssignRef(part) => {
+                    if part.colno == 1 {
+                        row = self.assigned_row(required(&part.source)?, part.ncolumns as usize)?;
+                    }
+                    row.get_mut(part.colno as usize - 1).and_then(Option::take)
+                }
+                _ => self.value_or_default(ExprContext::parameterizing("UPDATE"), node)?,
+            };
+            let earlier = assignments.iter().position(|(other, _)| *other == id);
+            let value = match value {
+                Some(_) if column.generated || column.identity == Some(Identity::Always) => {
+                    return Err(error!(
+                        GENERATED_ALWAYS,
+                        "column \"{}\" can only be updated to DEFAULT", column.name
+                    )
+                    .with_detail(generated_detail(column)));
+                }
+                value if !target.indirection.is_empty() => {
+                    let whole = earlier.map(|at| assignments.remove(at).1);
+                    let whole =
+                        whole.unwrap_or_else(|| Expr::column(table.columns[id], column.ty.clone()));
+                    self.set_element(whole, column, &target.indirection, value)?
+                }
+                _ if earlier.is_some() => {
+                    bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
+                }
+                Some(value) => self.assign(value, column)?,
+                None => self.default(relation, id)?,
+            };
+            assignments.push((id, value));
+        }
+        Ok(assignments)
+    }
+
+    fn value_or_default(&mut self, place: ExprContext, node: &Node) -> Result<Option<Expr>> {
+        if is_default(node) { Ok(None) } else { self.expr_in(place, node).map(Some) }
+    }
+
+    /// Binds a list of values. In the result, `None` stands for `DEFAULT`.
+    pub(super) fn written_values(
+        &mut self,
+        place: ExprContext,
+        nodes: &[Node],
+    ) -> Result<Vec<Option<Expr>>> {
+        let mut values = Vec::new();
+        for node in nodes {
+            match self.in_place(place, |binder| binder.star(node))? {
+                Some(columns) => values.extend(columns.into_iter().map(|(_, value)| Some(value))),
+                None => values.push(self.value_or_default(place, node)?),
+            }
+        }
+        Ok(values)
+    }
+
+    /// Binds the right side of `SET (a, b) = …`.
+    fn assigned_row(&mut self, source: &Node, width: usize) -> Result<Vec<Option<Expr>>> {
+        let values = match inner(source)? {
+            NodeEnum::RowExpr(row) => {
+                self.written_values(ExprContext::parameterizing("UPDATE"), &row.args)?
+            }
+            NodeEnum::SubLink(link) if link.sub_link_type() == SubLinkType::ExprSublink => {
+                let row = self.row_subquery(link)?;
+                // Each column runs it again, and must get the same row.
+                if row.is_volatile() {
+                    return Err(SqlError::unsupported(
+                        "assigning several columns from a volatile subquery",
+                    ));
+                }
+                self.expand_record(&row)?.into_iter().map(|(_, field)| Some(field)).collect()
+            }
+            _ => bail!(
+                FEATURE_NOT_SUPPORTED,
+                "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"
+            ),
+        };
+        if values.len() != width {
+            bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        Ok(values)
+    }
+
+    /// Returns the column's new value after `column[…] = value`.
+    fn set_element(
+        &mut self,
+        whole: Expr,
+        column: &Column,
+        path: &[Node],
+        value: Option<Expr>,
+    ) -> Result<Expr> {
+        let subscripts: Vec<_> = each!(path, AIndices).collect();
+        let (Some(value), true) = (value, subscripts.len() == path.len()) else {
+            return Err(SqlError::unsupported("assigning to a field, or DEFAULT to an element"));
+        };
+        let is_slice = subscripts.iter().any(|indices| indices.is_slice);
+        let (kind, ty) = match (column.ty.element(), &subscripts[..]) {
+            (None, _) if column.ty == Type::Jsonb && !is_slice => (Kind::SetJsonPath, &column.ty),
+            (None, _) => {
+                bail!(DATATYPE_MISMATCH, "cannot subscript type {} in this way", column.ty)
+            }
+            (Some(element), _) if !is_slice => (Kind::SetElement, element),
+            (_, [only]) => (Kind::SetSlice(only.lidx.is_some(), only.uidx.is_some()), &column.ty),
+            _ => return Err(SqlError::unsupported("assigning to a slice of several dimensions")),
+        };
+        let value = self.assign(value, &Column::new(&column.name, ty.clone(), column.typmod))?;
+        let mut args = vec![whole, value];
+        for node in subscripts.iter().flat_map(|indices| indices.lidx.iter().chain(&indices.uidx)) {
+            args.push(self.in_place(ExprContext::plain("UPDATE"), |binder| match kind {
+                Kind::SetJsonPath => binder.json_subscript(node),
+                _ => binder.array_subscript(node),
+            })?);
+        }
+        Ok(Expr::new(kind, args, column.ty.clone()))
+    }
+
+    fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<Action> {
+        let (source, given) =
+            self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
+        let rows = self.whole_rows(&table.relation, &insert.cols, given, insert.r#override())?;
+        let on_conflict =
+            insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
+        Ok(Action::Insert { source, rows, on_conflict: on_conflict.transpose()?.map(Box::new) })
+    }
+
+    /// Puts the values `given` for the `named` columns in their places, and defaults in the others.
+    pub(super) fn whole_rows(
+        &mut self,
+        relation: &Relation,
+        named: &[Node],
+        given: Vec<Vec<Option<Expr>>>,
+        overriding: OverridingKind,
+    ) -> Result<Vec<Vec<Expr>>> {
+        // Find the target columns. Without a list, they are all the table's live columns.
+        let mut columns = Vec::new();
+        for target in each!(named, ResTarget) {
+            let id = column_named(relation, target)?;
+            if !target.indirection.is_empty() {
+                return Err(SqlError::unsupported("inserting into part of a column"));
+            } else if columns.contains(&id) {
+                return Err(error!(
+                    DUPLICATE_COLUMN,
+                    "column \"{}\" specified more than once", target.name
+                )
+                .at(target.location));
+            }
+            columns.push(id);
+        }
+        if named.is_empty() {
+            columns.extend(relation.live_columns().map(|(id, _)| id));
+        }
+        // Check that the rows are all as wide, and that they fit the list.
+        let width = given[0].len();
+        if given.iter().any(|row| row.len() != width) {
+            bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        } else if width > columns.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        } else if width < named.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        // Put each value in its column, and fill the rest with defaults, each of which is bound
+        // once.
+        let mut defaults = vec![None; relation.columns.len()];
+        let mut rows = Vec::new();
+        for values in given {
+            let mut row = vec![None; relation.columns.len()];
+            for (&id, value) in columns.iter().zip(values) {
+                let column = &relation.columns[id];
+                let Some(value) = value else { continue };
+                row[id] = self.inserted_value(value, column, overriding)?;
+            }
+            let filled =
+                row.into_iter().enumerate().map(|(id, value)| match (value, &mut defaults[id]) {
+                    (Some(value), _) => Ok(value),
+                    (None, Some(default)) => self.copy(default),
+                    (None, unbound) => Ok(unbound.insert(self.default(relation, id)?).clone()),
+                });
+            rows.push(filled.collect::<Result<Vec<Expr>>>()?);
+        }
+        Ok(rows)
+    }
+
+    /// Binds what an `INSERT` inserts, as rows of values over a source. Each row of a plain
+    /// `VALUES` is converted by itself.
+    fn inserted(
+        &mut self,
+        source: &Option<Box<Node>>,
+    ) -> Result<(Logical, Vec<Vec<Option<Expr>>>)> {
+        let Some(source) = source else { return Ok((Logical::unit(), vec![Vec::new()])) };
+        if let NodeEnum::SelectStmt(select) = inner(source)?
+            && !select.values_lists.is_empty()
+            && select.sort_clause.is_empty()
+            && select.locking_clause.is_empty()
+            && (&select.limit_count, &select.limit_offset, &select.with_clause)
+                == (&None, &None, &None)
+        {
+            let rows = each!(select.values_lists, List).map(|list| {
+                self.written_values(ExprContext::parameterizing("VALUES"), &list.items)
+            });
+            return Ok((Logical::unit(), rows.collect::<Result<_>>()?));
+        }
+        let query = self.select_node(source, None)?;
+        Ok((query.logical, vec![query.outputs.into_iter().map(|(_, value)| Some(value)).collect()]))
+    }
+
+    /// Converts a value that is inserted into `column`. Returns `None` if the column takes its
+    /// default after all.
+    fn inserted_value(
+        &mut self,
+        value: Expr,
+        column: &Column,
+        overriding: OverridingKind,
+    ) -> Result<Option<Expr>> {
+        let value = self.assign(value, column)?;
+        if column.identity.is_some() && overriding == OverridingKind::OverridingUserValue {
+            return Ok(None);
+        }
+        let guarded = column.identity == Some(Identity::Always)
+            && overriding != OverridingKind::OverridingSystemValue;
+        if column.generated || guarded {
+            let mut error = error!(
+                GENERATED_ALWAYS,
+                "cannot insert a non-DEFAULT value into column \"{}\"", column.name
+            );
+            error.hint = guarded.then(|| "Use OVERRIDING SYSTEM VALUE to override.".into());
+            return Err(error.with_detail(generated_detail(column)));
+        }
+        Ok(Some(value))
+    }
+
+    fn on_conflict(&mut self, clause: &OnConflictClause, table: &Arc<Table>) -> Result<OnConflict> {
+        let updates = clause.action() == OnConflictAction::OnconflictUpdate;
+        let arbiters = match &clause.infer {
+            Some(infer) => {
+                self.require(&table.relation, Privileges::SELECT)?;
+                self.arbiters(infer, table)?
+            }
+            None if updates => {
+                return Err(error!(
+                    SYNTAX_ERROR,
+                    "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+                )
+                .with_hint("For example, ON CONFLICT (column_name).")
+                .at(clause.location));
+            }
+            None => {
+                table.indexes.iter().filter(|index| index.unique).map(|index| index.tree).collect()
+            }
+        };
+        if !updates {
+            return Ok(OnConflict { arbiters, update: None });
+        }
+        let relation = &table.relation;
+        self.require(relation, Privileges::UPDATE.with(Privileges::SELECT))?;
+        let excluded: Vec<_> =
+            relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
+        self.level().items.push(item_of(relation, "excluded", &excluded));
+        let assignments = self.assignments(table, &clause.target_list)?;
+        let condition = Expr::all_of(
+            self.condition(ExprContext::parameterizing("WHERE"), clause.where_clause.as_deref())?,
+        );
+        self.level().items.pop();
+        let target = self.write_target(table, Command::Update, Some(&assignments))?;
+        Ok(OnConflict {
+            arbiters,
+            update: Some(ConflictUpdate { target, excluded, assignments, condition }),
+        })
+    }
+
+    fn arbiters(&mut self, infer: &InferClause, table: &Table) -> Result<Vec<TreeId>> {
+        let relation = &table.relation;
+        let name = &infer.conname;
+        // `ON CONSTRAINT` names its index directly.
+        if !name.is_empty() {
+            let index =
+                relation.indexes().find(|index| index.name == *name && index.constraint.is_some());
+            return index.map(|index| vec![index.tree]).ok_or_else(|| {
+                error!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{}\" does not exist", relation.name
+                )
+            });
+        }
+        // Otherwise, bind the conflict target's keys and its `WHERE`.
+        let mut keys = Vec::new();
+        for element in each!(infer.index_elems, IndexElem) {
+            keys.push(match (&element.expr, relation.column_id(&element.name)) {
+                (Some(expr), _) => self.expr_in(ExprContext::plain("index expressions"), expr)?,
+                (None, Some(id)) => {
+                    Expr::column(table.columns[id], relation.columns[id].ty.clone())
+                }
+                (None, None) => {
+                    bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name)
+                }
+            });
+        }
+        let terms =
+            self.condition(ExprContext::plain("index predicates"), infer.where_clause.as_deref())?;
+        // An arbiter is a unique index with exactly those keys, whose predicate the `WHERE`
+        // implies.
+        let fits = |index: &&BoundIndex| {
+            index.unique
+                && index.keys.iter().all(|(key, _)| keys.contains(key))
+                && keys.iter().all(|key| index.keys.iter().any(|(other, _)| other == key))
+                && index.predicate.iter().all(|term| implies(self.env, &terms, term))
+        };
+        let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
+        if arbiters.is_empty() {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+        }
+        Ok(arbiters)
+    }
+}

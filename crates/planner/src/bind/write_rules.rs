@@ -1,0 +1,181 @@
+//! Compiling a table's constraints, indexes and triggers into the rules for one kind of write.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::row_format::Layout;
+use ledgerline_catalog::{ColumnId, ForeignKey, Index, Relation, RowLock, StoredSql, Trigger};
+use ledgerline_value::{Result, Volatility};
+
+use super::{bind_index, bind_stored, bind_trigger_condition};
+use crate::expr::{Expr, lower_over_table};
+use crate::write_rules::{IndexRule, Target, TriggerRule};
+use crate::{Command, PlanEnv};
+
+impl Target {
+    /// Compiles the rules that a write to a table must obey. `assigned` is what an update's `SET`
+    /// names.
+    pub fn compile(
+        env: PlanEnv<'_>,
+        relation: &Arc<Relation>,
+        event: Command,
+        assigned: &[ColumnId],
+    ) -> Result<Target> {
+        let layout = Layout::of(relation)?;
+        let table = relation.table().expect("it has a layout");
+        let lower = |stored: &StoredSql| -> Result<Expr> {
+            Ok(lower_over_table(env, &bind_stored(env, relation, stored)?))
+        };
+
+        // Triggers come first, because a `BEFORE` trigger may change any column.
+        let mut before_row = Vec::new();
+        let mut after_row = Vec::new();
+        let mut per_statement = Vec::new();
+        for trigger in table.triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
+            let condition = (trigger.when.as_ref())
+                .map(|when| bind_trigger_condition(env, relation, when))
+                .transpose()?;
+            let list = match (trigger.for_each_row, trigger.before) {
+                (true, true) => &mut before_row,
+                (true, false) => &mut after_row,
+                (false, _) => &mut per_statement,
+            };
+            let condition = condition.map(|condition| lower_over_table(env, &condition));
+            list.push(Arc::new(TriggerRule {
+                trigger: trigger.clone(),
+                relation: relation.clone(),
+                row_type: relation.row_type(),
+                event,
+                condition,
+            }));
+        }
+
+        let touches = |id: ColumnId| {
+            event != Command::Update
+                || !before_row.is_empty()
+                || assigned.contains(&id)
+                || relation.columns[id].generated
+        };
+        let touches_any = |ids: &[ColumnId]| ids.iter().any(|&id| touches(id));
+
+        // A new or changed row must satisfy the constraints on the columns that may have changed.
+        let mut generated = Vec::new();
+        let mut not_null = Vec::new();
+        let mut checks = Vec::new();
+        let mut parents = Vec::new();
+        if event != Command::Delete {
+            for (id, column) in relation.live_columns() {
+                if let Some(stored) = column.default.as_ref().filter(|_| column.generated) {
+                    let value = super::bind_generated(env, relation, id, stored)?;
+                    generated.push((id, lower_over_table(env, &value)));
+                }
+                if (column.not_null || layout.key.contains(&id)) && touches(id) {
+                    not_null.push(id);
+                }
+            }
+            for check in &table.checks {
+                let condition = lower(&check.expression)?;
+                let still_holds = event == Command::Update
+                    && check.validated
+                    && condition.volatility() == Volatility::Immutable
+                    && !condition.waits
+                    && condition.find(&Expr::is_whole_row).is_none()
+                    && !touches_any(&check.expression.columns);
+                if !still_holds {
+                    checks.push((check.name.clone(), condition));
+                }
+            }
+            parents.extend(table.foreign_keys.iter().filter(|k| touches_any(&k.columns)).cloned());
+        }
+
+        // An old row may be the parent of other tables' rows.
+        let mut children = Vec::new();
+        if event != Command::Insert {
+            let all = env.catalog.references_to(relation.oid).into_iter();
+            children.extend(all.filter(|key| touches_any(&key.parent_columns)).cloned());
+        }
+        // PostgreSQL takes keys in the order in which they were made.
+        parents.sort_by_key(|key: &ForeignKey| key.oid);
+        children.sort_by_key(|key: &ForeignKey| key.oid);
+
+        // Every index entry holds the row's key, so a row that moves changes all of them.
+        let moves_rows = touches_any(&layout.key);
+        let mut indexes = Vec::new();
+        for index in &table.indexes {
+            let affected = (0..layout.width).any(|id| touches(id) && index.reads(id));
+            if event != Command::Update || moves_rows || affected {
+                indexes.push(IndexRule::compile(env, relation, index)?);
+            }
+        }
+
+        // The row's lock depends on whether a key that a foreign key could refer to may change.
+        let candidate_keys = table.indexes.iter().filter_map(Index::candidate_key).flatten();
+        let key_columns: Vec<ColumnId> =
+            layout.key.iter().copied().chain(candidate_keys).filter(|&id| touches(id)).collect();
+        let assigns_key = key_columns.iter().any(|id| {
+            let column = &relation.columns[*id];
+            let mut formula = column.default.iter().filter(|_| column.generated);
+            assigned.contains(id)
+                || formula.any(|it| it.columns.iter().any(|source| assigned.contains(source)))
+        });
+        // An update takes the stronger lock once it knows that a key changes. That would be too late
+        // for a `BEFORE` trigger, whose row must stay as it saw it, so PostgreSQL goes by the `SET`.
+        let may_remove_key = event == Command::Delete || assigns_key && !before_row.is_empty();
+        Ok(Target {
+            relation: relation.clone(),
+            layout,
+            event,
+            generated,
+            not_null,
+            checks,
+            indexes,
+            parents,
+            children,
+            before_row,
+            after_row,
+            per_statement,
+            has_statement_triggers: (table.triggers.iter())
+                .any(|it| !it.for_each_row && is_for(it, event)),
+            moves_rows,
+            key_columns,
+            assigns_key,
+            lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
+        })
+    }
+}
+
+fn is_for(trigger: &Trigger, event: Command) -> bool {
+    match event {
+        Command::Insert => trigger.on_insert,
+        Command::Delete => trigger.on_delete,
+        // Its clauses have targets of their own.
+        Command::Merge => false,
+        _ => trigger.on_update,
+    }
+}
+
+fn fires(trigger: &Trigger, event: Command, assigned: &[ColumnId]) -> bool {
+    let columns = &trigger.update_columns;
+    let any_columns = columns.is_empty() || matches!(event, Command::Insert | Command::Delete);
+    trigger.enabled
+        && is_for(trigger, event)
+        && (any_columns || columns.iter().any(|id| assigned.contains(id)))
+}
+
+impl IndexRule {
+    pub fn compile(env: PlanEnv<'_>, relation: &Relation, index: &Index) -> Result<IndexRule> {
+        let bound = bind_index(env, relation, index)?;
+        let keys = bound.keys.iter().map(|(key, order)| (lower_over_table(env, key), *order));
+        let primary_key = relation.table().and_then(|table| table.primary_key.as_ref());
+        Ok(IndexRule {
+            row_key: primary_key.and_then(Index::key_columns).unwrap_or_default(),
+            name: bound.name,
+            tree: bound.tree,
+            unique: bound.unique,
+            nulls_not_distinct: bound.nulls_not_distinct,
+            is_candidate_key: index.candidate_key().is_some(),
+            complete: index.valid,
+            keys: keys.collect(),
+            predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),
+        })
+    }
+}

@@ -1,0 +1,377 @@
+//! Typed expressions. The binder makes them over [`ColId`]s, the planner turns those into
+//! positions in a row, and the executor evaluates the same tree.
+
+mod columns;
+mod eval;
+mod fold;
+mod implication;
+pub mod large;
+
+use std::sync::Arc;
+
+pub use columns::{ColId, ColumnSet};
+pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
+pub use fold::lower_over_table;
+pub(crate) use fold::{LEAST_SEARCHED_ITEMS, folded};
+pub(crate) use implication::{implies, rejects_null};
+use ledgerline_value::key::Order;
+use ledgerline_value::{
+    Accumulator, Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
+};
+
+use crate::logical::{Subquery, WindowCall};
+use crate::plan::Subplan;
+
+/// A typed expression. All operands are in `args`, whatever the kind, so that one traversal serves
+/// every pass.
+#[derive(Clone)]
+pub struct Expr {
+    pub kind: Kind,
+    pub args: Vec<Expr>,
+    pub ty: Type,
+    pub typmod: i32,
+    /// A byte offset into the statement, or -1.
+    pub location: i32,
+    /// Whether it holds a subquery or a call that needs the transaction. If not, [`Expr::eval`]
+    /// gives its value with no future.
+    pub waits: bool,
+    /// The levels of the tree that it heads, those of its subqueries' operators included.
+    depth: u16,
+    /// The number of nodes, which is what a copy of the expression takes. A subquery is shared, and
+    /// counts as one.
+    size: u32,
+}
+
+#[derive(Clone)]
+pub enum Kind {
+    Const(Value),
+    Param(usize),
+    /// A reference to a column by its id, which appears only before planning.
+    Column(ColId),
+    /// A position in the input row.
+    Slot(usize),
+    /// A column of an enclosing query's current row.
+    Outer(ColId),
+
+    /// Its arguments are `[value, body]`. It evaluates `value` once, for every [`Kind::Operand`] in
+    /// `body`.
+    Let,
+    Operand,
+    And,
+    Or,
+    /// A `CASE`, whose arguments are `[condition, result]…, otherwise`.
+    Case,
+    Coalesce,
+
+    Not,
+    /// `IS NULL`, `IS TRUE` or `IS FALSE`.
+    Is(Option<bool>),
+    /// `IS NULL` (true) or `IS NOT NULL` (false) of a record: a test of all its fields.
+    AllFieldsNull(bool),
+    Compare(Comparison),
+    /// The fields of one row, then those of the other.
+    CompareRows(Comparison),
+    /// `IS DISTINCT FROM`, by this equality.
+    Distinct(&'static Builtin),
+    /// An `op ANY` or `op ALL` test, whose arguments are `[value, array]`.
+    Quantified {
+        operator: &'static Builtin,
+        all: bool,
+    },
+    /// `IN` these values, which are sorted and not null.
+    Among(Arc<[Value]>),
+    Int(IntOp, &'static Builtin),
+    Call(&'static Builtin),
+    Cast(Cast),
+    /// Fits the value to the expression's own type modifier.
+    Fit {
+        explicit: bool,
+    },
+    Greatest,
+    Least,
+    Array,
+    Row(Arc<[Field]>),
+    Field(usize),
+    /// An element of an array. The arguments are `[array, subscript…]`.
+    Element,
+    /// `[array, bound…]`, with whether each dimension gives its lower and its upper bound.
+    Slice(Vec<(bool, bool)>),
+    /// An assignment to an array's element. The arguments are `[array, value, subscript…]`.
+    SetElement,
+    /// `[array, source, bound…]`, with whether the lower and the upper bound are given.
+    SetSlice(bool, bool),
+    /// An assignment to a subscripted `jsonb`. The arguments are `[jsonb, value, subscript…]`.
+    SetJsonPath,
+    Routine(Arc<ledgerline_catalog::Function>),
+    System(&'static crate::SystemFunction),
+    /// The operands that it is compared with, then a value for each of [`Subquery::params`].
+    Subquery(Arc<Subquery>),
+    Subplan(Arc<Subplan>),
+
+    // The binder moves these into operators of their own.
+    Aggregate(Arc<AggregateCall>),
+    Window(Arc<WindowCall>),
+    Grouping,
+}
+
+/// A call of an aggregate function. Its expression's `args` are the arguments, then the sort keys,
+/// then the filter.
+#[derive(Clone)]
+pub struct AggregateCall {
+    pub function: &'static Builtin,
+    pub arguments: usize,
+    pub order: Vec<Order>,
+    pub distinct: bool,
+    pub filtered: bool,
+}
+
+impl AggregateCall {
+    pub fn start(&self) -> Accumulator {
+        match self.function.body {
+            ledgerline_value::Body::Aggregate(aggregate) => aggregate.start(),
+            _ => unreachable!("the binder makes these only of aggregates"),
+        }
+    }
+
+    /// Tells whether the aggregate takes a row into account. `inputs` begins with this call's
+    /// inputs.
+    #[inline]
+    pub fn takes(&self, inputs: &[Value]) -> bool {
+        (!self.filtered || inputs[self.width() - 1].is_true())
+            && !(self.function.strict && inputs[..self.arguments].iter().any(Value::is_null))
+    }
+
+    pub fn width(&self) -> usize {
+        self.arguments + self.order.len() + usize::from(self.filtered)
+    }
+
+    /// Whether a group's inputs must be sorted before they are accumulated.
+    pub fn sorts(&self) -> bool {
+        self.distinct || !self.order.is_empty()
+    }
+}
+
+impl PartialEq for AggregateCall {
+    fn eq(&self, other: &AggregateCall) -> bool {
+        std::ptr::eq(self.function, other.function)
+            && (&self.order, self.distinct, self.filtered)
+                == (&other.order, other.distinct, other.filtered)
+    }
+}
+
+impl Expr {
+    pub fn new(kind: Kind, args: Vec<Expr>, ty: Type) -> Expr {
+        let waits = args.iter().any(|arg| arg.waits)
+            || matches!(
+                kind,
+                Kind::Routine(_) | Kind::System(_) | Kind::Subquery(_) | Kind::Subplan(_)
+            );
+        let subquery = if let Kind::Subquery(query) = &kind { query.depth } else { 0 };
+        let depth = args.iter().map(Expr::depth).fold(subquery, usize::max) + 1;
+        let depth = u16::try_from(depth).unwrap_or(u16::MAX);
+        let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
+        Expr { kind, args, ty, typmod: NO_TYPMOD, location: -1, waits, depth, size }
+    }
+
+    pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {
+        Expr::new(Kind::Const(value.into()), Vec::new(), ty)
+    }
+
+    pub fn null(ty: Type) -> Expr {
+        Expr::constant(Value::Null, ty)
+    }
+
+    pub fn column(id: ColId, ty: Type) -> Expr {
+        Expr::new(Kind::Column(id), Vec::new(), ty)
+    }
+
+    pub fn test(kind: Kind, args: Vec<Expr>) -> Expr {
+        Expr::new(kind, args, Type::Bool)
+    }
+
+    pub fn negated(self) -> Expr {
+        Expr::test(Kind::Not, vec![self])
+    }
+
+    /// Joins terms with `AND`. Returns `None` if there are no terms.
+    pub(crate) fn all_of(mut terms: Vec<Expr>) -> Option<Expr> {
+        if terms.len() > 1 { Some(Expr::test(Kind::And, terms)) } else { terms.pop() }
+    }
+
+    pub fn at(self, location: i32) -> Expr {
+        Expr { location, ..self }
+    }
+
+    pub fn with_typmod(self, typmod: i32) -> Expr {
+        Expr { typmod, ..self }
+    }
+
+    /// Relabels the expression as another type, without converting its value.
+    pub(crate) fn with_type(self, ty: Type) -> Expr {
+        Expr { ty, typmod: NO_TYPMOD, ..self }
+    }
+
+    /// Returns a reference to a column that holds this expression's value.
+    pub(crate) fn stored_in(&self, id: ColId) -> Expr {
+        self.with_kind(Kind::Column(id), Vec::new())
+    }
+
+    /// Returns another expression of the same type and location.
+    pub(crate) fn with_kind(&self, kind: Kind, args: Vec<Expr>) -> Expr {
+        Expr::new(kind, args, self.ty.clone()).with_typmod(self.typmod).at(self.location)
+    }
+
+    pub fn as_column(&self) -> Option<ColId> {
+        if let Kind::Column(id) = self.kind { Some(id) } else { None }
+    }
+
+    pub(crate) fn as_constant(&self) -> Option<&Value> {
+        if let Kind::Const(value) = &self.kind { Some(value) } else { None }
+    }
+
+    /// Returns the terms of its top-level `AND`s.
+    pub(crate) fn into_conjuncts(self) -> Vec<Expr> {
+        match self.kind {
+            Kind::And => self.args.into_iter().flat_map(Expr::into_conjuncts).collect(),
+            Kind::Const(Value::Bool(true)) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    /// Returns the first node, outermost first, that passes the test.
+    pub fn find(&self, test: &impl Fn(&Expr) -> bool) -> Option<&Expr> {
+        if test(self) { Some(self) } else { self.args.iter().find_map(|arg| arg.find(test)) }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size as usize
+    }
+
+    pub fn depth(&self) -> usize {
+        self.depth.into()
+    }
+
+    pub(crate) fn add_columns_to(&self, set: &mut ColumnSet) {
+        if let Kind::Column(id) = self.kind {
+            set.insert(id);
+        }
+        for arg in &self.args {
+            arg.add_columns_to(set);
+        }
+    }
+
+    pub fn columns(&self) -> ColumnSet {
+        ColumnSet::read_by([self])
+    }
+
+    /// Returns a copy in which `replace` has its way with each node, outermost first. What it puts
+    /// in is not looked into.
+    pub fn rewrite<E>(
+        &self,
+        replace: &mut impl FnMut(&Expr) -> Result<Option<Expr>, E>,
+    ) -> Result<Expr, E> {
+        if let Some(replaced) = replace(self)? {
+            return Ok(replaced);
+        }
+        let args = ledgerline_value::stack::with_stack(|| {
+            self.args.iter().map(|arg| arg.rewrite(replace)).collect::<Result<_, E>>()
+        })?;
+        Ok(self.with_kind(self.kind.clone(), args))
+    }
+
+    pub(crate) fn substitute(&self, value_of: &impl Fn(ColId) -> Option<Expr>) -> Expr {
+        let Ok(replaced) = self.rewrite::<std::convert::Infallible>(&mut |node| {
+            Ok(node.as_column().and_then(value_of))
+        });
+        replaced
+    }
+
+    /// Whether it is a relation's whole row, which has whatever columns the relation has now.
+    pub fn is_whole_row(&self) -> bool {
+        matches!(self.kind, Kind::Row(_))
+            && self.ty.oid() != Type::Record.oid()
+            && self.args.iter().all(|arg| matches!(arg.kind, Kind::Column(_) | Kind::Slot(_)))
+    }
+
+    pub fn returns_set(&self) -> bool {
+        match &self.kind {
+            Kind::Call(function) => matches!(function.body, ledgerline_value::Body::Set(_)),
+            Kind::Routine(function) => function.returns_set,
+            Kind::System(function) => function.returns_set,
+            _ => false,
+        }
+    }
+
+    /// Returns the volatility of this node alone, without that of its arguments.
+    pub(crate) fn own_volatility(&self) -> Volatility {
+        match &self.kind {
+            Kind::Call(function) => function.volatility_with(self.args.iter().map(|arg| &arg.ty)),
+            Kind::Distinct(function) | Kind::Quantified { operator: function, .. } => {
+                function.volatility
+            }
+            Kind::Cast(cast) => cast.volatility(),
+            Kind::System(function) => function.volatility,
+            Kind::Routine(function) => function.volatility,
+            // One that reads no outer column is run once for the statement.
+            Kind::Subquery(query) if query.volatile && !query.params.is_empty() => {
+                Volatility::Volatile
+            }
+            Kind::Subquery(_) | Kind::Subplan(_) => Volatility::Stable,
+            _ => Volatility::Immutable,
+        }
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        self.args.iter().map(Expr::volatility).fold(self.own_volatility(), Ord::max)
+    }
+
+    pub(crate) fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+}
+
+/// Whether two expressions are written alike, as `GROUP BY` and expression indexes require.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        use Kind::*;
+        let same_type = (&self.ty, self.typmod) == (&other.ty, other.typmod);
+        let same_kind = match (&self.kind, &other.kind) {
+            (Const(a), Const(b)) => self.ty == other.ty && identical(a, b),
+            (Param(a), Param(b)) | (Slot(a), Slot(b)) | (Field(a), Field(b)) => a == b,
+            (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
+            (Is(a), Is(b)) => a == b,
+            (Among(a), Among(b)) => a == b,
+            (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
+            (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,
+            (Distinct(a), Distinct(b)) | (Call(a), Call(b)) | (Int(_, a), Int(_, b)) => {
+                std::ptr::eq(*a, *b)
+            }
+            (Quantified { operator: a, all: x }, Quantified { operator: b, all: y }) => {
+                std::ptr::eq(*a, *b) && x == y
+            }
+            (Cast(_), Cast(_)) | (Array, Array) => same_type,
+            (Fit { explicit: a }, Fit { explicit: b }) => a == b && same_type,
+            (Slice(a), Slice(b)) => a == b,
+            (SetSlice(a, x), SetSlice(b, y)) => (a, x) == (b, y),
+            (Routine(a), Routine(b)) => a.oid == b.oid,
+            (System(a), System(b)) => std::ptr::eq(*a, *b),
+            (Subquery(a), Subquery(b)) => a.id == b.id,
+            (Subplan(a), Subplan(b)) => a.id == b.id,
+            (Aggregate(a), Aggregate(b)) => a == b,
+            (Window(a), Window(b)) => a == b,
+            (a, b) => std::mem::discriminant(a) == std::mem::discriminant(b),
+        };
+        same_kind && self.args == other.args
+    }
+}
+
+/// Tells whether two values are the same. This is stricter than equality, under which `1.0` and
+/// `1.00` do not differ.
+pub fn identical(a: &Value, b: &Value) -> bool {
+    let bytes = |value| {
+        let mut out = Vec::new();
+        row::encode_untyped(&mut out, value);
+        out
+    };
+    a == b && (matches!(a, Value::Null | Value::Int(_) | Value::Text(_)) || bytes(a) == bytes(b))
+}

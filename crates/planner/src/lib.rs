@@ -1,0 +1,16 @@
+#![doc = include_str!("../README.md")]
+
+pub mod bind;
+mod command;
+mod env;
+pub mod expr;
+pub mod logical;
+pub mod plan;
+mod statement;
+mod variables;
+pub mod write_rules;
+
+pub use command::Command;
+pub use env::{PlanEnv, SystemFunction};
+pub use statement::{Body, PlannedStatement, ResultColumn, plan_statement};
+pub use variables::{Variable, Variables};

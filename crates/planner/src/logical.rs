@@ -1,0 +1,510 @@
+//! What a query means, with no choice yet made of how to run it.
+//!
+//! Columns have statement-wide [`ColId`]s. An operator passes on all the columns of its input,
+//! unless it says otherwise; the planner drops those that nobody reads. A column that is read but
+//! made by no operator beneath belongs to an enclosing query.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use ledgerline_catalog::{Relation, RowLock, TreeId};
+use ledgerline_value::key::Order;
+use ledgerline_value::{Builtin, Field};
+
+use crate::Command;
+use crate::expr::{AggregateCall, ColId, ColumnSet, Expr};
+
+pub type SortKey = (ColId, Order);
+
+#[derive(Clone)]
+pub enum Logical {
+    Scan(Arc<Table>),
+    System {
+        relation: Arc<Relation>,
+        columns: Vec<ColId>,
+    },
+    Values {
+        rows: Vec<Vec<Expr>>,
+        columns: Vec<ColId>,
+    },
+    Cte {
+        cte: Arc<Cte>,
+        columns: Vec<ColId>,
+    },
+    /// The rows that the previous round of a [`Logical::Recursive`] made.
+    WorkTable {
+        id: usize,
+        columns: Vec<ColId>,
+    },
+    Filter {
+        input: Box<Logical>,
+        terms: Vec<Expr>,
+    },
+    Compute {
+        input: Box<Logical>,
+        exprs: Vec<(ColId, Expr)>,
+    },
+    /// Pairs each input row with the rows of set-returning calls, run in step.
+    Expand {
+        input: Box<Logical>,
+        calls: Vec<SetCall>,
+        ordinality: Option<ColId>,
+    },
+    Join {
+        kind: JoinKind,
+        left: Box<Logical>,
+        right: Box<Logical>,
+        on: Vec<Expr>,
+    },
+    /// Groups rows and computes aggregates. Of its input's columns it passes on only its keys.
+    Aggregate {
+        input: Box<Logical>,
+        keys: Vec<ColId>,
+        calls: Vec<(ColId, Expr)>,
+        /// The keys of the groups that exist even when there is no input.
+        always: Vec<Vec<ledgerline_value::Value>>,
+    },
+    Window {
+        input: Box<Logical>,
+        partition: Vec<ColId>,
+        order: Vec<SortKey>,
+        calls: Vec<(ColId, Expr)>,
+    },
+    Sort {
+        input: Box<Logical>,
+        keys: Vec<SortKey>,
+    },
+    /// Keeps the first of each run of rows with equal keys.
+    FirstOfRun {
+        input: Box<Logical>,
+        keys: Vec<ColId>,
+    },
+    Limit {
+        input: Box<Logical>,
+        count: Option<Expr>,
+        offset: Option<Expr>,
+        /// The sort keys, for `WITH TIES`.
+        ties: Vec<ColId>,
+    },
+    /// The top of a `security_barrier` view. Only leakproof conditions may be moved beneath it.
+    Barrier {
+        input: Box<Logical>,
+    },
+    /// Concatenates its branches, as `UNION ALL` does. It passes on no column of theirs: each
+    /// branch's columns become `columns`, by position.
+    Append {
+        branches: Vec<Branch>,
+        columns: Vec<ColId>,
+    },
+    Recursive {
+        id: usize,
+        /// The first term, and the one that is repeated.
+        branches: Box<[Branch; 2]>,
+        distinct: bool,
+        columns: Vec<ColId>,
+    },
+    Lock {
+        input: Box<Logical>,
+        targets: Vec<LockTarget>,
+        /// What a row must still satisfy if it changed before it could be locked.
+        recheck: Vec<Expr>,
+    },
+}
+
+/// One mention of a table.
+pub struct Table {
+    pub relation: Arc<Relation>,
+    pub alias: String,
+    /// The ids that this mention gives the table's columns, indexed by
+    /// [`ledgerline_catalog::ColumnId`].
+    pub columns: Vec<ColId>,
+    /// Holds the row's key in the table's tree, as a `bytea`.
+    pub key: ColId,
+    /// The primary key first, if there is one.
+    pub indexes: Vec<BoundIndex>,
+}
+
+#[derive(Clone)]
+pub struct BoundIndex {
+    pub name: String,
+    pub tree: TreeId,
+    pub primary: bool,
+    pub unique: bool,
+    pub nulls_not_distinct: bool,
+    /// Whether it may only settle `ON CONFLICT`, as its rows may be newer than the snapshot's.
+    pub withheld: bool,
+    pub keys: Vec<(Expr, Order)>,
+    pub predicate: Vec<Expr>,
+}
+
+#[derive(Clone)]
+pub struct Branch {
+    pub query: Logical,
+    pub columns: Vec<ColId>,
+}
+
+#[derive(Clone)]
+pub struct SetCall {
+    pub call: Expr,
+    pub columns: Vec<ColId>,
+    /// Whether each item is a record whose fields are the columns, and if so their types.
+    pub fields: Option<Arc<[Field]>>,
+    /// Whether it is in a select list. As in PostgreSQL, a function in `FROM` runs to its end.
+    pub on_demand: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    Semi,
+    Anti,
+}
+
+#[derive(Clone)]
+pub struct LockTarget {
+    pub table: Arc<Table>,
+    pub mode: RowLock,
+    pub when_busy: WhenBusy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WhenBusy {
+    Wait,
+    Skip,
+    Fail,
+}
+
+pub struct Cte {
+    pub id: usize,
+    pub name: String,
+    /// The CTE's query. It is `None` for a write, whose rows are stored before the main query
+    /// starts.
+    pub body: Option<Branch>,
+    /// The columns of enclosing queries that it reads.
+    pub params: Vec<ColId>,
+    /// `Some(false)` runs it in place at each mention; `None` does so if there is only one.
+    pub materialized: Option<bool>,
+    pub mentions: AtomicUsize,
+    /// The [`Logical::depth`] of its body.
+    pub depth: usize,
+}
+
+pub struct Subquery {
+    pub id: usize,
+    pub body: Branch,
+    pub test: SubqueryTest,
+    /// The columns of enclosing queries that it reads.
+    pub params: Vec<ColId>,
+    pub volatile: bool,
+    /// The [`Logical::depth`] of its body.
+    pub depth: usize,
+}
+
+#[derive(Clone)]
+pub enum SubqueryTest {
+    Exists,
+    Scalar,
+    /// All the columns of its one row, as a record.
+    Row(Arc<[Field]>),
+    Array,
+    /// The subquery is the right side of `op ANY` or `op ALL`. With several columns the operator is
+    /// a plain comparison.
+    Quantified {
+        operator: &'static Builtin,
+        all: bool,
+    },
+}
+
+/// A call of a window function. Its expression's `args` are the function's own, then the window's
+/// partition keys and sort keys, until the binder moves those to a [`Logical::Window`].
+#[derive(Clone, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub arguments: usize,
+    pub partition: usize,
+    pub order: Vec<Order>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(AggregateCall),
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: FrameBound,
+    pub end: FrameBound,
+    pub exclude: Exclude,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum FrameBound {
+    Unbounded,
+    Current,
+    Offset {
+        preceding: bool,
+        distance: Expr,
+        /// A `RANGE` frame has two expressions here, over a row of the sort key and the distance.
+        /// They give the key at the frame's edge, and any sort key converted to compare with that.
+        edge: Option<Box<(Expr, Expr)>>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exclude {
+    Nothing,
+    CurrentRow,
+    Group,
+    Ties,
+}
+
+impl Logical {
+    /// Makes a query that gives one row with no columns.
+    pub fn unit() -> Logical {
+        Logical::Values { rows: vec![Vec::new()], columns: Vec::new() }
+    }
+
+    pub(crate) fn is_unit(&self) -> bool {
+        matches!(self, Logical::Values { rows, columns } if rows.len() == 1 && columns.is_empty())
+    }
+
+    pub fn filter(self, terms: Vec<Expr>) -> Logical {
+        if terms.is_empty() { self } else { Logical::Filter { input: Box::new(self), terms } }
+    }
+
+    pub fn compute(self, exprs: Vec<(ColId, Expr)>) -> Logical {
+        if exprs.is_empty() { self } else { Logical::Compute { input: Box::new(self), exprs } }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Logical, on: Vec<Expr>) -> Logical {
+        if kind == JoinKind::Inner && self.is_unit() {
+            return right.filter(on);
+        }
+        Logical::Join { kind, left: Box::new(self), right: Box::new(right), on }
+    }
+
+    pub fn inputs(&self) -> Vec<&Logical> {
+        use Logical::*;
+        match self {
+            Scan(_) | System { .. } | Values { .. } | Cte { .. } | WorkTable { .. } => Vec::new(),
+            Filter { input, .. }
+            | Compute { input, .. }
+            | Expand { input, .. }
+            | Aggregate { input, .. }
+            | Window { input, .. }
+            | Sort { input, .. }
+            | FirstOfRun { input, .. }
+            | Limit { input, .. }
+            | Barrier { input }
+            | Lock { input, .. } => vec![input],
+            Join { left, right, .. } => vec![left, right],
+            Append { branches, .. } => branches.iter().map(|branch| &branch.query).collect(),
+            Recursive { branches, .. } => branches.iter().map(|branch| &branch.query).collect(),
+        }
+    }
+
+    /// Returns the levels of the tree that it heads, through its expressions, subqueries and CTEs.
+    pub fn depth(&self) -> usize {
+        let mut deepest = 0;
+        let mut pending = vec![(self, 1)];
+        while let Some((node, level)) = pending.pop() {
+            pending.extend(node.inputs().into_iter().map(|input| (input, level + 1)));
+            let mut beneath = if let Logical::Cte { cte, .. } = node { cte.depth } else { 0 };
+            node.for_each_expr(|expr| beneath = beneath.max(expr.depth()));
+            deepest = deepest.max(level + beneath);
+        }
+        deepest
+    }
+
+    /// Visits this operator's own expressions, and not those of its inputs.
+    fn for_each_expr(&self, mut visit: impl FnMut(&Expr)) {
+        use Logical::*;
+        match self {
+            Values { rows, .. } => rows.iter().flatten().for_each(visit),
+            Filter { terms, .. } | Join { on: terms, .. } => terms.iter().for_each(visit),
+            Compute { exprs, .. }
+            | Aggregate { calls: exprs, .. }
+            | Window { calls: exprs, .. } => exprs.iter().for_each(|(_, expr)| visit(expr)),
+            Expand { calls, .. } => calls.iter().for_each(|call| visit(&call.call)),
+            Limit { count, offset, .. } => count.iter().chain(offset).for_each(visit),
+            // A lock's `recheck` repeats conditions that are beneath it.
+            Scan(_)
+            | System { .. }
+            | Cte { .. }
+            | WorkTable { .. }
+            | Append { .. }
+            | Recursive { .. }
+            | Sort { .. }
+            | FirstOfRun { .. }
+            | Barrier { .. }
+            | Lock { .. } => {}
+        }
+    }
+
+    /// Returns every column that is made here or beneath, whether or not it is passed on.
+    pub fn made(&self) -> ColumnSet {
+        self.made_and_read().0
+    }
+
+    /// Returns the columns of enclosing queries that it reads.
+    pub fn free(&self) -> ColumnSet {
+        let (made, read) = self.made_and_read();
+        read.without(&made)
+    }
+
+    fn made_and_read(&self) -> (ColumnSet, ColumnSet) {
+        use Logical::*;
+        let mut made = ColumnSet::default();
+        let mut read = ColumnSet::default();
+        let mut pending = vec![self];
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            node.for_each_expr(|expr| expr.add_columns_to(&mut read));
+            match node {
+                Scan(table) => made.extend(table.columns.iter().copied().chain([table.key])),
+                Cte { cte, columns } => {
+                    made.extend(columns.iter().copied());
+                    read.extend(cte.params.iter().copied());
+                }
+                System { columns, .. }
+                | Values { columns, .. }
+                | WorkTable { columns, .. }
+                | Append { columns, .. }
+                | Recursive { columns, .. } => made.extend(columns.iter().copied()),
+                Compute { exprs, .. }
+                | Aggregate { calls: exprs, .. }
+                | Window { calls: exprs, .. } => {
+                    made.extend(exprs.iter().map(|(id, _)| *id));
+                }
+                Expand { calls, ordinality, .. } => {
+                    made.extend(calls.iter().flat_map(|call| &call.columns).copied());
+                    made.extend(*ordinality);
+                }
+                Filter { .. }
+                | Join { .. }
+                | Limit { .. }
+                | Sort { .. }
+                | FirstOfRun { .. }
+                | Barrier { .. }
+                | Lock { .. } => {}
+            }
+        }
+        (made, read)
+    }
+}
+
+/// An `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+pub struct Write {
+    pub table: Arc<Table>,
+    pub target: crate::write_rules::Target,
+    pub action: Action,
+    /// The `RETURNING` list, over the table's columns and those of `FROM` or `USING`.
+    pub returning: Option<Vec<Expr>>,
+    /// The column for `xmax`, which is set if `returning` reads it.
+    pub xmax: Option<ColId>,
+}
+
+pub enum Action {
+    /// Inserts rows. Each row has one expression for each of the table's columns, over a row of
+    /// `source`.
+    Insert {
+        source: Logical,
+        rows: Vec<Vec<Expr>>,
+        on_conflict: Option<Box<OnConflict>>,
+    },
+    Change {
+        /// The table, joined to `FROM` or `USING`, and filtered.
+        source: Logical,
+        /// The statement's filter again, to test a row that changed before it could be locked.
+        recheck: Vec<Expr>,
+        /// The new values of the columns, or `None` to delete the row.
+        assignments: Option<Assignments>,
+    },
+    Merge(Box<Merge<Logical>>),
+}
+
+/// A `MERGE` statement. `Source` lets the one type serve both as it is bound and as it is planned.
+pub struct Merge<Source> {
+    /// The rows of `USING`, each joined to the table's rows that match it, if any do.
+    pub source: Source,
+    pub on: Vec<Expr>,
+    pub clauses: Vec<MergeClause>,
+    /// There is one target for each kind of write that the clauses make.
+    pub targets: Vec<crate::write_rules::Target>,
+}
+
+pub struct MergeClause {
+    pub matched: bool,
+    /// Whether the clause was written without a condition. `AND true` counts as a condition.
+    pub is_unconditional: bool,
+    pub condition: Option<Expr>,
+    pub step: MergeStep,
+}
+
+pub enum MergeStep {
+    /// Inserts a row, which has one expression for each of the table's columns.
+    Insert(Vec<Expr>),
+    Update(Assignments),
+    Delete,
+    Nothing,
+}
+
+impl MergeClause {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let (row, assignments) = match &self.step {
+            MergeStep::Insert(row) => (&row[..], &[][..]),
+            MergeStep::Update(assignments) => (&[][..], &assignments[..]),
+            MergeStep::Delete | MergeStep::Nothing => (&[][..], &[][..]),
+        };
+        self.condition.iter().chain(row).chain(assignments.iter().map(|(_, value)| value))
+    }
+}
+
+impl MergeStep {
+    pub fn event(&self) -> Option<Command> {
+        match self {
+            MergeStep::Insert(_) => Some(Command::Insert),
+            MergeStep::Update(_) => Some(Command::Update),
+            MergeStep::Delete => Some(Command::Delete),
+            MergeStep::Nothing => None,
+        }
+    }
+}
+
+pub type Assignments = Vec<(ledgerline_catalog::ColumnId, Expr)>;
+
+pub struct OnConflict {
+    /// The trees of the unique indexes whose conflicts it takes.
+    pub arbiters: Vec<TreeId>,
+    pub update: Option<ConflictUpdate>,
+}
+
+pub struct ConflictUpdate {
+    pub target: crate::write_rules::Target,
+    /// The columns of the proposed row.
+    pub excluded: Vec<ColId>,
+    pub assignments: Assignments,
+    pub condition: Option<Expr>,
+}

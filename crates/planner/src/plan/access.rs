@@ -1,0 +1,330 @@
+//! Choosing an index, and the part of it to read.
+//!
+//! There are no statistics, so the estimates below are fixed guesses. Their sizes matter only against
+//! each other. A cost is counted in the time that it takes to scan one row.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::Direction;
+use ledgerline_catalog::row_format::Layout;
+use ledgerline_value::{Comparison, Result, Type, Volatility};
+
+use super::key_match::{End, Matcher};
+use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, SORT_COST, Scan};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, implies};
+use crate::logical::{BoundIndex, SortKey, Table};
+
+/// Every table is taken to be large, because its plans may still be in use when it is.
+const TABLE_ROWS: f64 = 1e6;
+/// An estimate of one row stands for a certainty, on which a join relies. A guess is never lower than this.
+const LEAST_GUESSED_ROWS: f64 = 2.0;
+/// How many values a list such as `= ANY ($1)` is taken to have.
+const LIST_LENGTH: f64 = 10.0;
+
+/// The cost of finding a key from the root of its tree.
+const SEEK_COST: f64 = 16.0;
+/// The cost of a row that a secondary index gives alone. The table's own tree wins a tie with it.
+const INDEX_ONLY_ROW_COST: f64 = 1.1;
+/// Breaks a tie in favour of a scan that gives an order which would help, though none is required.
+const UNORDERED_PENALTY: f64 = 1.01;
+/// The most that a range is taken to cost, as a share of the cost of a wider one that contains it.
+const NARROWER_RANGE_SHARE: f64 = 0.5;
+
+// The shares of a table that an index's range is taken to hold. They are low, because using an index
+// in vain costs a bounded factor, and not using one does not.
+/// The estimated share of a table's rows that match an equality on the first key.
+const FIRST_EQUALITY_SHARE: f64 = 1e-4;
+/// The estimated share of the remaining rows that match each further equality.
+const FURTHER_EQUALITY_SHARE: f64 = 0.3;
+/// The estimated share of rows that pass each end of a range, or a partial index's predicate.
+const BOUND_SHARE: f64 = 0.04;
+
+// The shares of their rows that filters are taken to pass.
+const EQUALITY_FILTER_SHARE: f64 = 0.01;
+/// The estimated share of rows that pass an `IN` or an `IS NULL`.
+const LIST_FILTER_SHARE: f64 = 0.05;
+const OTHER_FILTER_SHARE: f64 = 0.4;
+
+/// Returns how many of so many rows are taken to pass these filters.
+pub(super) fn after_filters<'a>(rows: f64, terms: impl IntoIterator<Item = &'a Expr>) -> f64 {
+    let share = |term: &Expr| match term.kind {
+        Kind::Compare(Comparison::Eq) => EQUALITY_FILTER_SHARE,
+        Kind::Quantified { all: false, .. } | Kind::Is(None) => LIST_FILTER_SHARE,
+        _ => OTHER_FILTER_SHARE,
+    };
+    (rows * terms.into_iter().map(share).product::<f64>()).max(rows.min(LEAST_GUESSED_ROWS))
+}
+
+/// One way to read a table. Its expressions are not yet lowered.
+pub(super) struct Access<'t> {
+    /// The index to read, or `None` to scan the whole table.
+    pub index: Option<&'t BoundIndex>,
+    pub range: KeyRange,
+    /// The filters that the range does not imply.
+    pub rest: Vec<Expr>,
+    /// Set if it gives the order that was asked for.
+    direction: Option<Direction>,
+    pub rows: f64,
+    cost: f64,
+}
+
+impl Access<'_> {
+    /// Estimates what this access costs a parent with this need. A parent that has to sort reads
+    /// every row, whereas one that gets its order stops at its limit.
+    pub fn score(&self, need: &Need) -> f64 {
+        match (self.direction, need.insists) {
+            (None, true) if !need.order.is_empty() => self.cost + self.rows * SORT_COST,
+            (None, _) if !need.order.is_empty() => self.cost * UNORDERED_PENALTY,
+            _ => self.cost * need.limit.map_or(1.0, |limit| (limit / self.rows).min(1.0)),
+        }
+    }
+
+    /// Whether this access seeks by every condition that `wider` seeks by, and by more. It then
+    /// costs at worst a look-up for each row that the other reads, whereas nothing bounds how many
+    /// rows the other reads in vain, unless it has a whole unique key or stops at a limit.
+    fn is_within(&self, wider: &Self, need: &Need) -> bool {
+        let stops_early = |access: &Self| need.limit.is_some() && access.direction.is_some();
+        self.rest.len() < wider.rest.len()
+            && self.rest.iter().all(|filter| wider.rest.contains(filter))
+            && !wider.range.exact
+            && (stops_early(self) || !stops_early(wider))
+    }
+}
+
+impl Planner<'_> {
+    /// Returns the cheapest way to read a table.
+    pub(super) fn choose_access<'t>(&mut self, table: &'t Table, need: &Need) -> Access<'t> {
+        let own: ColumnSet = table.columns.iter().copied().chain([table.key]).collect();
+        let rows = after_filters(TABLE_ROWS, &need.filters);
+        let mut best = Access {
+            index: None,
+            range: KeyRange::default(),
+            rest: need.filters.clone(),
+            direction: None,
+            rows,
+            cost: TABLE_ROWS,
+        };
+        let mut accesses: Vec<_> = table
+            .indexes
+            .iter()
+            .filter(|index| !index.withheld)
+            .filter_map(|index| self.index_access(table, index, &own, need))
+            .collect();
+        // One row for certain is better than any guess.
+        if accesses.iter().any(|access| access.range.is_single_key()) {
+            accesses.retain(|access| access.range.is_single_key());
+        }
+        // All ways give the same rows, so the most certain guess holds for each.
+        best.rows = accesses.iter().map(|access| access.rows).fold(rows, f64::min);
+        let cost_within_wider = |access: &Access| {
+            let wider = accesses.iter().filter(|other| access.is_within(other, need));
+            wider.map(|other| other.cost * NARROWER_RANGE_SHARE).fold(access.cost, f64::min)
+        };
+        let costs: Vec<_> = accesses.iter().map(cost_within_wider).collect();
+        for (mut access, cost) in accesses.into_iter().zip(costs) {
+            (access.rows, access.cost) = (best.rows, cost);
+            if access.score(need) < best.score(need) {
+                best = access;
+            }
+        }
+        best
+    }
+
+    /// Returns how this index would read the table. `None` if it is partial and may lack some of
+    /// the rows.
+    fn index_access<'t>(
+        &mut self,
+        table: &Table,
+        index: &'t BoundIndex,
+        own: &ColumnSet,
+        need: &Need,
+    ) -> Option<Access<'t>> {
+        if !index.predicate.iter().all(|term| implies(self.env, &need.filters, term)) {
+            return None;
+        }
+        let mut matcher = Matcher::new(&need.filters, own);
+        let range = self.key_range(index, &mut matcher);
+        let rest = matcher.remaining();
+
+        let seeks = if range.has_list() { LIST_LENGTH } else { 1.0 };
+        let entries = seeks * entries_in_range(index, &range);
+        let row_cost = if index.primary {
+            1.0
+        } else if covers(table, index, own, &need.columns.and_read_by(&rest)) {
+            INDEX_ONLY_ROW_COST
+        } else {
+            SEEK_COST
+        };
+        // A single row is in every order.
+        let direction = if range.is_single_key() {
+            Some(Direction::Forward)
+        } else {
+            direction_for(table, index, &matcher, &need.order)
+        };
+        Some(Access {
+            index: Some(index),
+            range,
+            rows: after_filters(entries, &rest),
+            cost: seeks * SEEK_COST + entries * row_cost,
+            rest,
+            direction,
+        })
+    }
+
+    /// Builds an index's range from equalities for as many leading keys as have them, and then
+    /// bounds on the next. Only one of the equalities may be a list, since the scan seeks once for
+    /// each combination of their values.
+    fn key_range(&mut self, index: &BoundIndex, matcher: &mut Matcher<'_>) -> KeyRange {
+        let mut equal = Vec::new();
+        let mut has_list = false;
+        for (key, _) in &index.keys {
+            if let Some(term) = matcher.take_equality(key) {
+                equal.push(term);
+            } else if !has_list && let Some(list) = matcher.take_list(key, self.next_id) {
+                self.next_id += 1;
+                equal.push(list);
+                has_list = true;
+            } else {
+                break;
+            }
+        }
+        // A unique index may hold any number of nulls, unless it was declared otherwise.
+        let exact = index.unique
+            && equal.len() == index.keys.len()
+            && (index.nulls_not_distinct
+                || !equal.iter().any(|term| matches!(term, KeyTerm::Null)));
+        let later = &index.keys[equal.len()..];
+        KeyRange {
+            orders: index.keys.iter().map(|(_, order)| *order).collect(),
+            low: matcher.bound(later, End::Low),
+            high: matcher.bound(later, End::High),
+            equal,
+            exact,
+        }
+    }
+
+    pub(super) fn lower_range(&mut self, mut range: KeyRange) -> Result<KeyRange> {
+        let terms = range.equal.iter_mut().filter_map(|term| match term {
+            KeyTerm::Value(expr) | KeyTerm::Any(expr) => Some(expr),
+            KeyTerm::Null => None,
+        });
+        let bounds =
+            range.low.iter_mut().chain(&mut range.high).flat_map(|bound| &mut bound.values);
+        for expr in terms.chain(bounds) {
+            *expr = self.lower(expr, &[])?;
+        }
+        Ok(range)
+    }
+
+    pub(super) fn plan_scan(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
+        let Access { index, range, rest, direction, rows, cost } = self.choose_access(table, need);
+
+        // Decode only the columns that the parent or a remaining filter reads.
+        let wanted = need.columns.and_read_by(&rest);
+        let position =
+            |key: &Expr| table.columns.iter().position(|id| Some(*id) == key.as_column());
+        let secondary = index.filter(|index| !index.primary).map(|index| {
+            index.keys.iter().map(|(key, order)| (position(key), *order)).collect::<Vec<_>>()
+        });
+        let with_key = wanted.contains(table.key);
+        let (decoder, given) = Layout::of(&table.relation)?.decoder(
+            &|column| wanted.contains(table.columns[column]),
+            secondary.as_deref(),
+            with_key,
+        );
+        let mut layout: Vec<ColId> = given.iter().map(|&column| table.columns[column]).collect();
+        layout.extend(with_key.then_some(table.key));
+
+        // A filter that may wait, for a subquery or a function, goes in an operator above the scan.
+        let (waiting, mut quick): (Vec<_>, Vec<_>) =
+            rest.into_iter().partition(|filter| filter.waits);
+
+        // An operand that cannot change during the statement is computed once, and not for each row.
+        let mut invariants = Vec::new();
+        let comparisons = quick.iter_mut().filter(|filter| matches!(filter.kind, Kind::Compare(_)));
+        for operand in comparisons.flat_map(|filter| &mut filter.args).filter(|_| !range.exact) {
+            if operand.volatility() == Volatility::Stable && operand.columns().is_empty() {
+                let id = ColId(self.fresh_id());
+                invariants.push((id, self.lower(operand, &[])?));
+                *operand = operand.stored_in(id);
+            }
+        }
+
+        let scan = Scan {
+            table: table.clone(),
+            index: index.map(|index| index.name.clone()),
+            tree: index.map_or(decoder.table, |index| index.tree),
+            range: self.lower_range(range)?,
+            direction: direction.unwrap_or(Direction::Forward),
+            decoder,
+            invariants,
+            filter: self.lower_condition(&quick, &layout)?,
+        };
+        let node = PlanNode::new(Op::Scan(Box::new(scan)), layout, rows, cost, direction.is_some());
+        Ok(PlanNode { rows, ..self.filter(node, &waiting)? })
+    }
+}
+
+/// Returns how many entries a range is taken to hold, for each value of its list if it has one.
+fn entries_in_range(index: &BoundIndex, range: &KeyRange) -> f64 {
+    if range.exact {
+        return 1.0;
+    }
+    let equalities = range.equal.len();
+    let bounds = i32::from(range.low.is_some())
+        + i32::from(range.high.is_some())
+        + i32::from(!index.predicate.is_empty());
+    let share = FIRST_EQUALITY_SHARE.powi(equalities.min(1) as i32)
+        * FURTHER_EQUALITY_SHARE.powi(equalities.saturating_sub(1) as i32)
+        * BOUND_SHARE.powi(bounds);
+    (TABLE_ROWS * share).max(LEAST_GUESSED_ROWS)
+}
+
+/// Whether a secondary index holds all of the table's `own` columns that are `wanted`. Each of its
+/// entries has the row's primary key too.
+fn covers(table: &Table, index: &BoundIndex, own: &ColumnSet, wanted: &ColumnSet) -> bool {
+    let primary = table.indexes.first().filter(|first| first.primary);
+    let keys = index.keys.iter().chain(primary.iter().flat_map(|primary| &primary.keys));
+    let held = keys.filter_map(|(key, _)| key.as_column()).chain([table.key]).collect();
+    !wanted.without(&held).intersects(own)
+}
+
+/// Returns the direction in which an index gives an order, if one does.
+fn direction_for(
+    table: &Table,
+    index: &BoundIndex,
+    matcher: &Matcher<'_>,
+    order: &[SortKey],
+) -> Option<Direction> {
+    let never_null = |key: &Expr| {
+        let column = table.columns.iter().position(|id| Some(*id) == key.as_column());
+        column.is_some_and(|at| table.relation.columns[at].not_null) || matcher.rejects_null(key)
+    };
+    // Entries with equal keys lie in the order of the primary key.
+    let primary = table.indexes.first().filter(|first| first.primary);
+    let tail = primary.iter().flat_map(|primary| &primary.keys);
+    let mut keys =
+        index.keys.iter().chain(tail.filter(|key| !index.keys.iter().any(|k| k.0 == key.0)));
+    // Each wanted key must be the index's next one, and all must need the same direction. A key
+    // that has one value in every row, on either side, bears on no order and is skipped.
+    let mut backward = None;
+    let mut passed = Vec::new();
+    for (id, wanted) in order {
+        let column = Expr::column(*id, Type::Unknown);
+        if passed.contains(id) || matcher.is_fixed(&column) {
+            continue;
+        }
+        // Once the whole primary key is passed there are no ties left to break.
+        let Some((key, given)) = keys.find(|(key, _)| !matcher.is_fixed(key)) else {
+            primary?;
+            break;
+        };
+        let reversed = wanted.descending != given.descending;
+        let nulls_fit = (wanted.nulls_first != given.nulls_first) == reversed || never_null(key);
+        if *key != column || !nulls_fit || *backward.get_or_insert(reversed) != reversed {
+            return None;
+        }
+        passed.push(*id);
+    }
+    Some(if backward == Some(true) { Direction::Backward } else { Direction::Forward })
+}

@@ -1,0 +1,91 @@
+//! Reading a table once for each side of an `OR`, and putting branches together.
+
+use std::sync::Arc;
+
+use ledgerline_value::Result;
+
+use super::{MAX_EFFORT, Need, Op, PlanNode, Planner, passed_on};
+use crate::expr::{Expr, Kind};
+use crate::logical::Table;
+
+/// The most alternatives into which an `OR` is split. Each alternative repeats those before it, so
+/// the plan grows with the square of this.
+const MAX_ALTERNATIVES: usize = 48;
+/// Limits the splitting of `OR`s. Each alternative of each `OR` has a copy of all the filters, so
+/// their number and size are bounded.
+const MAX_SPLITS: usize = 32;
+const MAX_SPLIT_NODES: usize = 50_000;
+
+/// Needs that between them give the rows of `need`, each once, if filter `at` is an `OR`.
+fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
+    let Expr { kind: Kind::Or, args: terms, waits: false, .. } = &need.filters[at] else {
+        return None;
+    };
+    if terms.len() > MAX_ALTERNATIVES || need.filters.iter().any(Expr::is_volatile) {
+        return None;
+    }
+    let alternative = |index: usize| {
+        let earlier = Expr::test(Kind::Or, terms[..index].to_vec());
+        let is_new = (index > 0).then(|| Expr::test(Kind::Is(Some(true)), vec![earlier]).negated());
+        let mut need = need.clone();
+        need.filters
+            .splice(at..=at, is_new.into_iter().chain(terms[index].clone().into_conjuncts()));
+        need
+    };
+    Some((0..terms.len()).map(alternative).collect())
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_table(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
+        if self.effort >= MAX_EFFORT
+            || need.filters.iter().map(Expr::size).sum::<usize>() > MAX_SPLIT_NODES
+        {
+            return self.plan_scan(table, need);
+        }
+        let splits = (0..need.filters.len()).filter_map(|at| split(need, at));
+        let mut splits = splits.take(MAX_SPLITS).peekable();
+        if splits.peek().is_none() {
+            return self.plan_scan(table, need);
+        }
+        let mut whole = self.choose_access(table, need);
+        let mut best: Option<(f64, Vec<Need>)> = None;
+        for parts in splits {
+            self.effort += parts.len();
+            let accesses: Vec<_> = parts.iter().map(|it| self.choose_access(table, it)).collect();
+            if accesses.iter().all(|access| access.range.narrows()) {
+                whole.rows = whole.rows.min(accesses.iter().map(|access| access.rows).sum());
+                let score = accesses.iter().map(|access| access.score(need)).sum();
+                best = best.filter(|best| best.0 <= score).or(Some((score, parts)));
+            }
+        }
+        let Some((_, parts)) = best.filter(|best| best.0 < whole.score(need)) else {
+            return self.plan_scan(table, need);
+        };
+        let columns = table.columns.iter().chain([&table.key]).copied();
+        let outputs: Vec<_> =
+            columns.filter(|id| need.columns.contains(*id)).map(passed_on).collect();
+        let mut branches = Vec::new();
+        for part in &parts {
+            let scan = self.plan_scan(table, part)?;
+            branches.push(self.project(scan, outputs.clone())?);
+        }
+        Ok(PlanNode::append(branches, need))
+    }
+}
+
+impl PlanNode {
+    /// Combines branches that have one layout. The result is in the order that `need` asks for if
+    /// they all are.
+    pub(super) fn append(branches: Vec<PlanNode>, need: &Need) -> PlanNode {
+        let (rows, cost) = branches.iter().fold((0.0, 0.0), |(r, c), n| (r + n.rows, c + n.cost));
+        let layout = branches[0].layout.clone();
+        let ordered = !need.order.is_empty()
+            && need.order.iter().all(|(id, _)| layout.contains(id))
+            && branches.iter().all(|branch| branch.ordered);
+        let op = match ordered {
+            true => Op::Merge { keys: branches[0].slot_orders(&need.order), branches },
+            false => Op::Append(branches),
+        };
+        PlanNode::new(op, layout, rows, cost, ordered)
+    }
+}

@@ -1,0 +1,44 @@
+//! What the equalities of an inner join imply: from `a = $1` and `a = b`, that `b = $1`.
+
+use ledgerline_value::{Comparison, Type};
+use rustc_hash::FxHashMap;
+
+use super::MAX_COPIED_NODES;
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+
+/// Returns conditions that give a column of the join one value, and that hold wherever all of `terms`
+/// do. `joined` has the columns of all the join's sides. No term may be volatile.
+pub(super) fn implied_values(terms: &[Expr], joined: &ColumnSet) -> Vec<Expr> {
+    let column = |expr: &Expr| expr.as_column().filter(|id| joined.contains(*id));
+    let mut fixed: FxHashMap<ColId, Expr> = FxHashMap::default();
+    for (term, key, value) in equalities(terms) {
+        let is_plain = !value.waits && value.size() < MAX_COPIED_NODES;
+        if let Some(id) = column(key).filter(|_| is_plain && !value.columns().intersects(joined)) {
+            fixed.insert(id, term.clone());
+        }
+    }
+    // Between two types an equality need not be transitive, as a conversion may round.
+    let mut implied = Vec::new();
+    for (_, known, other) in equalities(terms) {
+        if let (Some(known_id), Some(other_id)) = (column(known), column(other))
+            && known.ty == other.ty
+            && known.ty != Type::Unknown
+            && !fixed.contains_key(&other_id)
+            && let Some(term) = fixed.get(&known_id)
+        {
+            let term = term.substitute(&|id| (id == known_id).then(|| other.clone()));
+            fixed.insert(other_id, term.clone());
+            implied.push(term);
+        }
+    }
+    implied
+}
+
+/// Gives each term that is an equality, with its operands in both orders.
+fn equalities(terms: &[Expr]) -> impl Iterator<Item = (&Expr, &Expr, &Expr)> {
+    let both_ways = terms.iter().filter_map(|term| match (&term.kind, &term.args[..]) {
+        (Kind::Compare(Comparison::Eq), [a, b]) => Some([(term, a, b), (term, b, a)]),
+        _ => None,
+    });
+    both_ways.flatten()
+}

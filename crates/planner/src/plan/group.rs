@@ -1,0 +1,173 @@
+//! Planning aggregates and windows.
+
+use ledgerline_value::key::Order;
+use ledgerline_value::{Result, Value};
+
+use super::{Aggregate, Grouping, Need, Op, PlanNode, Planner, Window, passed_on};
+use crate::expr::{AggregateCall, ColId, ColumnSet, Expr, Kind};
+use crate::logical::{Branch, FrameBound, Logical, SortKey, WindowFunction};
+
+/// Returns an aggregate call's inputs, with its filter guarding its arguments, which may fail for
+/// the rows that it rejects.
+fn guarded(call: &AggregateCall, inputs: &[Expr]) -> Vec<Expr> {
+    let mut inputs = inputs.to_vec();
+    if let Some((filter, others)) = inputs.split_last_mut().filter(|_| call.filtered) {
+        for input in others.iter_mut().filter(|input| !input.args.is_empty() || input.waits) {
+            let branches = vec![filter.clone(), input.clone(), Expr::null(input.ty.clone())];
+            *input = input.with_kind(Kind::Case, branches);
+        }
+    }
+    inputs
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_aggregate(
+        &mut self,
+        input: &Logical,
+        keys: &[ColId],
+        exprs: &[(ColId, Expr)],
+        always: &[Vec<Value>],
+        need: Need,
+    ) -> Result<PlanNode> {
+        let mut calls = Vec::new();
+        let mut inputs = Vec::new();
+        for (_, expr) in exprs {
+            let Kind::Aggregate(call) = &expr.kind else { unreachable!("the binder put it here") };
+            inputs.extend(guarded(call, &expr.args));
+            calls.push(AggregateCall::clone(call));
+        }
+        // Groups can come in any order of the keys, so try for the one that the parent wants.
+        let helps = always.is_empty() && need.order.iter().all(|(id, _)| keys.contains(id));
+        let mut order: Vec<SortKey> = Vec::new();
+        let wanted = need.order.iter().copied().filter(|_| helps);
+        for key in wanted.chain(keys.iter().map(|id| (*id, Order::ASC))) {
+            if !order.iter().any(|(id, _)| *id == key.0) {
+                order.push(key);
+            }
+        }
+        let mut columns = ColumnSet::read_by(&inputs);
+        columns.extend(keys.iter().copied());
+
+        let below = Need { filters: need.filters, order: order.clone(), ..Need::columns(columns) };
+        let node = if calls.iter().any(AggregateCall::sorts) {
+            self.plan_sorted(input, below, &order)?
+        } else if keys.is_empty()
+            && let Some(extremes) = self.plan_extremes(input, exprs, &below.columns)?
+        {
+            extremes
+        } else {
+            self.plan(input, below)?
+        };
+        let ascending = order.iter().all(|(_, order)| *order == Order::ASC);
+        let sort_groups = helps && ascending && !need.order.is_empty();
+        let strategy =
+            if node.ordered { Grouping::Streaming } else { Grouping::Hashed { sort_groups } };
+        let ordered = keys.is_empty() || (helps && node.ordered) || sort_groups;
+
+        let mut outputs: Vec<_> = order.iter().map(|(id, _)| passed_on(*id)).collect();
+        outputs.extend(inputs.into_iter().map(|input| (ColId(self.fresh_id()), input)));
+        let input = self.project(node, outputs)?;
+        let layout = order.iter().map(|key| key.0).chain(exprs.iter().map(|call| call.0)).collect();
+        let rows = if keys.is_empty() { 1.0 } else { (input.rows / 10.0).max(2.0) };
+        let cost = input.cost + input.rows;
+        let aggregate =
+            Aggregate { input, keys: order.len(), calls, always: always.to_vec(), strategy };
+        Ok(PlanNode::new(Op::Aggregate(Box::new(aggregate)), layout, rows, cost, ordered))
+    }
+
+    /// Plans to read just the rows that hold the extremes, if every call is the `min` or `max` of
+    /// an indexed column.
+    fn plan_extremes(
+        &mut self,
+        input: &Logical,
+        calls: &[(ColId, Expr)],
+        columns: &ColumnSet,
+    ) -> Result<Option<PlanNode>> {
+        // The input must be one table, under no volatile filter.
+        let (table, terms) = match input {
+            Logical::Filter { input, terms } => (&**input, &terms[..]),
+            other => (other, &[][..]),
+        };
+        let Logical::Scan(table) = table else { return Ok(None) };
+        if calls.is_empty() || terms.iter().any(Expr::is_volatile) {
+            return Ok(None);
+        }
+        // Each call becomes a branch that reads the first non-null value in its order.
+        let columns = columns.iter().collect::<Vec<_>>();
+        let mut branches = Vec::new();
+        for (_, expr) in calls {
+            let (Kind::Aggregate(call), [value]) = (&expr.kind, &expr.args[..]) else {
+                return Ok(None);
+            };
+            let key = match (call.function.name, value.as_column()) {
+                ("min", Some(id)) => (id, Order::ASC),
+                ("max", Some(id)) => (id, Order::DESC),
+                _ => return Ok(None),
+            };
+            let known = Expr::test(Kind::Is(None), vec![value.clone()]).negated();
+            let filters = [terms, &[known]].concat();
+            let need = Need {
+                filters,
+                order: vec![key],
+                insists: true,
+                limit: Some(1.0),
+                ..Need::default()
+            };
+            // This pays only if a scan gives that order without a sort.
+            if !self.plan_scan(table, &need)?.ordered {
+                return Ok(None);
+            }
+            let input = Box::new(Logical::Scan(table.clone()).filter(need.filters));
+            let input = Box::new(Logical::Sort { input, keys: need.order });
+            let count = Some(Expr::constant(1, ledgerline_value::Type::Int8));
+            let query = Logical::Limit { input, count, offset: None, ties: Vec::new() };
+            branches.push(Branch { query, columns: columns.clone() });
+        }
+        let need = Need::columns(columns.iter().copied().collect());
+        self.plan(&Logical::Append { branches, columns }, need).map(Some)
+    }
+
+    pub(super) fn plan_window(
+        &mut self,
+        input: &Logical,
+        partition: &[ColId],
+        order: &[SortKey],
+        exprs: &[(ColId, Expr)],
+        need: Need,
+    ) -> Result<PlanNode> {
+        // Sort the input by the partition keys, and then by the window's order.
+        let by_partition = partition.iter().map(|id| (*id, Order::ASC));
+        let keys: Vec<_> = by_partition.chain(order.iter().copied()).collect();
+        let ordered = keys.starts_with(&need.order);
+        let columns = need.columns.and_read_by(exprs.iter().map(|(_, expr)| expr));
+        let node = self.plan_sorted(input, Need { columns, limit: None, ..need }, &keys)?;
+
+        // Collect each call's inputs, noting the slot at which they will start.
+        let mut calls = Vec::new();
+        let mut inputs = Vec::new();
+        for (_, expr) in exprs {
+            let Kind::Window(call) = &expr.kind else { unreachable!("the binder put it here") };
+            let mut call = (**call).clone();
+            for bound in [&mut call.frame.start, &mut call.frame.end] {
+                if let FrameBound::Offset { distance, .. } = bound {
+                    *distance = self.lower(distance, &[])?;
+                }
+            }
+            let own = match &call.function {
+                WindowFunction::Aggregate(aggregate) => guarded(aggregate, &expr.args),
+                _ => expr.args.clone(),
+            };
+            calls.push((call, node.layout.len() + inputs.len()));
+            inputs.extend(own.into_iter().map(|input| (ColId(self.fresh_id()), input)));
+        }
+        // Compute those inputs after the existing columns, and put the window operator on top.
+        let all = node.layout.iter().copied().collect();
+        let input = self.reshape(node, &all, inputs)?;
+        let partition = input.slots(partition);
+        let order = input.slot_orders(order);
+        let mut node = input
+            .wrap(|input| Op::Window(Box::new(Window { input: *input, partition, order, calls })));
+        node.layout.extend(exprs.iter().map(|(id, _)| *id));
+        Ok(PlanNode { ordered, ..node })
+    }
+}

@@ -1,0 +1,474 @@
+//! Ordering joins, and preparing the ways in which each may run.
+
+use ledgerline_catalog::TreeId;
+use ledgerline_value::key::Order;
+use ledgerline_value::{Comparison, Result};
+
+use super::equalities::implied_values;
+use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, SORT_COST, passed_on};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, rejects_null};
+use crate::logical::{JoinKind, Logical, SortKey};
+
+/// How far ahead in `FROM` the next side is looked for. Planning would otherwise take time that grows
+/// with the cube of the number of tables.
+const MAX_CANDIDATES: usize = 24;
+/// The next side is chosen by its rows. Its cost, weighted by this, only breaks ties.
+const COST_WEIGHT: f64 = 1e-3;
+/// How much worse a first side is for not giving the order that the result must have.
+const LATE_SORT_PENALTY: f64 = 1.5;
+/// A first side that has its range only from another's conditions loses a tie with that one.
+const IMPLIED_RANGE_PENALTY: f64 = 1.01;
+/// The score of a list of keys as the first side. Only a row that is certainly alone does better.
+const KEY_LIST_SCORE: f64 = 1.5;
+/// A look-up is prepared if it is this many times cheaper than reading the whole right side.
+const LEAST_LOOKUP_GAIN: f64 = 4.0;
+/// How many partners a row is taken to have in a join by keys that no index serves.
+const PARTNERS_BY_KEY: f64 = 1.5;
+/// The cost of hashing or merging a row of either side, in rows scanned.
+const BULK_ROW_COST: f64 = 2.0;
+
+/// One side of a join.
+struct Side<'q> {
+    query: &'q Logical,
+    /// The columns that this side gives.
+    made: ColumnSet,
+    /// The columns that it reads from its neighbours, or from further out.
+    free: ColumnSet,
+    /// The conditions on this side alone.
+    filters: Vec<Expr>,
+    /// Conditions that follow from the join's, and would narrow this side's scan if it came first.
+    /// In any later place the join's own conditions do that.
+    implied: Vec<Expr>,
+    /// Whether it is a list of values by which another side can be looked up.
+    is_key_list: bool,
+}
+
+impl<'q> Side<'q> {
+    fn new(query: &'q Logical) -> Side<'q> {
+        let (filters, implied) = Default::default();
+        Side { query, made: query.made(), free: query.free(), filters, implied, is_key_list: false }
+    }
+
+    fn need(&self, columns: &ColumnSet) -> Need {
+        Need { filters: self.filters.clone(), ..Need::columns(columns.clone()) }
+    }
+
+    /// Asks for all its columns, in the rows that pass `more` as well as its own conditions.
+    fn need_with(&self, more: impl IntoIterator<Item = Expr>) -> Need {
+        let mut need = self.need(&self.made);
+        need.filters.extend(more);
+        need
+    }
+}
+
+/// A side to join to all that came before it.
+struct Step<'q> {
+    kind: JoinKind,
+    right: Side<'q>,
+    on: Vec<Expr>,
+}
+
+/// Takes out the terms whose columns pass the test. A volatile term must stay where it was written.
+fn take_if(terms: &mut Vec<Expr>, test: impl Fn(&ColumnSet) -> bool) -> Vec<Expr> {
+    terms.extract_if(.., |term| !term.is_volatile() && test(&term.columns())).collect()
+}
+
+/// Reads a term as an equality of an expression of each side.
+fn as_keys<'e>(
+    term: &'e Expr,
+    left: &ColumnSet,
+    right: &ColumnSet,
+) -> Option<(&'e Expr, &'e Expr)> {
+    let (Kind::Compare(Comparison::Eq), [a, b]) = (&term.kind, &term.args[..]) else { return None };
+    let only = |expr: &Expr, own, other| {
+        expr.columns().intersects(own) && !expr.columns().intersects(other)
+    };
+    let fits = |(a, b): &(&Expr, &Expr)| only(a, left, right) && only(b, right, left);
+    [(a, b), (b, a)].into_iter().find(fits).filter(|_| !term.is_volatile())
+}
+
+/// Returns the order that a merge on these keys needs; none unless they are plain columns.
+fn merge_order<'e>(keys: impl Iterator<Item = &'e Expr>) -> Vec<SortKey> {
+    keys.map(|key| Some((key.as_column()?, Order::ASC))).collect::<Option<_>>().unwrap_or_default()
+}
+
+/// Lists the sides and the conditions of a tree of inner joins, which may be joined in any order.
+fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Expr>) {
+    match query {
+        Logical::Join { kind: JoinKind::Inner, left, right, on }
+            if !on.iter().any(Expr::is_volatile) =>
+        {
+            ledgerline_value::stack::with_stack(|| flatten(left, sides, terms));
+            flatten(right, sides, terms);
+            terms.extend(on.iter().cloned());
+        }
+        _ => sides.push(Side::new(query)),
+    }
+}
+
+/// Whether a query reads no table, as `VALUES` and `unnest` do not. It is read whole in any order of joins.
+fn is_list(mut query: &Logical) -> bool {
+    loop {
+        query = match query {
+            Logical::Values { .. } => return true,
+            Logical::Compute { input, .. } | Logical::Expand { input, .. } => input,
+            _ => return false,
+        }
+    }
+}
+
+/// Whether finding one row's partners is much less work than reading the `whole` side. Estimates hardly
+/// tell two ranges of composite keys apart, so one that fixes more of its key counts as such.
+fn is_worth_looking_up(part: &PlanNode, whole: &PlanNode) -> bool {
+    let fixed_keys = |mut node: &PlanNode| loop {
+        node = match &node.op {
+            Op::Scan(scan) => return Some(scan.range.equal.len()),
+            Op::Filter(input, _) | Op::Project(input, _) => input,
+            _ => return None,
+        }
+    };
+    let fixes_more =
+        fixed_keys(part).zip(fixed_keys(whole)).is_some_and(|(part, whole)| part > whole);
+    part.cost * if fixes_more { 1.0 } else { LEAST_LOOKUP_GAIN } < whole.cost
+}
+
+/// Adds the trees of the tables that an operator reads.
+fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
+    let mut pending = vec![node];
+    while let Some(node) = pending.pop() {
+        if let Op::Scan(scan) = &node.op
+            && !trees.contains(&scan.decoder.table)
+        {
+            trees.push(scan.decoder.table);
+        }
+        pending.extend(node.inputs());
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_join(
+        &mut self,
+        mut kind: JoinKind,
+        left: &Logical,
+        right: &Logical,
+        on: &[Expr],
+        mut need: Need,
+    ) -> Result<PlanNode> {
+        let mut above = std::mem::take(&mut need.filters);
+        let mut on = on.to_vec();
+        let mut first = Side::new(left);
+        let mut second = Side::new(right);
+        // An outer join is an inner one if a filter above it drops the rows that it pads with nulls.
+        let of_right = |expr: &Expr| expr.as_column().is_some_and(|id| second.made.contains(id));
+        if kind == JoinKind::Left && above.iter().any(|filter| rejects_null(filter, &of_right)) {
+            kind = JoinKind::Inner;
+        }
+        let (first, steps) = if kind == JoinKind::Inner {
+            let mut sides = Vec::new();
+            let mut terms = Vec::new();
+            flatten(left, &mut sides, &mut terms);
+            flatten(right, &mut sides, &mut terms);
+            above.splice(0..0, on);
+            terms.extend(take_if(&mut above, |_| true));
+            self.order_joins(sides, terms, &need)?
+        } else {
+            // A filter above may move to the side that is kept, and a join condition to the other.
+            if kind != JoinKind::Full {
+                first.filters = take_if(&mut above, |read| !read.intersects(&second.made));
+                second.filters = take_if(&mut on, |read| !read.intersects(&first.made));
+            }
+            (first, vec![Step { kind, right: second, on }])
+        };
+        need.columns = need.columns.and_read_by(&above);
+        let node = self.chain(first, steps, &need)?;
+        self.filter(node, &above)
+    }
+
+    /// Starts from the side with the fewest rows, and always adds the one that multiplies them least.
+    fn order_joins<'q>(
+        &mut self,
+        mut sides: Vec<Side<'q>>,
+        mut terms: Vec<Expr>,
+        need: &Need,
+    ) -> Result<(Side<'q>, Vec<Step<'q>>)> {
+        // Give each side the conditions that read no other.
+        let all = sides.iter().fold(ColumnSet::default(), |all, side| all.union(&side.made));
+        let implied = implied_values(&terms, &all);
+        for side in &mut sides {
+            let others = all.without(&side.made);
+            side.filters = take_if(&mut terms, |read| {
+                read.intersects(&side.made) && !read.intersects(&others)
+            });
+        }
+        self.find_starts(&mut sides, &terms, implied)?;
+        // The columns of the sides that have not been placed yet.
+        let mut later = all;
+        let mut steps = Vec::new();
+        while !sides.is_empty() {
+            let reads: Vec<_> = terms.iter().map(Expr::columns).collect();
+            let joins = |side: &Side<'_>| {
+                let unknown = later.without(&side.made);
+                move |read: &ColumnSet| !read.intersects(&unknown)
+            };
+            let on = |side: &Side<'_>| -> Vec<Expr> {
+                let joins = joins(side);
+                let both = terms.iter().zip(&reads);
+                both.filter(|(_, read)| joins(read)).map(|(term, _)| term.clone()).collect()
+            };
+
+            // A lateral side must wait for what it reads, and a cross join is the last resort.
+            let candidates = 0..sides.len().min(MAX_CANDIDATES);
+            let mut ready: Vec<_> =
+                candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
+            if !steps.is_empty() && ready.iter().any(|&at| !on(&sides[at]).is_empty()) {
+                ready.retain(|&at| !on(&sides[at]).is_empty());
+            }
+
+            // Once the budget of effort is spent, the sides are taken as they were written.
+            let mut best = (ready[0], f64::MAX);
+            for &at in ready.iter().filter(|_| ready.len() > 1) {
+                if self.effort < MAX_EFFORT {
+                    let score =
+                        self.score(&sides[at], on(&sides[at]), steps.is_empty().then_some(need))?;
+                    best = if score < best.1 { (at, score) } else { best };
+                }
+            }
+            let right = sides.remove(best.0);
+            let on = take_if(&mut terms, joins(&right));
+            later = later.without(&right.made);
+            steps.push(Step { kind: JoinKind::Inner, right, on });
+        }
+        let Step { right: mut first, on, .. } = steps.remove(0);
+        first.filters.extend(on);
+        first.filters.append(&mut first.implied);
+        Ok((first, steps))
+    }
+
+    /// Notes which sides would make a better start than their own conditions show.
+    fn find_starts(
+        &mut self,
+        sides: &mut [Side<'_>],
+        terms: &[Expr],
+        mut implied: Vec<Expr>,
+    ) -> Result<()> {
+        let candidates = sides.len().min(MAX_CANDIDATES);
+        for at in 0..candidates {
+            let side = &sides[at];
+            let own = take_if(&mut implied, |read| read.intersects(&side.made));
+            let is_narrowed = self.narrows(side, &own)?;
+            let mut is_key_list = false;
+            for other in sides[..candidates].iter().filter(|_| is_list(side.query)) {
+                let is_key = |term: &&Expr| as_keys(term, &side.made, &other.made).is_some();
+                let keys: Vec<_> = terms.iter().filter(is_key).cloned().collect();
+                is_key_list = is_key_list || self.narrows(other, &keys)?;
+            }
+            sides[at].is_key_list = is_key_list;
+            if is_narrowed {
+                sides[at].implied = own;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether these conditions would spare a side much of its reading. False once the budget of
+    /// effort is spent.
+    fn narrows(&mut self, side: &Side<'_>, terms: &[Expr]) -> Result<bool> {
+        if terms.is_empty() || self.effort >= MAX_EFFORT {
+            return Ok(false);
+        }
+        let whole = self.plan(side.query, side.need(&side.made))?;
+        let part = self.plan(side.query, side.need_with(terms.iter().cloned()))?;
+        Ok(is_worth_looking_up(&part, &whole))
+    }
+
+    /// Scores a side as the next one to join. `start` is what the whole join is needed for, if this
+    /// side would be its first.
+    fn score(&mut self, side: &Side<'_>, on: Vec<Expr>, start: Option<&Need>) -> Result<f64> {
+        let mut need = side.need_with(on);
+        let Some(start) = start else {
+            return self.plan(side.query, need).map(|node| node.rows + node.cost * COST_WEIGHT);
+        };
+        need.filters.extend(side.implied.iter().cloned());
+        let penalty = if side.implied.is_empty() { 1.0 } else { IMPLIED_RANGE_PENALTY };
+        Ok(self.score_first(side, need, start)? * penalty)
+    }
+
+    fn score_first(&mut self, side: &Side<'_>, mut need: Need, start: &Need) -> Result<f64> {
+        let sorts = start.insists && !start.order.is_empty();
+        // A side that gives the order can stop at a limit, which the list's partners cannot.
+        if side.is_key_list && !(sorts && start.limit.is_some()) {
+            return Ok(KEY_LIST_SCORE.min(self.plan(side.query, need)?.rows));
+        }
+        if sorts && start.order.iter().all(|(id, _)| side.made.contains(*id)) {
+            need = Need { order: start.order.clone(), insists: true, limit: start.limit, ..need };
+            let node = self.plan(side.query, need)?;
+            return Ok(match node.ordered {
+                true => node.rows.min(start.limit.unwrap_or(f64::MAX) * SORT_COST),
+                false => node.rows * LATE_SORT_PENALTY,
+            });
+        }
+        Ok(self.plan(side.query, need)?.rows * if sorts { LATE_SORT_PENALTY } else { 1.0 })
+    }
+
+    /// Joins the sides in the order given, each to the result of those before it.
+    fn chain(&mut self, first: Side<'_>, steps: Vec<Step<'_>>, need: &Need) -> Result<PlanNode> {
+        // What must come out of each step, the last first.
+        let mut needed = vec![need.columns.clone()];
+        for step in steps.iter().rev() {
+            needed.push(needed[needed.len() - 1].and_read_by(&step.on).union(&step.right.free));
+        }
+
+        // Ask the first side for the order that the parent wants if it can give that, and otherwise
+        // for the one that would let the first join merge.
+        let can_lead = !need.order.is_empty()
+            && steps[0].kind != JoinKind::Full
+            && need.order.iter().all(|(id, _)| first.made.contains(*id));
+        let mut left_need = first.need(&needed.pop().unwrap_or_default());
+        if can_lead {
+            left_need = Need {
+                order: need.order.clone(),
+                insists: need.insists,
+                limit: need.limit,
+                ..left_need
+            };
+        } else {
+            let keys = steps[0]
+                .on
+                .iter()
+                .filter_map(|term| as_keys(term, &first.made, &steps[0].right.made));
+            left_need.order = merge_order(keys.map(|keys| keys.0));
+        }
+        let order = left_need.order.clone();
+        let mut node = self.plan(first.query, left_need)?;
+        let mut made = first.made;
+        for step in &steps {
+            let order = if node.ordered { &order[..] } else { &[] };
+            let keep_order = can_lead && need.insists && node.ordered;
+            node =
+                self.join(node, &made, order, keep_order, step, &needed.pop().unwrap_or_default())?;
+            made = made.union(&step.right.made);
+        }
+        node.ordered &= can_lead;
+        Ok(node)
+    }
+
+    /// Plans a join of `left` with one more side. `order` is the one that `left` is in; the result
+    /// is `ordered` if it still is.
+    fn join(
+        &mut self,
+        mut left: PlanNode,
+        left_made: &ColumnSet,
+        order: &[SortKey],
+        keep_order: bool,
+        Step { kind, right, on }: &Step<'_>,
+        needed: &ColumnSet,
+    ) -> Result<PlanNode> {
+        let (keys, residual): (Vec<_>, Vec<_>) =
+            on.iter().partition(|term| as_keys(term, left_made, &right.made).is_some());
+        let keys: Vec<_> =
+            keys.iter().filter_map(|term| as_keys(term, left_made, &right.made)).collect();
+        let must_look_up =
+            right.free.intersects(left_made) || (left.rows <= 1.0 && *kind != JoinKind::Full);
+        let right_order = merge_order(keys.iter().map(|keys| keys.1));
+        let left_order = merge_order(keys.iter().map(|keys| keys.0));
+        let left_sorted = !left_order.is_empty() && order.starts_with(&left_order);
+
+        // Plan the right side to be read whole, unless it reads the left or the left is one row.
+        let mut whole = None;
+        let mut columns = needed.clone();
+        if !must_look_up {
+            columns = columns.and_read_by(on);
+            let order = if left_sorted { right_order.clone() } else { Vec::new() };
+            whole = Some(self.plan(right.query, Need { order, ..right.need(&columns) })?);
+        }
+        let right_sorted = left_sorted
+            && !right_order.is_empty()
+            && whole.as_ref().is_some_and(|node| node.ordered);
+
+        // Plan it again to give the partners of one left row, and keep that if it is much cheaper.
+        let mut part = None;
+        if must_look_up || (*kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT) {
+            let mut need = right.need(&columns);
+            need.filters.extend(on.iter().cloned());
+            self.depth += usize::from(must_look_up);
+            part = Some(self.plan(right.query, need)?);
+            self.depth -= usize::from(must_look_up);
+            part = part
+                .filter(|part| whole.as_ref().is_none_or(|whole| is_worth_looking_up(part, whole)));
+        }
+        // A change to hashing could lose the order that the parent relies on.
+        if keep_order && part.is_some() && !right_sorted {
+            whole = None;
+        }
+
+        // The join changes its method as it runs, so it costs about as much as the cheaper one.
+        let each = part.as_ref().map(|part| part.rows);
+        let each = each.or(whole.as_ref().filter(|_| keys.is_empty()).map(|whole| whole.rows));
+        let rows = left.rows * each.unwrap_or(PARTNERS_BY_KEY).max(1.0);
+        let looking_up = part.as_ref().map_or(f64::MAX, |part| left.rows * part.cost);
+        let in_bulk = whole
+            .as_ref()
+            .map_or(f64::MAX, |whole| whole.cost + BULK_ROW_COST * (whole.rows + left.rows));
+        let cost = left.cost + looking_up.min(in_bulk);
+        let ordered = left.ordered && *kind != JoinKind::Full && (whole.is_none() || right_sorted);
+
+        // Hashing and merging need their keys as columns, and both methods must give the same layout.
+        let mut bulk = None;
+        if let Some(whole) = whole {
+            let (left_keys, added) = self.as_columns(keys.iter().map(|keys| keys.0));
+            if !added.is_empty() {
+                let all = left.layout.iter().copied().collect();
+                left = self.reshape(left, &all, added)?;
+            }
+            let (right_keys, added) = self.as_columns(keys.iter().map(|keys| keys.1));
+            let kept = whole.layout.iter().copied().filter(|id| columns.contains(*id));
+            let outputs: Vec<_> = kept.map(passed_on).chain(added).collect();
+            part = part.map(|part| self.project(part, outputs.clone())).transpose()?;
+            let right = self.project(whole, outputs)?;
+            let mut trees = Vec::new();
+            add_trees(&right, &mut trees);
+            let residual: Vec<_> = residual.into_iter().cloned().collect();
+            bulk = Some(Bulk {
+                left_keys: left.slots(&left_keys),
+                right_keys: right.slots(&right_keys),
+                left_sorted,
+                right_sorted,
+                residual: self
+                    .lower_condition(&residual, &[&left.layout[..], &right.layout].concat())?,
+                right,
+                trees,
+            });
+        }
+        let lookup = part.map(|node| {
+            let read = right.free.and_read_by(on);
+            let params =
+                left.layout.iter().copied().enumerate().filter(|(_, id)| read.contains(*id));
+            Lookup { right: node, params: params.collect() }
+        });
+        let rights =
+            bulk.iter().map(|bulk| &bulk.right).chain(lookup.iter().map(|lookup| &lookup.right));
+        let right_layout = rights.map(|right| right.layout.clone()).next().unwrap_or_default();
+        let mut layout = left.layout.clone();
+        if !matches!(kind, JoinKind::Semi | JoinKind::Anti) {
+            layout.extend(&right_layout);
+        }
+        let join = Join { kind: *kind, left, right_width: right_layout.len(), lookup, bulk };
+        Ok(PlanNode::new(Op::Join(Box::new(join)), layout, rows, cost, ordered))
+    }
+
+    /// Returns a column for each expression, and those that must be computed.
+    fn as_columns<'e>(
+        &mut self,
+        exprs: impl Iterator<Item = &'e Expr>,
+    ) -> (Vec<ColId>, Vec<(ColId, Expr)>) {
+        let mut added = Vec::new();
+        let ids = exprs.map(|expr| {
+            expr.as_column().unwrap_or_else(|| {
+                let id = ColId(self.fresh_id());
+                added.push((id, expr.clone()));
+                id
+            })
+        });
+        (ids.collect(), added)
+    }
+}

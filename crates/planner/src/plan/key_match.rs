@@ -1,0 +1,237 @@
+//! Reading a table's filters as conditions on the keys of one index.
+//!
+//! A filter that says exactly what a range of keys says is *taken*, and is not tested again. One that
+//! only narrows the range stays among the filters.
+
+use std::sync::Arc;
+
+use ledgerline_value::key::Order;
+use ledgerline_value::{Comparison, Type, Value};
+
+use super::{KeyBound, KeyTerm};
+use crate::expr::{ColumnSet, Expr, Kind, rejects_null};
+use crate::logical::{Subquery, SubqueryTest};
+
+/// A table's filters, as they bear on one index.
+pub(super) struct Matcher<'a> {
+    filters: &'a [Expr],
+    /// For each filter, whether the index's range has taken it.
+    taken: Vec<bool>,
+    /// The table's columns. A key can be compared only with a value that reads none of them.
+    own: &'a ColumnSet,
+}
+
+/// One end of a range, in the order of values.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Low,
+    High,
+}
+
+impl End {
+    /// Tells whether `value` itself is within the range, if `key comparison value` bounds this end.
+    fn includes_value(self, comparison: Comparison) -> Option<bool> {
+        match (comparison, self) {
+            (Comparison::Le, End::High) | (Comparison::Ge, End::Low) => Some(true),
+            (Comparison::Lt, End::High) | (Comparison::Gt, End::Low) => Some(false),
+            _ => None,
+        }
+    }
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(filters: &'a [Expr], own: &'a ColumnSet) -> Matcher<'a> {
+        Matcher { filters, taken: vec![false; filters.len()], own }
+    }
+
+    /// Returns the filters that the range has not taken, and that each row must therefore still
+    /// pass.
+    pub fn remaining(&self) -> Vec<Expr> {
+        let untaken = self.filters.iter().zip(&self.taken).filter(|(_, taken)| !**taken);
+        untaken.map(|(filter, _)| filter.clone()).collect()
+    }
+
+    /// Takes a filter that gives the key one value.
+    pub fn take_equality(&mut self, key: &Expr) -> Option<KeyTerm> {
+        self.take(|matcher, filter| matcher.equality(filter, key))
+    }
+
+    /// Takes a filter that gives the key a list of values. `id` is for a new subquery.
+    pub fn take_list(&mut self, key: &Expr, id: usize) -> Option<KeyTerm> {
+        self.take(|matcher, filter| matcher.list(filter, key, id)).map(KeyTerm::Any)
+    }
+
+    /// Whether all rows that pass the filters have the same value of this key.
+    pub fn is_fixed(&self, key: &Expr) -> bool {
+        self.filters.iter().any(|filter| self.equality(filter, key).is_some())
+    }
+
+    /// Whether a value can be computed before the scan.
+    fn is_known(&self, value: &Expr) -> bool {
+        !value.columns().intersects(self.own) && !value.is_volatile()
+    }
+
+    /// Reads a filter as `key comparison value`.
+    fn comparison(&self, filter: &'a Expr, key: &Expr) -> Option<(Comparison, &'a Expr)> {
+        let (Kind::Compare(comparison), [left, right]) = (&filter.kind, &filter.args[..]) else {
+            return None;
+        };
+        let sides = [(left, *comparison, right), (right, comparison.commuted(), left)];
+        let found = sides.into_iter().find(|(side, _, value)| *side == key && self.is_known(value));
+        found.map(|(_, comparison, value)| (comparison, value))
+    }
+
+    /// Takes the first filter of which `test` makes something.
+    fn take<T>(&mut self, mut test: impl FnMut(&Self, &'a Expr) -> Option<T>) -> Option<T> {
+        let mut filters = self.filters.iter().enumerate();
+        let (at, found) = filters.find_map(|(at, filter)| Some((at, test(self, filter)?)))?;
+        self.taken[at] = true;
+        Some(found)
+    }
+
+    /// Reads a filter as `key = value`. A Boolean key alone, its negation and `IS NULL` count too.
+    fn equality(&self, filter: &'a Expr, key: &Expr) -> Option<KeyTerm> {
+        match (&filter.kind, &filter.args[..]) {
+            _ if filter == key => Some(KeyTerm::Value(Expr::constant(true, Type::Bool))),
+            (Kind::Not, [arg]) if arg == key => {
+                Some(KeyTerm::Value(Expr::constant(false, Type::Bool)))
+            }
+            (Kind::Is(None), [arg]) if arg == key => Some(KeyTerm::Null),
+            _ => match self.comparison(filter, key)? {
+                (Comparison::Eq, value) => Some(KeyTerm::Value(value.clone())),
+                _ => None,
+            },
+        }
+    }
+
+    /// Returns an array of the values that a filter allows: `key = ANY (array)`, `key = a OR key =
+    /// b`, or `key IN (subquery)`. An array cannot hold arrays, so a key that is one has no list.
+    fn list(&self, filter: &'a Expr, key: &Expr, id: usize) -> Option<Expr> {
+        if key.ty.element().is_some() {
+            return None;
+        }
+        let ty = key.ty.clone().array();
+        let is_equality =
+            |operator: &ledgerline_value::Builtin| operator.comparison == Some(Comparison::Eq);
+        match (&filter.kind, &filter.args[..]) {
+            (Kind::Quantified { operator, all: false }, [left, array]) => {
+                (is_equality(operator) && left == key && self.is_known(array))
+                    .then(|| array.clone())
+            }
+            (Kind::Or, terms) => {
+                let values = terms.iter().map(|term| match self.comparison(term, key)? {
+                    (Comparison::Eq, value) => Some(value.clone()),
+                    _ => None,
+                });
+                Some(Expr::new(Kind::Array, values.collect::<Option<_>>()?, ty))
+            }
+            (Kind::Subquery(query), [left, outer @ ..]) => {
+                let SubqueryTest::Quantified { operator, all: false } = query.test else {
+                    return None;
+                };
+                let usable = is_equality(operator)
+                    && query.body.columns.len() == 1
+                    && left == key
+                    && outer.iter().all(|value| self.is_known(value));
+                usable.then(|| {
+                    let body = query.body.clone();
+                    let params = query.params.clone();
+                    let query = Subquery { id, body, test: SubqueryTest::Array, params, ..**query };
+                    Expr::new(Kind::Subquery(Arc::new(query)), outer.to_vec(), ty)
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns a bound on the first of `keys`, and perhaps on more. Of the four kinds, only a plain
+    /// comparison is taken.
+    pub fn bound(&mut self, keys: &[(Expr, Order)], end: End) -> Option<KeyBound> {
+        let (key, _) = keys.first()?;
+        self.row_bound(keys, end)
+            .or_else(|| self.pattern_bound(key, end))
+            .or_else(|| self.take_comparison(key, end))
+            .or_else(|| self.converted_time_bound(key, end))
+    }
+
+    /// Derives a bound from `(a, b) > (x, y)`, for as many of its fields as are the index's keys in
+    /// one direction.
+    fn row_bound(&self, keys: &[(Expr, Order)], end: End) -> Option<KeyBound> {
+        let descending = keys.first()?.1.descending;
+        self.filters.iter().find_map(|filter| {
+            let Kind::CompareRows(comparison) = filter.kind else { return None };
+            let (left, right) = filter.args.split_at(filter.args.len() / 2);
+            let usable = left.iter().zip(right).zip(keys).take_while(|((left, right), key)| {
+                **left == key.0 && key.1.descending == descending && self.is_known(right)
+            });
+            let values: Vec<_> = usable.map(|((_, right), _)| right.clone()).collect();
+            // If fields were left out, a row that ties on the others may still pass.
+            let inclusive = end.includes_value(comparison)? || values.len() < left.len();
+            (!values.is_empty()).then_some(KeyBound { values, inclusive, local: None })
+        })
+    }
+
+    /// Derives a bound from `key LIKE 'abc%'`, all of whose matches lie from `abc` to just before
+    /// `abd`.
+    fn pattern_bound(&self, key: &Expr, end: End) -> Option<KeyBound> {
+        let prefix = self.filters.iter().find_map(|filter| like_prefix(filter, key))?;
+        let text = match end {
+            End::Low => prefix.to_owned(),
+            End::High => successor(prefix)?,
+        };
+        let values = vec![Expr::constant(text, Type::Text)];
+        Some(KeyBound { values, inclusive: end == End::Low, local: None })
+    }
+
+    fn take_comparison(&mut self, key: &Expr, end: End) -> Option<KeyBound> {
+        self.take(|matcher, filter| {
+            let (comparison, value) = matcher.comparison(filter, key)?;
+            let inclusive = end.includes_value(comparison)?;
+            Some(KeyBound { values: vec![value.clone()], inclusive, local: None })
+        })
+    }
+
+    /// Derives a bound from a filter such as `created > now()`, which converts the column if that
+    /// has no time zone. The scan converts the value instead, which may give a slightly wider
+    /// range.
+    fn converted_time_bound(&self, key: &Expr, end: End) -> Option<KeyBound> {
+        self.filters.iter().find_map(|filter| {
+            let converted = filter.args.iter().find(|arg| {
+                matches!((&arg.kind, &arg.args[..]), (Kind::Cast(_), [inner]) if inner == key)
+                    && matches!(key.ty, Type::Date | Type::Timestamp)
+                    && matches!(arg.ty, Type::Timestamp | Type::TimestampTz)
+            })?;
+            let (comparison, value) = self.comparison(filter, converted)?;
+            let bounds = comparison == Comparison::Eq || end.includes_value(comparison).is_some();
+            bounds.then(|| KeyBound {
+                values: vec![value.clone()],
+                inclusive: true,
+                local: Some(key.ty.clone()),
+            })
+        })
+    }
+
+    /// Whether no row in which this value is null passes the filters.
+    pub fn rejects_null(&self, value: &Expr) -> bool {
+        self.filters.iter().any(|filter| rejects_null(filter, &|arg| arg == value))
+    }
+}
+
+/// Returns what every text that is `LIKE` a constant pattern begins with.
+fn like_prefix<'a>(filter: &'a Expr, key: &Expr) -> Option<&'a str> {
+    let (Kind::Call(operator), [text, pattern]) = (&filter.kind, &filter.args[..]) else {
+        return None;
+    };
+    let Value::Text(pattern) = pattern.as_constant()? else { return None };
+    let prefix = pattern.split(['%', '_', '\\']).next()?;
+    let usable = operator.name == "~~" && text == key && key.ty != Type::BpChar;
+    (usable && !prefix.is_empty()).then_some(prefix)
+}
+
+/// Returns the least text above all that begin with this one.
+fn successor(prefix: &str) -> Option<String> {
+    let mut text = prefix.to_owned();
+    let last = text.pop()?;
+    text.push((last..=char::MAX).nth(1)?);
+    Some(text)
+}

@@ -1,0 +1,512 @@
+//! Choosing how to run a query.
+//!
+//! Planning is one descent. Each operator is told what its parent `Need`s: the conditions to apply,
+//! the columns to give, and the order that would help. An index look-up for a join is no special case:
+//! it is the right side, planned with the join's conditions among its own.
+//!
+//! There are no statistics. Every table is taken to be large, so a plan that was made while it was
+//! empty is still good when it is not; where size matters, the operator finds out as it runs.
+
+mod access;
+mod alternatives;
+mod barrier;
+mod effects;
+mod equalities;
+mod explain;
+mod group;
+mod increments;
+mod join;
+mod key_match;
+mod lower;
+mod node;
+mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+pub use explain::{Actual, Explain, Step, Subject};
+pub use increments::{Bound, Increments, Sum};
+use ledgerline_catalog::parse::too_deep;
+use ledgerline_catalog::row_format::Layout;
+use ledgerline_catalog::{Relation, RowLock};
+use ledgerline_value::stack::with_stack;
+use ledgerline_value::{Result, Value, bail};
+pub use node::*;
+use rustc_hash::FxHashMap;
+pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
+
+use crate::PlanEnv;
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
+
+/// The cost of sorting a row, in rows scanned.
+const SORT_COST: f64 = 8.0;
+/// Joins plan their right sides twice, and inner joins more often, so nesting multiplies the work.
+/// Past this many steps they take the first way that works, and past ten times that we give up.
+const MAX_EFFORT: usize = 20_000;
+/// Bounds a plan's memory. It holds a copy of a filter for each branch that the filter is moved
+/// into, and of a CTE for each mention that runs it in place.
+const MAX_PLANNED_NODES: usize = 10_000_000;
+/// A filter is moved beneath a computed column by copying its expression, if both are smaller than this.
+const MAX_COPIED_NODES: usize = 100;
+
+pub(crate) struct Planner<'c> {
+    env: PlanEnv<'c>,
+    next_id: usize,
+    effort: usize,
+    /// The expression nodes that have been copied so far, for plans kept or not.
+    nodes: usize,
+    /// How many subqueries, which may be run many times, enclose what is being planned.
+    depth: usize,
+    subplans: FxHashMap<usize, Arc<Subplan>>,
+    ctes: FxHashMap<usize, Arc<StoredQuery>>,
+    system: FxHashMap<u32, Arc<StoredQuery>>,
+}
+
+#[derive(Clone, Default)]
+struct Need {
+    filters: Vec<Expr>,
+    /// The columns that the parent reads. Those that the operator does not make are ignored.
+    columns: ColumnSet,
+    order: Vec<SortKey>,
+    /// Whether the parent will sort if it does not get `order`, rather than do without.
+    insists: bool,
+    /// About how many rows will be read, if not all.
+    limit: Option<f64>,
+}
+
+impl Need {
+    fn columns(columns: ColumnSet) -> Need {
+        Need { columns, ..Need::default() }
+    }
+
+    /// Takes out the filters that cannot be passed on, and asks for the columns that they read.
+    fn hold_back(&mut self, passes: impl Fn(&Expr) -> bool) -> Vec<Expr> {
+        let filters = std::mem::take(&mut self.filters).into_iter();
+        let (passed, held): (_, Vec<_>) =
+            filters.partition(|filter| !filter.is_volatile() && passes(filter));
+        self.filters = passed;
+        self.columns = self.columns.and_read_by(&held);
+        held
+    }
+
+    /// Gives up the order if it needs one of these columns. True if it was kept.
+    fn keep_order_without(&mut self, columns: &ColumnSet) -> bool {
+        let kept = !self.order.iter().any(|(id, _)| columns.contains(*id));
+        if !kept {
+            self.order = Vec::new();
+            self.limit = None;
+        }
+        kept
+    }
+}
+
+impl PlanNode {
+    /// Returns an operator over this one that keeps its layout, its order and its size.
+    fn wrap(self, op: impl FnOnce(Box<PlanNode>) -> Op) -> PlanNode {
+        let layout = self.layout.clone();
+        let rows = self.rows;
+        let cost = self.cost + self.rows * 0.2;
+        let ordered = self.ordered;
+        PlanNode::new(op(Box::new(self)), layout, rows, cost, ordered)
+    }
+
+    fn leaf(op: Op, layout: &[ColId], rows: f64) -> PlanNode {
+        PlanNode::new(op, layout.to_vec(), rows, rows, false)
+    }
+
+    fn slot(&self, id: ColId) -> usize {
+        self.layout.iter().position(|other| *other == id).expect("a column that was asked for")
+    }
+
+    fn slots(&self, ids: &[ColId]) -> Vec<usize> {
+        ids.iter().map(|id| self.slot(*id)).collect()
+    }
+
+    fn slot_orders(&self, keys: &[SortKey]) -> Vec<SlotOrder> {
+        keys.iter().map(|(id, order)| (self.slot(*id), *order)).collect()
+    }
+}
+
+/// Makes the output for a column that is only passed on, and whose type therefore does not matter.
+fn passed_on(id: ColId) -> (ColId, Expr) {
+    (id, Expr::column(id, ledgerline_value::Type::Unknown))
+}
+
+impl<'c> Planner<'c> {
+    /// Makes a planner. `next_id` must be above all the ids that the binder gave out.
+    pub fn new(env: PlanEnv<'c>, next_id: usize) -> Planner<'c> {
+        let (subplans, ctes, system) = Default::default();
+        Planner { env, next_id, effort: 0, nodes: 0, depth: 0, subplans, ctes, system }
+    }
+
+    fn count_nodes(&mut self, count: usize) -> Result<()> {
+        self.nodes += count;
+        if self.nodes > MAX_PLANNED_NODES {
+            bail!(STATEMENT_TOO_COMPLEX, "the statement's plan is too large");
+        }
+        Ok(())
+    }
+
+    fn fresh_id(&mut self) -> usize {
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    /// Returns a node that gives exactly these columns.
+    pub(crate) fn plan_branch(&mut self, branch: &Branch) -> Result<PlanNode> {
+        let node =
+            self.plan(&branch.query, Need::columns(branch.columns.iter().copied().collect()))?;
+        self.project(node, branch.columns.iter().copied().map(passed_on).collect())
+    }
+
+    fn filter(&mut self, input: PlanNode, terms: &[Expr]) -> Result<PlanNode> {
+        let Some(condition) = self.lower_condition(terms, &input.layout)? else { return Ok(input) };
+        let rows = access::after_filters(input.rows, terms);
+        Ok(PlanNode { rows, ..input.wrap(|input| Op::Filter(input, condition)) })
+    }
+
+    fn project(&mut self, mut input: PlanNode, outputs: Vec<(ColId, Expr)>) -> Result<PlanNode> {
+        let (layout, exprs): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
+        let exprs = self.lower_all(&exprs, &input.layout)?;
+        let slot = |expr: &Expr| if let Kind::Slot(at) = expr.kind { Some(at) } else { None };
+        let slots: Option<Vec<usize>> = exprs.iter().map(slot).collect();
+        if slots.as_ref().is_some_and(|slots| slots.iter().copied().eq(0..input.layout.len())) {
+            return Ok(PlanNode { layout, ..input });
+        }
+        let beneath = match &mut input.op {
+            Op::Project(_, beneath) => Some(beneath),
+            Op::Values(rows) if rows.len() == 1 => Some(&mut rows[0]),
+            _ => None,
+        };
+        match (beneath, slots) {
+            (Some(beneath), _) if beneath.is_empty() && input.rows <= 1.0 => *beneath = exprs,
+            (Some(beneath), Some(slots)) if !beneath.iter().any(|e| e.waits || e.is_volatile()) => {
+                *beneath = slots.iter().map(|&at| beneath[at].clone()).collect();
+            }
+            _ => input = input.wrap(|input| Op::Project(input, exprs)),
+        }
+        Ok(PlanNode { layout, ..input })
+    }
+
+    /// Drops the columns that are not needed, and adds others.
+    fn reshape(
+        &mut self,
+        input: PlanNode,
+        keep: &ColumnSet,
+        add: Vec<(ColId, Expr)>,
+    ) -> Result<PlanNode> {
+        let kept = input.layout.iter().copied().filter(|id| keep.contains(*id));
+        let outputs = kept.map(passed_on).chain(add).collect();
+        self.project(input, outputs)
+    }
+
+    /// Plans a query, and sorts it unless it comes in order.
+    fn plan_sorted(
+        &mut self,
+        query: &Logical,
+        mut need: Need,
+        keys: &[SortKey],
+    ) -> Result<PlanNode> {
+        need.columns.extend(keys.iter().map(|(id, _)| *id));
+        let columns = need.columns.clone();
+        let node = self.plan(query, Need { order: keys.to_vec(), insists: true, ..need })?;
+        if node.ordered {
+            return Ok(node);
+        }
+        let node = self.reshape(node, &columns, Vec::new())?;
+        let keys = node.slot_orders(keys);
+        let cost = node.cost + node.rows * SORT_COST;
+        Ok(PlanNode {
+            cost,
+            ordered: true,
+            ..node.wrap(|input| Op::Sort { input, keys, bound: None })
+        })
+    }
+
+    fn plan(&mut self, query: &Logical, need: Need) -> Result<PlanNode> {
+        self.effort += 1;
+        if self.effort > 10 * MAX_EFFORT {
+            return Err(too_deep());
+        }
+        self.count_nodes(need.filters.iter().map(Expr::size).sum())?;
+        let unordered = need.order.is_empty();
+        let mut node = with_stack(|| self.plan_operator(query, need))?;
+        node.ordered |= unordered;
+        Ok(node)
+    }
+
+    fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<PlanNode> {
+        let (node, filters) = match query {
+            Logical::Scan(table) => return self.plan_table(table, &need),
+            Logical::Join { kind, left, right, on } => {
+                return self.plan_join(*kind, left, right, on, need);
+            }
+            Logical::Filter { input, terms } => {
+                let above = need.hold_back(|_| true);
+                need.filters.splice(0..0, terms.iter().cloned());
+                (self.plan(input, need)?, above)
+            }
+            Logical::Compute { input, exprs } => return self.plan_compute(input, exprs, need),
+            Logical::System { relation, columns } => (self.system(relation, columns), need.filters),
+            Logical::Values { rows, columns } => {
+                let lowered = rows.iter().map(|row| self.lower_all(row, &[]));
+                let op = Op::Values(lowered.collect::<Result<_>>()?);
+                (PlanNode::leaf(op, columns, rows.len() as f64), need.filters)
+            }
+            Logical::WorkTable { id, columns } => {
+                (PlanNode::leaf(Op::WorkTable(*id), columns, 10.0), need.filters)
+            }
+            Logical::Cte { cte, columns } => {
+                let once = cte.mentions.load(Ordering::Relaxed) <= 1;
+                match &cte.body {
+                    Some(body) if !cte.materialized.unwrap_or(!once) => {
+                        let above = need.hold_back(|_| true);
+                        (self.plan_renamed(body, columns, &need)?, above)
+                    }
+                    _ => (self.stored(cte, columns)?, need.filters),
+                }
+            }
+            Logical::Expand { input, calls, ordinality } => {
+                let made: Vec<_> = calls
+                    .iter()
+                    .flat_map(|call| &call.columns)
+                    .chain(ordinality)
+                    .copied()
+                    .collect();
+                let set = made.iter().copied().collect();
+                let above = need.hold_back(|filter| !filter.columns().intersects(&set));
+                (self.plan_expand(input, calls, made, need)?, above)
+            }
+            Logical::Aggregate { input, keys, calls, always } => {
+                let results = calls.iter().map(|(id, _)| *id).collect();
+                let above = need.hold_back(|filter| {
+                    always.is_empty() && !filter.columns().intersects(&results)
+                });
+                (self.plan_aggregate(input, keys, calls, always, need)?, above)
+            }
+            Logical::Window { input, partition, order, calls } => {
+                let varying = query.made().without(&partition.iter().copied().collect());
+                let above = need.hold_back(|filter| !filter.columns().intersects(&varying));
+                (self.plan_window(input, partition, order, calls, need)?, above)
+            }
+            Logical::Sort { input, keys } => {
+                let above = need.hold_back(|_| true);
+                let ordered = keys.starts_with(&need.order);
+                (PlanNode { ordered, ..self.plan_sorted(input, need, keys)? }, above)
+            }
+            Logical::FirstOfRun { input, keys } => {
+                let above = need.hold_back(|_| false);
+                need.columns.extend(keys.iter().copied());
+                let node = self.plan(input, Need { limit: None, ..need })?;
+                let slots = node.slots(keys);
+                (node.wrap(|input| Op::FirstOfRun(input, slots)), above)
+            }
+            Logical::Limit { input, count, offset, ties } => {
+                let above = need.hold_back(|_| false);
+                (self.plan_limit(input, [count, offset], ties, need.columns)?, above)
+            }
+            Logical::Barrier { input } => {
+                let above = need.hold_back(barrier::is_leakproof);
+                (self.plan(input, need)?, above)
+            }
+            Logical::Append { branches, columns } => {
+                let above = need.hold_back(|_| true);
+                // Merging pays when only the first rows are wanted.
+                if need.limit.is_none() {
+                    need.order.clear();
+                }
+                let nodes = branches.iter().map(|branch| self.plan_renamed(branch, columns, &need));
+                (PlanNode::append(nodes.collect::<Result<_>>()?, &need), above)
+            }
+            Logical::Recursive { id, branches, distinct, columns } => {
+                let first = Box::new(self.plan_branch(&branches[0])?);
+                self.depth += 1;
+                let repeated = Box::new(self.plan_branch(&branches[1])?);
+                self.depth -= 1;
+                let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
+                (PlanNode::leaf(op, columns, 100.0), need.filters)
+            }
+            Logical::Lock { input, targets, recheck } => {
+                let above = need.hold_back(|_| true);
+                (self.plan_lock(input, targets, recheck, need)?, above)
+            }
+        };
+        self.filter(node, &filters)
+    }
+
+    /// Plans the read of a system relation. Inside a subquery, its rows are computed only once for
+    /// the statement.
+    fn system(&mut self, relation: &Arc<Relation>, columns: &[ColId]) -> PlanNode {
+        const ROWS: f64 = 1000.0;
+        let node = PlanNode::leaf(Op::System(relation.clone()), columns, ROWS);
+        if self.depth == 0 {
+            return node;
+        }
+        let id = self.fresh_id();
+        let name = relation.name.clone();
+        let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };
+        let query = self.system.entry(relation.oid).or_insert(Arc::new(query));
+        PlanNode::leaf(Op::Cte(query.clone()), columns, ROWS)
+    }
+
+    fn stored(&mut self, cte: &Cte, columns: &[ColId]) -> Result<PlanNode> {
+        if !self.ctes.contains_key(&cte.id) {
+            let node = cte.body.as_ref().map(|body| self.plan_branch(body)).transpose()?;
+            let id = cte.id;
+            let name = cte.name.clone();
+            let params = cte.params.clone();
+            self.ctes.insert(id, Arc::new(StoredQuery { id, name, node, params }));
+        }
+        let query = self.ctes[&cte.id].clone();
+        let rows = query.node.as_ref().map_or(10.0, |node| node.rows);
+        Ok(PlanNode::leaf(Op::Cte(query), columns, rows))
+    }
+
+    /// Plans a branch whose columns its parent knows as `names`.
+    fn plan_renamed(&mut self, branch: &Branch, names: &[ColId], need: &Need) -> Result<PlanNode> {
+        let inner =
+            |id: ColId| names.iter().position(|name| *name == id).map(|at| branch.columns[at]);
+        let rename = |expr: &Expr| expr.substitute(&|id| inner(id).map(|id| passed_on(id).1));
+        let wanted =
+            names.iter().zip(&branch.columns).filter(|(name, _)| need.columns.contains(**name));
+        let outputs: Vec<_> = wanted.map(|(name, id)| (*name, passed_on(*id).1)).collect();
+        let need = Need {
+            filters: need.filters.iter().map(rename).collect(),
+            columns: ColumnSet::read_by(outputs.iter().map(|(_, expr)| expr)),
+            order: need.order.iter().map(|&(id, order)| (inner(id).unwrap_or(id), order)).collect(),
+            ..need.clone()
+        };
+        let node = self.plan(&branch.query, need)?;
+        self.project(node, outputs)
+    }
+
+    fn plan_compute(
+        &mut self,
+        input: &Logical,
+        exprs: &[(ColId, Expr)],
+        mut need: Need,
+    ) -> Result<PlanNode> {
+        let made: ColumnSet = exprs.iter().map(|(id, _)| *id).collect();
+        let costly = exprs.iter().filter(|(_, expr)| {
+            expr.waits || expr.is_volatile() || expr.size() >= MAX_COPIED_NODES
+        });
+        let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
+        let above = need.hold_back(|filter| {
+            let copies = if filter.size() < MAX_COPIED_NODES { &costly } else { &made };
+            !filter.columns().intersects(copies)
+        });
+        let value_of =
+            |id| exprs.iter().find(|(made, _)| *made == id).map(|(_, expr)| expr.clone());
+        need.filters = need.filters.iter().map(|filter| filter.substitute(&value_of)).collect();
+        let ordered = need.keep_order_without(&made);
+
+        let keep = need.columns.clone();
+        let used = exprs.iter().filter(|(id, expr)| keep.contains(*id) || expr.is_volatile());
+        let used: Vec<_> = used.cloned().collect();
+        need.columns = keep.and_read_by(used.iter().map(|(_, expr)| expr));
+        let mut node = self.plan(input, need)?;
+        node.ordered &= ordered;
+        if !used.is_empty() {
+            node = self.reshape(node, &keep, used)?;
+        }
+        self.filter(node, &above)
+    }
+
+    fn plan_expand(
+        &mut self,
+        input: &Logical,
+        calls: &[SetCall],
+        made: Vec<ColId>,
+        mut need: Need,
+    ) -> Result<PlanNode> {
+        let ordered = need.keep_order_without(&made.iter().copied().collect());
+        need.columns = need.columns.and_read_by(calls.iter().map(|call| &call.call));
+        let input = self.plan(input, need)?;
+        let ordinality = made.len() > calls.iter().map(|call| call.columns.len()).sum();
+        let mut calls = calls.to_vec();
+        for call in &mut calls {
+            call.call = self.lower(&call.call, &input.layout)?;
+        }
+        let mut node = input.wrap(|input| Op::Expand { input, calls, ordinality });
+        node.layout.extend(made);
+        node.rows *= 100.0;
+        Ok(PlanNode { cost: node.cost + node.rows, ordered: node.ordered && ordered, ..node })
+    }
+
+    fn plan_limit(
+        &mut self,
+        input: &Logical,
+        [count, offset]: [&Option<Expr>; 2],
+        ties: &[ColId],
+        mut columns: ColumnSet,
+    ) -> Result<PlanNode> {
+        const UNKNOWN_ROWS: f64 = 20.0;
+        let mut bounds = || -> Result<Box<Bounds>> {
+            let mut lower =
+                |expr: &Option<Expr>| expr.as_ref().map(|e| self.lower(e, &[])).transpose();
+            Ok(Box::new(Bounds { count: lower(count)?, offset: lower(offset)? }))
+        };
+        let (bounds, for_sort) = (bounds()?, bounds()?);
+        let guess = |expr: &Expr| {
+            expr.as_constant()
+                .and_then(Value::as_int)
+                .map_or(UNKNOWN_ROWS, |rows| rows.max(1) as f64)
+        };
+        let limit = bounds
+            .count
+            .as_ref()
+            .map(|count| guess(count) + bounds.offset.as_ref().map_or(0.0, guess));
+        columns.extend(ties.iter().copied());
+        let mut node = self.plan(input, Need { limit, ..Need::columns(columns) })?;
+        if let Op::Sort { bound, .. } = &mut node.op
+            && ties.is_empty()
+            && !count.iter().chain(offset).any(Expr::is_volatile)
+        {
+            *bound = Some(for_sort);
+        }
+        let ties = node.slots(ties);
+        let rows = node.rows.min(limit.unwrap_or(f64::MAX).max(2.0));
+        Ok(PlanNode {
+            rows,
+            ordered: false,
+            ..node.wrap(|input| Op::Limit { input, bounds, ties })
+        })
+    }
+
+    fn plan_lock(
+        &mut self,
+        input: &Logical,
+        targets: &[LockTarget],
+        recheck: &[Expr],
+        mut need: Need,
+    ) -> Result<PlanNode> {
+        let recheck = [recheck, &need.filters].concat();
+        need.columns = need.columns.and_read_by(&recheck);
+        need.columns.extend(targets.iter().map(|target| target.table.key));
+        let node = self.plan(input, need)?;
+        let locks = targets.iter().map(|LockTarget { table, mode, when_busy }| {
+            let slot = |id: &ColId| node.layout.iter().position(|other| other == id);
+            let columns = table.columns.iter().enumerate();
+            let unique_columns = match (mode, table.relation.table()) {
+                (RowLock::KeyShare, Some(stored)) => {
+                    let keys = stored.indexes.iter().filter_map(|index| index.candidate_key());
+                    keys.flatten().collect()
+                }
+                _ => Vec::new(),
+            };
+            Ok(RowLocks {
+                unique_columns,
+                table: table.relation.name.clone(),
+                layout: Layout::of(&table.relation)?,
+                mode: *mode,
+                when_busy: *when_busy,
+                key: node.slot(table.key),
+                columns: columns.filter_map(|(column, id)| Some((column, slot(id)?))).collect(),
+            })
+        });
+        let targets = locks.collect::<Result<_>>()?;
+        let recheck = self.lower_condition(&recheck, &node.layout)?;
+        Ok(node.wrap(|input| Op::Lock { input, targets, recheck }))
+    }
+}

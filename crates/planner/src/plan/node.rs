@@ -1,0 +1,244 @@
+//! The operators that the executor runs. Their expressions refer to positions in their input.
+
+use std::sync::{Arc, OnceLock};
+
+use ledgerline_catalog::row_format::{Decoder, Layout};
+use ledgerline_catalog::{Direction, Relation, RowLock, TreeId};
+use ledgerline_value::key::Order;
+use ledgerline_value::{Type, Value};
+
+use crate::expr::{AggregateCall, ColId, Expr};
+use crate::logical::{JoinKind, SetCall, SubqueryTest, Table, WhenBusy, WindowCall};
+
+/// A position in the input row, and its order.
+pub type SlotOrder = (usize, Order);
+
+pub struct PlanNode {
+    pub op: Op,
+    /// The columns of each row that it gives.
+    pub layout: Vec<ColId>,
+    /// The estimated number of rows.
+    pub rows: f64,
+    /// The estimated cost, in units of the time to scan one row.
+    pub cost: f64,
+    /// Whether its rows come in the order that the planner asked of it.
+    pub ordered: bool,
+    /// The answer of [`PlanNode::has_effects`].
+    pub(super) effects: OnceLock<bool>,
+}
+
+impl PlanNode {
+    pub(super) fn new(op: Op, layout: Vec<ColId>, rows: f64, cost: f64, ordered: bool) -> PlanNode {
+        PlanNode { op, layout, rows, cost, ordered, effects: OnceLock::new() }
+    }
+
+    /// Returns a number that tells this node from the others of its plan.
+    pub fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+
+    pub fn inputs(&self) -> Vec<&PlanNode> {
+        match &self.op {
+            Op::Scan(_) | Op::System(_) | Op::Values(_) | Op::WorkTable(_) => Vec::new(),
+            Op::Cte(query) => query.node.iter().collect(),
+            Op::Filter(input, _)
+            | Op::Project(input, _)
+            | Op::FirstOfRun(input, _)
+            | Op::Expand { input, .. }
+            | Op::Sort { input, .. }
+            | Op::Limit { input, .. }
+            | Op::Lock { input, .. } => vec![input],
+            Op::Join(join) => {
+                let lookup = join.lookup.iter().map(|lookup| &lookup.right);
+                let bulk = join.bulk.iter().map(|bulk| &bulk.right);
+                [&join.left].into_iter().chain(lookup).chain(bulk).collect()
+            }
+            Op::Aggregate(aggregate) => vec![&aggregate.input],
+            Op::Window(window) => vec![&window.input],
+            Op::Append(branches) | Op::Merge { branches, .. } => branches.iter().collect(),
+            Op::Recursive { first, repeated, .. } => vec![first, repeated],
+        }
+    }
+}
+
+pub enum Op {
+    Scan(Box<Scan>),
+    System(Arc<Relation>),
+    Values(Vec<Vec<Expr>>),
+    Cte(Arc<StoredQuery>),
+    WorkTable(usize),
+    Filter(Box<PlanNode>, Expr),
+    Project(Box<PlanNode>, Vec<Expr>),
+    Expand { input: Box<PlanNode>, calls: Vec<SetCall>, ordinality: bool },
+    Join(Box<Join>),
+    Aggregate(Box<Aggregate>),
+    Window(Box<Window>),
+    Sort { input: Box<PlanNode>, keys: Vec<SlotOrder>, bound: Option<Box<Bounds>> },
+    FirstOfRun(Box<PlanNode>, Vec<usize>),
+    Limit { input: Box<PlanNode>, bounds: Box<Bounds>, ties: Vec<usize> },
+    Append(Vec<PlanNode>),
+    Merge { branches: Vec<PlanNode>, keys: Vec<SlotOrder> },
+    Recursive { id: usize, first: Box<PlanNode>, repeated: Box<PlanNode>, distinct: bool },
+    Lock { input: Box<PlanNode>, targets: Vec<RowLocks>, recheck: Option<Expr> },
+}
+
+/// Reads ranges of one tree: the table's own, or an index and through it the table's.
+pub struct Scan {
+    pub table: Arc<Table>,
+    /// The index's name, or `None` if no index narrows or orders the scan.
+    pub index: Option<String>,
+    pub tree: TreeId,
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub decoder: Decoder,
+    /// The filter's operands that cannot change during a statement, such as `now() - $1`. They are
+    /// computed once, and read as outer columns.
+    pub invariants: Vec<(ColId, Expr)>,
+    /// The condition that each row must pass. It never has to wait ([`Expr::waits`]).
+    pub filter: Option<Expr>,
+}
+
+impl Scan {
+    /// Whether it reads at most one entry.
+    pub fn is_one_key(&self) -> bool {
+        self.range.is_single_key()
+    }
+}
+
+/// The part of a tree that a scan reads: equalities on its leading columns, and then bounds.
+#[derive(Default)]
+pub struct KeyRange {
+    /// The sort order of each of the index's key columns.
+    pub orders: Vec<Order>,
+    /// What each of the leading key columns must equal.
+    pub equal: Vec<KeyTerm>,
+    /// `low` and `high` bound the key columns that follow the ones above. They are low and high by
+    /// value, so for a descending column `low` is where the tree's range ends.
+    pub low: Option<KeyBound>,
+    pub high: Option<KeyBound>,
+    /// Whether `equal` gives the tree's whole key.
+    pub exact: bool,
+}
+
+impl KeyRange {
+    pub fn narrows(&self) -> bool {
+        !self.equal.is_empty() || self.low.is_some() || self.high.is_some()
+    }
+
+    pub fn has_list(&self) -> bool {
+        self.equal.iter().any(|term| matches!(term, KeyTerm::Any(_)))
+    }
+
+    pub fn is_single_key(&self) -> bool {
+        self.exact && !self.has_list()
+    }
+}
+
+pub enum KeyTerm {
+    Value(Expr),
+    Null,
+    /// The key may equal any element of an array.
+    Any(Expr),
+}
+
+pub struct KeyBound {
+    /// The bound's value. There are several only for a comparison of rows.
+    pub values: Vec<Expr>,
+    pub inclusive: bool,
+    /// Set if the value is a timestamp of another kind than the key, which has this type.
+    pub local: Option<Type>,
+}
+
+pub struct Bounds {
+    pub count: Option<Expr>,
+    pub offset: Option<Expr>,
+}
+
+/// A join, which has a `lookup` plan, a `bulk` plan or both. With both it starts by looking rows
+/// up, and changes over once it has seen that the left side is large. So it needs no statistics to
+/// avoid the worst case of either.
+pub struct Join {
+    pub kind: JoinKind,
+    pub left: PlanNode,
+    pub right_width: usize,
+    pub lookup: Option<Lookup>,
+    pub bulk: Option<Bulk>,
+}
+
+/// Runs the right side again for each left row.
+pub struct Lookup {
+    pub right: PlanNode,
+    /// The left row's values that it reads.
+    pub params: Vec<(usize, ColId)>,
+}
+
+/// Runs the right side once. Merges if both sides are in key order; else hashes the right side,
+/// and sorts and merges after all if that outgrows its memory.
+pub struct Bulk {
+    pub right: PlanNode,
+    pub left_keys: Vec<usize>,
+    pub right_keys: Vec<usize>,
+    pub left_sorted: bool,
+    pub right_sorted: bool,
+    /// The rest of the join's condition, over a left row followed by a right row.
+    pub residual: Option<Expr>,
+    /// The tables that the right side reads.
+    pub trees: Vec<TreeId>,
+}
+
+/// Grouping. Each input row has the keys and then the inputs of each call, and each output row the
+/// keys and then the results.
+pub struct Aggregate {
+    pub input: PlanNode,
+    pub keys: usize,
+    pub calls: Vec<AggregateCall>,
+    /// The keys of the groups that are given even if there is no input.
+    pub always: Vec<Vec<Value>>,
+    pub strategy: Grouping,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Grouping {
+    /// Each group's rows arrive together, so one group is computed at a time.
+    Streaming,
+    Hashed {
+        sort_groups: bool,
+    },
+}
+
+/// Window functions over sorted input. It adds one column for each of `calls`, which are paired
+/// with the position at which their arguments begin.
+pub struct Window {
+    pub input: PlanNode,
+    pub partition: Vec<usize>,
+    pub order: Vec<SlotOrder>,
+    pub calls: Vec<(WindowCall, usize)>,
+}
+
+pub struct RowLocks {
+    pub table: String,
+    pub layout: Layout,
+    pub mode: RowLock,
+    pub when_busy: WhenBusy,
+    pub key: usize,
+    /// Each of the table's columns that is in the row, and where.
+    pub columns: Vec<(ledgerline_catalog::ColumnId, usize)>,
+    /// For `FOR KEY SHARE`, the columns of the table's other candidate keys than its primary key.
+    pub unique_columns: Vec<ledgerline_catalog::ColumnId>,
+}
+
+/// A CTE that is run once and stored, or once for each outer row that gives `params` their values.
+pub struct StoredQuery {
+    pub id: usize,
+    pub name: String,
+    /// The query's plan, or `None` if it is a write, which the statement keeps elsewhere.
+    pub node: Option<PlanNode>,
+    pub params: Vec<ColId>,
+}
+
+pub struct Subplan {
+    pub id: usize,
+    pub node: PlanNode,
+    pub test: SubqueryTest,
+    pub params: Vec<ColId>,
+}

@@ -1,0 +1,278 @@
+//! Planning `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
+
+use ledgerline_catalog::{ColumnId, ReferentialAction, TreeId};
+use ledgerline_value::Result;
+
+use super::{Increments, KeyRange, KeyTerm, Need, PlanNode, Planner, passed_on};
+use crate::expr::{ColId, ColumnSet, Expr};
+use crate::logical::{
+    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, Write,
+};
+use crate::write_rules::Target;
+
+/// The plan of an `INSERT`, `UPDATE`, `DELETE` or `MERGE`. Except in [`Insert::rows`], its
+/// expressions are over the table's row, followed by the other tables' columns or by the proposed
+/// row.
+pub struct WritePlan {
+    pub target: Target,
+    pub action: WriteAction,
+    pub returning: Option<Vec<Expr>>,
+    /// Whether `returning` reads `xmax`, which then follows the table's columns.
+    pub returns_xmax: bool,
+    /// Whether a function, a trigger or another part of the statement may write the same rows.
+    pub meets_own_writes: bool,
+    /// Whether `meets_own_writes` holds only because of functions or triggers. Finding a row
+    /// already rewritten is then an error.
+    pub calls_out: bool,
+}
+
+impl WritePlan {
+    /// Whether it may fire its table's triggers or, by a foreign key's action, another table's.
+    pub(crate) fn may_fire_triggers(&self) -> bool {
+        let acts =
+            |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        [&self.target].into_iter().chain(self.other_targets()).any(|target| {
+            target.relation.table().is_some_and(|table| !table.triggers.is_empty())
+                || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
+        })
+    }
+
+    pub fn has_statement_triggers(&self) -> bool {
+        let has = |target: &Target| target.has_statement_triggers;
+        has(&self.target) || self.other_targets().iter().any(has)
+    }
+
+    /// Whether it writes at most one row.
+    pub fn is_single(&self) -> bool {
+        let has_several = matches!(&self.action, WriteAction::Insert(it) if it.rows.len() > 1);
+        !self.reads_in_bulk() && !has_several
+    }
+
+    /// Whether it scans, rather than only reading single keys.
+    pub fn reads_in_bulk(&self) -> bool {
+        match &self.action {
+            WriteAction::Insert(insert) => insert.source.is_some(),
+            WriteAction::Change(change) => matches!(change.victims, Victims::Found(_)),
+            WriteAction::Merge(_) => true,
+        }
+    }
+
+    /// Returns the targets of the other kinds of write that it may make.
+    #[inline]
+    pub fn other_targets(&self) -> &[Target] {
+        match &self.action {
+            WriteAction::Insert(insert) => {
+                insert.update.as_ref().map_or(&[], |update| std::slice::from_ref(&update.target))
+            }
+            WriteAction::Change(_) => &[],
+            WriteAction::Merge(merge) => &merge.targets,
+        }
+    }
+}
+
+pub enum WriteAction {
+    Insert(Box<Insert>),
+    Change(Box<Change>),
+    Merge(Box<Merge<Found>>),
+}
+
+pub struct Insert {
+    /// The query that gives the rows, or `None` for `VALUES`.
+    pub source: Option<PlanNode>,
+    /// The rows to insert, each with an expression for every column of the table. With a `source`
+    /// there is just one, which is evaluated over each of its rows.
+    pub rows: Vec<Vec<Expr>>,
+    /// The unique indexes whose conflicts `ON CONFLICT` handles.
+    pub arbiters: Vec<TreeId>,
+    pub update: Option<ConflictUpdate>,
+    /// Whether nothing in the statement can read the table.
+    pub is_plain_load: bool,
+}
+
+/// An `UPDATE` or a `DELETE`.
+pub struct Change {
+    pub victims: Victims,
+    /// The condition to test again if a row has changed by the time that it is locked.
+    pub recheck: Option<Expr>,
+    /// What an `UPDATE` sets, or `None` for a `DELETE`.
+    pub assignments: Option<Assignments>,
+    /// The assignments as increments, if they only add to commutative columns.
+    pub increments: Option<Increments>,
+}
+
+/// How the rows to update or delete are found.
+pub enum Victims {
+    /// The condition gives the whole primary key. [`Change::recheck`] is then the rest of the
+    /// condition.
+    One(KeyRange),
+    Found(Found),
+}
+
+/// The rows to change, as a query finds them. Each row of `source` is a row's key, its `tested`
+/// columns, and the other tables' columns.
+pub struct Found {
+    pub source: PlanNode,
+    /// The table's columns that the conditions read.
+    pub tested: Vec<ColumnId>,
+    /// Whether `source` may give one row twice, as a join can.
+    pub may_repeat: bool,
+}
+
+/// What else is in a write's statement, and so might touch the same rows.
+#[derive(Clone, Copy)]
+pub struct Company {
+    pub other_writes: bool,
+    pub routines: bool,
+    /// Whether the statement mentions the written table anywhere else.
+    pub other_mentions: bool,
+}
+
+impl Planner<'_> {
+    pub(crate) fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
+        let Write { table, target, action, returning, xmax } = write;
+        // The row that expressions will be evaluated over. Other tables may add their columns to it.
+        let mut layout = table.columns.clone();
+        let mut meets_own_writes =
+            company.other_writes || company.routines || !target.before_row.is_empty();
+        let action = match action {
+            Action::Insert { source, rows, on_conflict } => {
+                let source = match source.is_unit() {
+                    true => None,
+                    false => Some(self.plan(&source, Need::columns(ColumnSet::read_by(&rows[0])))?),
+                };
+                let input = source.as_ref().map_or(&[][..], |source| &source.layout);
+                let rows =
+                    rows.iter().map(|row| self.lower_all(row, input)).collect::<Result<_>>()?;
+                let (arbiters, mut update) =
+                    on_conflict.map(|on| (on.arbiters, on.update)).unwrap_or_default();
+                if let Some(update) = &mut update {
+                    let both = [&layout[..], &update.excluded].concat();
+                    self.lower_assignments(&mut update.assignments, &both)?;
+                    update.condition = self.lower_condition(update.condition.as_slice(), &both)?;
+                    meets_own_writes |= !update.target.before_row.is_empty();
+                }
+                let is_plain_load =
+                    !company.other_mentions && arbiters.is_empty() && !meets_own_writes;
+                WriteAction::Insert(Box::new(Insert {
+                    source,
+                    rows,
+                    arbiters,
+                    update,
+                    is_plain_load,
+                }))
+            }
+            Action::Change { source, mut recheck, mut assignments } => {
+                // A whole primary key leads straight to the row. Otherwise a query finds the rows, and
+                // must also give whatever the assignments and `RETURNING` read.
+                let victims = match self.by_key(&table, &source)? {
+                    Some((key, rest)) => {
+                        recheck = rest;
+                        Victims::One(key)
+                    }
+                    None => {
+                        let values = assignments.iter().flatten().map(|(_, value)| value);
+                        let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
+                        Victims::Found(self.find_victims(
+                            &table,
+                            &source,
+                            &recheck,
+                            &later,
+                            &mut layout,
+                        )?)
+                    }
+                };
+                if let Some(assignments) = &mut assignments {
+                    self.lower_assignments(assignments, &layout)?;
+                }
+                let recheck = self.lower_condition(&recheck, &layout)?;
+                let mut change = Change { victims, recheck, assignments, increments: None };
+                // An increment does not learn its row's new value, so it cannot serve `RETURNING`.
+                if returning.is_none() {
+                    change.increments = Increments::of(&target, &change);
+                }
+                WriteAction::Change(Box::new(change))
+            }
+            Action::Merge(merge) => {
+                meets_own_writes |= merge.targets.iter().any(|it| !it.before_row.is_empty());
+                WriteAction::Merge(Box::new(self.plan_merge(&table, *merge, &mut layout)?))
+            }
+        };
+        layout.extend(xmax);
+        let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
+        Ok(WritePlan {
+            target,
+            action,
+            returning,
+            returns_xmax: xmax.is_some(),
+            meets_own_writes,
+            calls_out: meets_own_writes && !company.other_writes,
+        })
+    }
+
+    fn plan_merge(
+        &mut self,
+        table: &Table,
+        merge: Merge<Logical>,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Merge<Found>> {
+        let Merge { source, on, mut clauses, targets } = merge;
+        let conditions: Vec<_> =
+            on.iter().chain(clauses.iter().flat_map(|it| &it.condition)).cloned().collect();
+        let later = ColumnSet::read_by(clauses.iter().flat_map(MergeClause::exprs));
+        let source = self.find_victims(table, &source, &conditions, &later, layout)?;
+        for MergeClause { condition, step, .. } in &mut clauses {
+            *condition = self.lower_condition(condition.as_slice(), layout)?;
+            match step {
+                MergeStep::Insert(row) => *row = self.lower_all(row, layout)?,
+                MergeStep::Update(assignments) => self.lower_assignments(assignments, layout)?,
+                MergeStep::Delete | MergeStep::Nothing => {}
+            }
+        }
+        Ok(Merge { source, on: self.lower_all(&on, layout)?, clauses, targets })
+    }
+
+    fn lower_assignments(&mut self, assignments: &mut Assignments, layout: &[ColId]) -> Result<()> {
+        for (_, value) in assignments {
+            *value = self.lower(value, layout)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the key and the rest of the condition, if that fixes the whole primary key.
+    fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
+        let Logical::Filter { input, terms } = source else { return Ok(None) };
+        if !matches!(**input, Logical::Scan(_)) {
+            return Ok(None);
+        }
+        let access = self.choose_access(table, &Need { filters: terms.clone(), ..Need::default() });
+        let one = access.index.is_some_and(|index| index.primary)
+            && access.range.exact
+            && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));
+        Ok(if one { Some((self.lower_range(access.range)?, access.rest)) } else { None })
+    }
+
+    /// Adds to `layout` the other tables' columns that the condition or `later` reads.
+    fn find_victims(
+        &mut self,
+        table: &Table,
+        source: &Logical,
+        condition: &[Expr],
+        later: &ColumnSet,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Found> {
+        let read = ColumnSet::read_by(condition);
+        let tested: Vec<_> = (0..layout.len()).filter(|&at| read.contains(layout[at])).collect();
+        let others = read.union(later).without(&layout.iter().copied().collect());
+        let columns: Vec<_> = [table.key]
+            .into_iter()
+            .chain(tested.iter().map(|&at| layout[at]))
+            .chain(others.iter())
+            .collect();
+        layout.extend(others.iter());
+        let unfiltered = if let Logical::Filter { input, .. } = source { input } else { source };
+        let may_repeat = !matches!(unfiltered, Logical::Scan(_));
+        let node = self.plan(source, Need::columns(columns.iter().copied().collect()))?;
+        let source = self.project(node, columns.into_iter().map(passed_on).collect())?;
+        Ok(Found { source, tested, may_repeat })
+    }
+}

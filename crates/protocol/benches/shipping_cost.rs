@@ -1,0 +1,177 @@
+//! What one batch costs the writer's shipping thread, by the size of the fleet. Only the leader's
+//! own work is timed: no socket is opened, and nodes answer at once that they have all they were sent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{Epoch, Lsn, PageId, Record};
+use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::leader::{Action, Leader};
+use ledgerline_protocol::message::{
+    Ack, AssignmentId, Boot, Progress, Reply, ReplyBody, Report, Request, RequestBody,
+};
+use ledgerline_protocol::metadata::{Registration, VolumeState};
+use ledgerline_protocol::relay::FanOut;
+use ledgerline_protocol::{
+    BootNumber, Geometry, JournalPosition, NodeId, SegmentId, codec, placement,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 20 };
+const BOOT: Boot = Boot { number: BootNumber(1), position: JournalPosition(0) };
+/// 5 ms of Farepath at 60,000 payments a second.
+const PACE: Duration = Duration::from_millis(5);
+const RECORDS: u64 = 1200;
+const RECORD: [u8; 34] = [0; 34];
+const BATCHES: usize = 1000;
+
+fn main() {
+    println!("nodes  us a batch  messages out  bytes out  bytes in");
+    for nodes in [12, 24, 48, 99, 300, 999] {
+        let mut writer = Writer::new(nodes);
+        let mut costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
+        costs.sort_by_key(|cost| cost.time);
+        let Cost { time, messages, sent, received } = costs[BATCHES / 2];
+        let micros = time.as_micros() / 2;
+        println!("{nodes:5} {micros:11} {:13} {:10} {:9}", messages / 2, sent / 2, received / 2);
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    time: Duration,
+    messages: usize,
+    sent: usize,
+    received: usize,
+}
+
+struct Writer {
+    now: Instant,
+    leader: Leader,
+    segments: BTreeMap<NodeId, Vec<SegmentId>>,
+    tails: Option<Tails>,
+    cost: Cost,
+}
+
+impl Writer {
+    fn new(nodes: u64) -> Self {
+        let registration = |node: u64| Registration {
+            id: NodeId(node.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            zone: (node % 3).to_string(),
+            address: format!("10.0.{}.{}:7400", node / 250, node % 250),
+            http_address: None,
+            boot: BOOT.number,
+            condemned: Vec::new(),
+            draining: false,
+            vouched_boot: None,
+            lost_commits: None,
+            old_metadata: None,
+            archive: None,
+        };
+        let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
+        let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");
+        let mut segments: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for member in layout.groups.iter().flatten() {
+            segments.entry(member.voter.node).or_default().push(member.voter.id);
+        }
+        let (now, leader, history, marks, policy) = Default::default();
+        let state = VolumeState { epoch: Epoch(1), leader, history, layout, marks };
+        let leader = Leader::new(now, state, fleet, FanOut::Auto, policy, true);
+        Self { now, leader, segments, tails: None, cost: Cost::default() }
+    }
+
+    /// And the one tick that falls among them.
+    fn two_batches(&mut self) -> Cost {
+        for _ in 0..2 {
+            self.now = self.now + PACE;
+            if let Some(tails) = &mut self.tails {
+                let lsn = tails.lsn.next().max(Lsn::first(Epoch(1)));
+                let record = |page| Record { page: PageId(page), change: &RECORD };
+                let batch =
+                    Batch::new(GEOMETRY, tails, lsn, &Vec::from_iter((0..RECORDS).map(record)));
+                self.timed(|leader, now| leader.append(now, batch));
+            }
+            self.exchange();
+        }
+        self.timed(Leader::tick);
+        self.exchange();
+        std::mem::take(&mut self.cost)
+    }
+
+    #[allow(
+        clippy::disallowed_methods,
+        clippy::disallowed_types,
+        reason = "this measures real time"
+    )]
+    fn timed(&mut self, work: impl FnOnce(&mut Leader, Instant)) {
+        let started = std::time::Instant::now();
+        work(&mut self.leader, self.now);
+        self.cost.time += started.elapsed();
+    }
+
+    fn exchange(&mut self) {
+        self.timed(Leader::flush);
+        while let Some(action) = self.leader.poll_action() {
+            match action {
+                Action::Send { frame, .. } => {
+                    self.cost.messages += 1;
+                    self.cost.sent += frame.len();
+                    let Some(reply) = self.answer(&frame) else { continue };
+                    let reply = codec::encode(&reply);
+                    self.cost.received += reply.len();
+                    self.timed(|leader, now| {
+                        leader.handle_reply(now, codec::decode(&reply).expect("it was encoded"));
+                        leader.flush(now);
+                    });
+                }
+                Action::Record(_) => self.leader.handle_recorded(self.now),
+                Action::Open { cut } => self.tails = Some(cut),
+                _ => {}
+            }
+        }
+    }
+
+    fn answer(&self, frame: &[u8]) -> Option<Reply> {
+        let Request { to, view, body } = codec::decode(frame).expect("it was encoded");
+        let complete = self.tails.as_ref().map_or(Lsn::ZERO, |tails| tails.lsn);
+        let ack = |round| {
+            let segments = self.segments[&to].iter().map(|&segment| Progress { segment, complete });
+            let state = self.leader.state();
+            let assignment =
+                Some(AssignmentId { epoch: state.epoch, layout_version: state.layout.version });
+            ReplyBody::Ack(Ack {
+                boot: BOOT,
+                round,
+                assignment,
+                segments: segments.collect(),
+                ..Ack::default()
+            })
+        };
+        let flatten = |reply: Reply| -> Vec<Bytes> {
+            match reply.body {
+                ReplyBody::Relayed(replies) => replies,
+                _ => vec![codec::encode(&reply)],
+            }
+        };
+        let body = match body {
+            RequestBody::Relay(branches) => {
+                let replies = branches.iter().filter_map(|branch| self.answer(&branch.frame));
+                ReplyBody::Relayed(replies.flat_map(flatten).collect())
+            }
+            RequestBody::Append(append) => ack(append.round),
+            RequestBody::Assign(_) => ack(0),
+            RequestBody::Fence(fence) => ReplyBody::Report(Report {
+                attempt: fence.attempt,
+                boot: BOOT,
+                ..Report::default()
+            }),
+            _ => return None,
+        };
+        Some(Reply { from: to, view, body })
+    }
+}

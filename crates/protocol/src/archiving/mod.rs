@@ -1,0 +1,315 @@
+//! The leader's part in continuous backup: it says which copy archives what, and moves no data.
+//!
+//! About once a second it takes the durable point, with each group's last slice there. One copy of
+//! each group packs the slices since the last round. When all have, one node publishes a manifest
+//! (R17). A copy that fails or is late is passed over for another. Nothing but progress rests on
+//! that choice, since every copy has the same durable log.
+
+mod calls;
+mod message;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{Epoch, GroupId, Lsn};
+
+use self::calls::Calls;
+pub use self::message::{
+    ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, ManifestId, Part, Stretch, Survey,
+};
+use crate::metadata::Registration;
+use crate::recovery::Facts;
+use crate::status::ArchiveStatus;
+use crate::{History, Layout, NodeId};
+
+/// Rounds begin this far apart. Each costs a request of the store from every node that archives.
+const ROUND: Duration = Duration::from_secs(1);
+/// A round with no new slices only says that there were none, which is less pressing.
+const IDLE_ROUND: Duration = Duration::from_secs(2);
+/// A step that has taken this long is worth explaining.
+const HELD_UP_AFTER: Duration = Duration::from_secs(3);
+/// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
+const GIVES_WAY_AFTER: Duration = Duration::from_secs(60);
+/// Resuming and publishing go to the archiver of this group.
+const FIRST_GROUP: GroupId = GroupId(0);
+
+/// What the leader knows as it polls.
+pub struct Moment<'a> {
+    pub now: Instant,
+    pub wall_micros: i64,
+    pub epoch: Epoch,
+    pub durable: &'a Tails,
+    /// No successor can have acknowledged a commit yet (R11).
+    pub is_leased: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Resuming,
+    Resting,
+    Packing { manifest: Manifest, waiting: BTreeSet<GroupId> },
+    Publishing { manifest: Manifest },
+}
+
+#[derive(Clone, Debug)]
+pub struct Archiving {
+    /// The fingerprint of the archive, and the nodes that write to it.
+    archive: u64,
+    nodes: BTreeSet<NodeId>,
+    step: Step,
+    step_began: Instant,
+    calls: Calls,
+    timeline: u32,
+    round_began: Option<Instant>,
+    /// The tails of the newest manifest, and its name.
+    archived: Tails,
+    previous: Option<ManifestId>,
+    /// The archive has every commit that was acknowledged before this, less `inherited_lag`.
+    current_at: Instant,
+    inherited_lag: Duration,
+    published_as_of: Option<i64>,
+    /// The disks have run short, so storage folds what the archive lacks.
+    has_given_way: bool,
+    /// The last round that had to leave out some group's slices.
+    last_gap: Option<Lsn>,
+    survey: Option<Survey>,
+    problem: Option<String>,
+}
+
+impl Archiving {
+    /// Starts, stops or keeps archiving, as the storage nodes' settings call for. If they name
+    /// different archives, that of the most nodes is used.
+    pub fn configure(
+        archiving: &mut Option<Self>,
+        now: Instant,
+        layout: &Layout,
+        registrations: &BTreeMap<String, Registration>,
+    ) {
+        let mut users: BTreeMap<u64, BTreeSet<NodeId>> = BTreeMap::new();
+        for entry in registrations.values().filter(|it| layout.nodes.contains_key(&it.id)) {
+            if let Some(archive) = entry.archive {
+                users.entry(archive).or_default().insert(entry.id);
+            }
+        }
+        let chosen = users.into_iter().max_by_key(|(_, nodes)| nodes.len());
+        *archiving = chosen.map(|(archive, nodes)| match archiving.take() {
+            Some(same) if same.archive == archive => Self { nodes, ..same },
+            _ => Self::new(now, archive, nodes),
+        });
+    }
+
+    fn new(now: Instant, archive: u64, nodes: BTreeSet<NodeId>) -> Self {
+        Self {
+            archive,
+            nodes,
+            step: Step::Resuming,
+            step_began: now,
+            calls: Calls::new(now),
+            timeline: 0,
+            round_began: None,
+            archived: Tails::default(),
+            previous: None,
+            current_at: now,
+            inherited_lag: Duration::ZERO,
+            published_as_of: None,
+            has_given_way: false,
+            last_gap: None,
+            survey: None,
+            problem: None,
+        }
+    }
+
+    /// Returns the point above which storage should fold nothing, as it is not yet archived (R19).
+    pub fn floor(&self) -> Lsn {
+        if self.has_given_way { Lsn::MAX } else { self.archived.lsn }
+    }
+
+    /// Takes note that writes are being refused for lack of room. If the store has long been away,
+    /// the log that is held for it may be why, so none is held until the next manifest.
+    pub fn handle_shortage(&mut self, now: Instant) {
+        self.has_given_way |= self.lag(now) > GIVES_WAY_AFTER;
+    }
+
+    /// Returns the orders to send now.
+    pub fn poll(&mut self, moment: &Moment<'_>, facts: Facts<'_>) -> Vec<(NodeId, ArchiveOrder)> {
+        let now = moment.now;
+        let is_idle = moment.durable.lsn == self.archived.lsn;
+        if is_idle {
+            self.set_current_at(now);
+        }
+        let period = if is_idle { IDLE_ROUND } else { ROUND };
+        let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
+        if matches!(self.step, Step::Resting) && is_due && moment.is_leased {
+            self.begin_round(moment, facts.history);
+        }
+        self.calls.pass_over_late(now, self.lag(now), |node| facts.roster.answers(now, node));
+        self.delegate(now, facts);
+        self.calls.poll_due(now)
+    }
+
+    fn begin_round(&mut self, moment: &Moment<'_>, history: &History) {
+        let Tails { lsn, groups: tails } = moment.durable.clone();
+        let round = self.calls.begin_round();
+        let waiting = (0..tails.len() as u32).map(GroupId).collect();
+        let manifest = Manifest {
+            id: ManifestId { lsn, epoch: moment.epoch, round },
+            previous: self.previous,
+            history: history.clone(),
+            time: moment.wall_micros,
+            tails,
+            parts: Vec::new(),
+            skipped: Vec::new(),
+        };
+        self.round_began = Some(moment.now);
+        self.enter(moment.now, Step::Packing { manifest, waiting });
+    }
+
+    /// Gives each piece of the step's work that nobody is counted on for to one of its copies.
+    fn delegate(&mut self, now: Instant, facts: Facts<'_>) {
+        let timeline = self.timeline;
+        let unassigned: Vec<GroupId> = match &self.step {
+            Step::Resting => return,
+            Step::Packing { waiting, .. } => self.calls.unassigned(waiting.iter().copied()),
+            Step::Resuming | Step::Publishing { .. } => self.calls.unassigned([FIRST_GROUP]),
+        };
+        let mut shares: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
+        for group in unassigned {
+            match self.choose(now, group, facts) {
+                Some(node) => shares.entry(node).or_default().push(group),
+                None if self.problem.is_none() => {
+                    let why = format!("no copy of group {} is ready to archive it", group.0);
+                    self.problem = Some(why);
+                }
+                None => {}
+            }
+        }
+        for (node, groups) in shares {
+            let task = match &self.step {
+                Step::Packing { manifest, .. } => {
+                    let stretches = groups.iter().map(|&it| stretch(&self.archived, manifest, it));
+                    let stretches = stretches.collect();
+                    ArchiveTask::Pack { timeline, durable: manifest.id.lsn, stretches }
+                }
+                Step::Publishing { manifest } => {
+                    ArchiveTask::Publish { timeline, manifest: manifest.clone() }
+                }
+                Step::Resuming | Step::Resting => ArchiveTask::Resume,
+            };
+            self.calls.begin(now, node, groups, task);
+        }
+    }
+
+    /// Chooses a group's archiver. Each group prefers its members in an order of its own, so that
+    /// the work is spread, and stays with one node for as long as that does it well.
+    fn choose(&self, now: Instant, group: GroupId, facts: Facts<'_>) -> Option<NodeId> {
+        let members = facts.layout.groups.get(group.index())?;
+        let first = (u64::from(group.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let voters = (0..members.len()).map(|at| members[(first + at) % members.len()].voter);
+        let able = voters.filter(|voter| {
+            self.nodes.contains(&voter.node)
+                && facts.roster.answers(now, voter.node)
+                && facts.quorum.complete(voter.id) >= self.archived.of(group)
+        });
+        self.calls.least_suspect(now, group, able.map(|voter| voter.node))
+    }
+
+    pub fn handle_outcome(
+        &mut self,
+        (now, wall_micros): (Instant, i64),
+        (from, call): (NodeId, u64),
+        outcome: ArchiveOutcome,
+    ) {
+        let Some(groups) = self.calls.end(now, from, call) else { return };
+        match (outcome, &mut self.step) {
+            (ArchiveOutcome::Resumed { timeline, newest }, Step::Resuming) => {
+                self.timeline = timeline;
+                if let Some(manifest) = newest {
+                    let age = u64::try_from(wall_micros.saturating_sub(manifest.time)).unwrap_or(0);
+                    (self.current_at, self.inherited_lag) = (now, Duration::from_micros(age));
+                    (self.archived, self.previous) = (manifest.to_tails(), Some(manifest.id));
+                }
+                self.enter(now, Step::Resting);
+            }
+            (ArchiveOutcome::Packed { parts, folded }, Step::Packing { manifest, waiting }) => {
+                let mut fell_short = false;
+                for group in groups {
+                    let wanted = stretch(&self.archived, manifest, group);
+                    let part = parts.iter().find(|part| part.stretch == wanted);
+                    if part.is_none() && wanted.after < wanted.upto && !folded.contains(&group) {
+                        fell_short = true;
+                    } else if waiting.remove(&group) && wanted.after < wanted.upto {
+                        match part {
+                            Some(&part) => manifest.parts.push(part),
+                            None => manifest.skipped.push(group),
+                        }
+                    }
+                }
+                if fell_short {
+                    self.calls.suspect(now, from);
+                }
+            }
+            (ArchiveOutcome::Published { survey }, Step::Publishing { manifest }) => {
+                // Idle rounds stay out of the line of manifests, so that no reader walks through them.
+                if manifest.id.lsn > self.archived.lsn {
+                    (self.archived, self.previous) = (manifest.to_tails(), Some(manifest.id));
+                }
+                if !manifest.skipped.is_empty() {
+                    self.last_gap = Some(manifest.id.lsn);
+                }
+                (self.published_as_of, self.has_given_way) = (Some(manifest.time), false);
+                self.survey = survey.or(self.survey);
+                self.set_current_at(self.round_began.unwrap_or(now));
+                self.problem = None;
+                self.enter(now, Step::Resting);
+            }
+            (ArchiveOutcome::Failed(why), _) => {
+                self.problem = Some(why);
+                self.calls.suspect(now, from);
+            }
+            _ => self.calls.suspect(now, from),
+        }
+        if let Step::Packing { manifest, waiting } = &self.step
+            && waiting.is_empty()
+        {
+            self.enter(now, Step::Publishing { manifest: manifest.clone() });
+        }
+    }
+
+    fn enter(&mut self, now: Instant, step: Step) {
+        self.step_began = now;
+        self.calls.end_all();
+        self.step = step;
+    }
+
+    fn set_current_at(&mut self, at: Instant) {
+        (self.current_at, self.inherited_lag) = (self.current_at.max(at), Duration::ZERO);
+    }
+
+    fn lag(&self, now: Instant) -> Duration {
+        now.since(self.current_at) + self.inherited_lag
+    }
+
+    /// Says whether the step under way has taken longer than a change of archiver explains.
+    fn is_held_up(&self, now: Instant) -> bool {
+        now.since(self.step_began) > HELD_UP_AFTER
+    }
+
+    pub fn status(&self, now: Instant) -> ArchiveStatus {
+        let is_unsurveyed = |gap| self.survey.is_none_or(|survey| survey.upto < gap);
+        ArchiveStatus {
+            archived: self.archived.lsn,
+            lag: self.lag(now),
+            published_as_of: self.published_as_of,
+            has_open_gap: self.last_gap.is_some_and(is_unsurveyed)
+                || self.survey.is_some_and(|survey| survey.groups_without_base > 0),
+            survey: self.survey,
+            problem: self.problem.clone().filter(|_| self.is_held_up(now)),
+        }
+    }
+}
+
+fn stretch(archived: &Tails, manifest: &Manifest, group: GroupId) -> Stretch {
+    Stretch { group, after: archived.of(group), upto: manifest.tail_of(group) }
+}

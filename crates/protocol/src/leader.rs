@@ -1,0 +1,430 @@
+//! The leader of an epoch, from its claim until it is deposed: first recovering, then the writer.
+//!
+//! This file routes events to the rules' own state machines. `sending` has what goes out to storage
+//! nodes, and `upkeep` what goes to the metadata store.
+
+mod repeats;
+mod sending;
+mod status;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::Instant;
+use ledgerline_log::Lsn;
+use ledgerline_log::port::Tails;
+
+use crate::archiving::Archiving;
+use crate::assignment::Assignments;
+use crate::batching::Batch;
+use crate::catch_up::Budget;
+use crate::lease::Rounds;
+use crate::membership::Changes;
+use crate::message::{Boot, Fence, Progress, Reply, ReplyBody, RequestBody};
+use crate::metadata::{Registration, VolumeState};
+use crate::quorum::Quorum;
+use crate::recovery::{Facts, Recovery};
+use crate::relay::{FanOut, Relays};
+use crate::repair::{Repair, RepairPolicy};
+use crate::roster::{Roster, Verdict};
+use crate::shipping::Shipping;
+use crate::{JournalPosition, NodeId, View, codec};
+use repeats::Repeats;
+
+/// How often [`Leader::tick`] is to be called.
+pub const TICK: Duration = Duration::from_millis(10);
+/// A longer gap between ticks means that we were paused, and that the nodes' silence proves nothing.
+const PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Send {
+        to: NodeId,
+        frame: Bytes,
+    },
+    /// Write this in place of [`Leader::state`], conditionally, until it is known to have landed;
+    /// then call [`Leader::handle_recorded`]. There is one at a time.
+    Record(Box<VolumeState>),
+    /// The recorded layout or history has changed.
+    Adopted,
+    /// Recovery is over: batches may follow the cut.
+    Open {
+        cut: Tails,
+    },
+    Durable(Batch),
+    /// The epoch is confirmed as of `round`, and reads may be answered until `until`.
+    Confirmed {
+        round: u64,
+        until: Instant,
+    },
+    /// A later epoch exists. Drop this leader.
+    Deposed,
+}
+
+#[derive(Clone, Debug)]
+enum Phase {
+    Recovering(Recovery),
+    Open(Shipping),
+}
+
+#[derive(Clone, Debug)]
+pub struct Leader {
+    /// Exactly what the metadata store has, unless `proposed` has landed.
+    state: VolumeState,
+    proposed: Option<VolumeState>,
+    registrations: BTreeMap<String, Registration>,
+    phase: Phase,
+    roster: Roster,
+    quorum: Quorum,
+    rounds: Rounds,
+    changes: Changes,
+    repair: Repair,
+    budget: Budget,
+    assignments: Assignments,
+    fan_out: FanOut,
+    relays: Option<Relays>,
+    /// When new batches were last sent, and to which nodes.
+    last_shipped: (Instant, Vec<NodeId>),
+    /// The durable point at each of the last few reviews, oldest first.
+    recent: VecDeque<Tails>,
+    /// Nodes whose acknowledgments were struck out when their disks went.
+    forgotten: BTreeSet<NodeId>,
+    floor: Lsn,
+    /// This is present while any storage node has an archive.
+    archiving: Option<Archiving>,
+    /// The wall clock at the last tick, in microseconds since 1970.
+    wall_micros: i64,
+    lease_end: Instant,
+    due: Due,
+    /// A fence is sent afresh for each attempt, and to a node that begins to answer.
+    fences: Repeats<(u32, bool)>,
+    /// The direct heartbeats to nodes that have fallen silent behind their relays.
+    bypasses: Repeats<()>,
+    actions: VecDeque<Action>,
+}
+
+/// When each periodic duty is next to be done.
+#[derive(Clone, Debug, Default)]
+struct Due {
+    last_tick: Instant,
+    /// When the leader last looked for messages to repeat.
+    last_repeats: Instant,
+    /// A review has been made since lagging segments were last asked to catch up.
+    catch_up: bool,
+    heartbeat: Instant,
+    full_heartbeat: Instant,
+    fence: Instant,
+    review: Instant,
+    marks: Instant,
+    promotion: Instant,
+}
+
+impl Leader {
+    /// Begins to recover the volume. `state` is what the claim wrote. See [`Recovery::new`] for
+    /// `no_lease`.
+    pub fn new(
+        now: Instant,
+        state: VolumeState,
+        registrations: BTreeMap<String, Registration>,
+        fan_out: FanOut,
+        policy: RepairPolicy,
+        no_lease: bool,
+    ) -> Self {
+        let mut leader = Self {
+            phase: Phase::Recovering(Recovery::new(
+                now,
+                no_lease || state.history.cuts().is_empty(),
+            )),
+            roster: Roster::new(now, &state.marks),
+            relays: Relays::plan(now, fan_out, &state.layout),
+            state,
+            proposed: None,
+            registrations,
+            quorum: Quorum::default(),
+            rounds: Rounds::default(),
+            changes: Changes::default(),
+            repair: Repair::new(now, policy),
+            budget: Budget::default(),
+            assignments: Assignments::default(),
+            fan_out,
+            last_shipped: (now, Vec::new()),
+            recent: VecDeque::new(),
+            forgotten: BTreeSet::new(),
+            floor: Lsn::ZERO,
+            archiving: None,
+            wall_micros: 0,
+            lease_end: now,
+            due: Due { last_tick: now, ..Due::default() },
+            fences: Repeats::new(sending::FENCES),
+            bypasses: Repeats::new(sending::BYPASSES),
+            actions: VecDeque::new(),
+        };
+        leader.adopt_layout();
+        leader.tick(now);
+        leader
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn state(&self) -> &VolumeState {
+        &self.state
+    }
+
+    pub fn view(&self) -> View {
+        self.state.history.view(self.state.epoch)
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open(_))
+    }
+
+    /// Returns the last round of confirmation that was begun. Any higher round begins after this
+    /// call.
+    pub fn latest_round(&self) -> u64 {
+        self.rounds.latest()
+    }
+
+    /// How long the oldest batch that is not yet durable has waited.
+    pub fn waited(&self, now: Instant) -> Duration {
+        match &self.phase {
+            Phase::Open(shipping) => shipping.waited(now),
+            Phase::Recovering(_) => Duration::ZERO,
+        }
+    }
+
+    /// Says whether a batch seems not to fit the storage nodes' journals. If so, the epoch is to be
+    /// given up, or commits could wait for ever.
+    pub fn has_outgrown_journals(&self, now: Instant) -> bool {
+        matches!(&self.phase, Phase::Open(shipping) if shipping.has_outgrown_journals(now))
+    }
+
+    /// Sets the floor that storage is told, which must be at or below every reader's oldest read
+    /// point.
+    pub fn set_floor(&mut self, floor: Lsn) {
+        self.floor = floor;
+    }
+
+    /// Returns the point above which storage should not fold, because the archive lacks it (R19).
+    pub fn archive_floor(&self) -> Lsn {
+        self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
+    }
+
+    /// Takes note that [`crate::status::FleetStatus::short_of_room`] has writes refused.
+    pub fn handle_shortage(&mut self, now: Instant) {
+        self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
+    }
+
+    /// Sets the time that goes into the archive's manifests. It must have been read before the
+    /// `now` of the next tick, so that the lease covers it.
+    pub fn set_wall_clock(&mut self, wall_micros: i64) {
+        self.wall_micros = wall_micros;
+    }
+
+    /// Queues a batch. [`Self::flush`] sends it.
+    pub fn append(&mut self, now: Instant, batch: Batch) {
+        let Phase::Open(shipping) = &mut self.phase else {
+            unreachable!("no batch comes before the cut")
+        };
+        assert_eq!(batch.header.lsn.epoch(), self.state.epoch);
+        shipping.append(now, batch, &mut self.quorum);
+    }
+
+    pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
+        self.roster.handle_registrations(&self.state.layout, &registrations);
+        self.registrations = registrations;
+        self.configure_archiving();
+    }
+
+    fn configure_archiving(&mut self) {
+        let now = self.due.last_tick;
+        Archiving::configure(&mut self.archiving, now, &self.state.layout, &self.registrations);
+    }
+
+    /// Takes a reply. [`Self::flush`] draws the consequences. Returns an error for each reply
+    /// that a relay passed on and that does not decode, for the caller to report.
+    pub fn handle_reply(&mut self, now: Instant, reply: Reply) -> Vec<codec::DecodeError> {
+        let ReplyBody::Relayed(frames) = reply.body else {
+            self.handle_answer(now, reply);
+            return Vec::new();
+        };
+        let mut undecodable = Vec::new();
+        for frame in frames {
+            match codec::decode::<Reply>(&frame) {
+                Ok(reply) => {
+                    if let Some(relays) = &mut self.relays {
+                        relays.handle_relayed(now, reply.from);
+                    }
+                    self.handle_answer(now, reply);
+                }
+                Err(cause) => undecodable.push(cause),
+            }
+        }
+        undecodable
+    }
+
+    /// Takes in one storage node's own reply.
+    fn handle_answer(&mut self, now: Instant, Reply { from, view, body }: Reply) {
+        // Whatever else listens at an old address may belong to another volume.
+        if self.roster.get(from).is_none() {
+            return;
+        }
+        // A node takes only the leader's word that its history has been abandoned, as a fence gives it.
+        if view.epoch <= self.state.epoch && self.state.history.contradicts(view) {
+            let history = self.state.history.clone();
+            let layout_version = self.state.layout.version;
+            return self.send_direct(
+                from,
+                RequestBody::Fence(Fence { attempt: 0, history, layout_version }),
+            );
+        }
+        if view.epoch > self.state.epoch {
+            return self.actions.push_back(Action::Deposed);
+        }
+        match body {
+            ReplyBody::Behind => {
+                self.send_direct(from, RequestBody::Learn(self.state.history.clone()))
+            }
+            // R1: only what a node said while in our epoch, and knowing our history, counts.
+            _ if view != self.view() => {}
+            ReplyBody::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
+                self.roster.note(now, from, &ack);
+                self.rounds.handle_echo(now, ack.round);
+                for progress in ack.segments {
+                    self.quorum.handle_progress(from, progress);
+                }
+            }
+            // The cut lies in an earlier epoch, and only once it is open has this one any batch.
+            ReplyBody::Report(report) if report.highest().epoch() >= self.state.epoch => {}
+            ReplyBody::Report(report) if self.is_sound(now, from, report.boot, report.position) => {
+                for segment in &report.segments {
+                    let complete = segment.above.last().copied().unwrap_or(segment.settled);
+                    self.quorum
+                        .handle_progress(from, Progress { segment: segment.segment, complete });
+                }
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery.handle_report(from, report);
+                }
+            }
+            ReplyBody::Archived { call, outcome } => {
+                if let Some(archiving) = &mut self.archiving {
+                    archiving.handle_outcome((now, self.wall_micros), (from, call), *outcome);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// R9: nothing that a boot says is believed until it has been held against the mark.
+    fn is_sound(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        boot: Boot,
+        position: JournalPosition,
+    ) -> bool {
+        let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
+        let verdict = self.roster.check(now, node, boot, position);
+        match verdict {
+            Verdict::Sound if known_boot != Some(boot.number) => self.due.marks = now,
+            Verdict::Sound | Verdict::Outdated => {}
+            Verdict::Condemned => {
+                if self.forgotten.insert(node) {
+                    let name = &self.state.layout.nodes[&node].name;
+                    tracing::warn!(
+                        node = name,
+                        "the disk lacks what it acknowledged; its segments will be replaced"
+                    );
+                }
+                self.quorum.forget(node);
+                self.send_direct(node, RequestBody::Condemn { boot: boot.number });
+            }
+        }
+        verdict == Verdict::Sound
+    }
+
+    /// Acts on all that was appended or heard since the last call.
+    pub fn flush(&mut self, now: Instant) {
+        if let Phase::Open(shipping) = &mut self.phase {
+            while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
+                self.actions.push_back(Action::Durable(batch));
+            }
+        }
+        self.ship_new(now);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
+            self.roster.resume_after_pause(now);
+        }
+        self.recover(now);
+        self.upkeep(now);
+        self.send_periodic(now);
+        self.confirm();
+        self.order_archiving(now);
+        self.flush(now);
+    }
+
+    fn recover(&mut self, now: Instant) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let layout = &self.state.layout;
+        let history = &self.state.history;
+        let had_cut = recovery.cut().is_some();
+        recovery
+            .advance(now, Facts { layout, history, roster: &self.roster, quorum: &self.quorum });
+        if recovery.cut().is_some() != had_cut {
+            self.changes.abandon(&mut self.quorum);
+            self.recent.clear();
+            self.due.review = now;
+        }
+        if let Some(cut) = recovery.poll_open(now).cloned() {
+            self.phase = Phase::Open(Shipping::new(cut.clone(), self.roster.smallest_journal()));
+            self.actions.push_back(Action::Open { cut });
+            self.due.heartbeat = now;
+        }
+    }
+
+    fn confirm(&mut self) {
+        if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
+            return;
+        }
+        let round = self
+            .quorum
+            .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
+        if let Some(until) = self.rounds.confirm(round) {
+            self.lease_end = until;
+            self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
+        }
+    }
+
+    fn facts(&self) -> Facts<'_> {
+        Facts {
+            layout: &self.state.layout,
+            history: &self.state.history,
+            roster: &self.roster,
+            quorum: &self.quorum,
+        }
+    }
+}
+
+impl Phase {
+    /// What every segment should reach: the durable point, or recovery's cut once there is one.
+    fn target(&self) -> Option<&Tails> {
+        match self {
+            Self::Recovering(recovery) => recovery.cut(),
+            Self::Open(shipping) => Some(shipping.durable()),
+        }
+    }
+}
+
+/// Says whether a duty is due, and if so sets when it is next.
+fn is_due(next: &mut Instant, now: Instant, period: Duration) -> bool {
+    let due = now >= *next;
+    if due {
+        *next = now + period;
+    }
+    due
+}

@@ -1,0 +1,248 @@
+//! What the leader sends to storage nodes, and by which route.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Backoff, Instant};
+use ledgerline_log::Lsn;
+
+use super::{Action, Leader, Phase, is_due};
+use crate::archiving::Moment;
+use crate::message::{Append, Fence, Request, RequestBody};
+use crate::recovery::Facts;
+use crate::relay::Frames;
+use crate::shipping::Parcels;
+use crate::{NodeId, codec};
+
+/// The interval between heartbeats. It renews the lease ten times over, and bounds how long a
+/// replica's probe waits for its round.
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A full heartbeat mends lost acknowledgments, and looks for nodes that relays do not reach.
+const FULL_HEARTBEAT: Duration = Duration::from_millis(250);
+/// A batch does all that a heartbeat does, so a node that was sent one this recently is spared it.
+const BATCH_SPARES_HEARTBEAT: Duration = Duration::from_millis(30);
+const FENCE_AGAIN: Duration = Duration::from_millis(100);
+/// A fence costs its node an fsync and a report. Heartbeats go on meanwhile, and find a node that is back.
+pub(super) const FENCES: Backoff = Backoff::new(FENCE_AGAIN, Duration::from_millis(800));
+/// A silent node still gets each full heartbeat through its relays.
+pub(super) const BYPASSES: Backoff = Backoff::new(FULL_HEARTBEAT, Duration::from_secs(2));
+/// How long a relay may be silent during recovery, when there are no commits to tell what is usual.
+const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
+/// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
+const PACE_PER_NODE: Duration = Duration::from_micros(120);
+/// A fleet's size alone justifies no more than this.
+const SLOWEST_PACE_BY_SIZE: Duration = Duration::from_millis(5);
+/// Relays that are sent batches faster than they can pass them on queue them, and every commit waits
+/// in that queue. Keeping about this many in flight makes batches fewer and larger instead.
+const RELAYED_BATCHES_IN_FLIGHT: u32 = 2;
+/// Bounds what the memory of a stall can add to the commits that follow it.
+const SLOWEST_PACE: Duration = Duration::from_millis(50);
+
+impl Leader {
+    /// The shortest interval between batches that this fleet takes well under sustained load.
+    /// It may change whenever a batch becomes durable.
+    pub fn pace(&self) -> Duration {
+        let by_size =
+            SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32);
+        match &self.phase {
+            Phase::Open(shipping) if self.relays.is_some() => {
+                (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
+            }
+            _ => by_size,
+        }
+    }
+
+    pub(super) fn ship_new(&mut self, now: Instant) {
+        while let Phase::Open(shipping) = &mut self.phase
+            && let Some(parcels) = shipping
+                .poll_new(now, &self.state.layout, |node| self.roster.takes_slices(now, node))
+        {
+            self.last_shipped = (now, parcels.keys().copied().collect());
+            let frames = self.appends(now, parcels, false);
+            self.send_by_relays(frames, Some(now));
+        }
+    }
+
+    /// Sends what is repeated until it is answered, at most once in a round trip. Every one of these
+    /// messages draws a reply. On timers alone, a leader that reads replies more slowly than it draws
+    /// them would fall ever further behind, take ever more for lost, and never commit.
+    pub(super) fn send_periodic(&mut self, now: Instant) {
+        let round_trip = self.rounds.round_trip();
+        if now.since(self.due.last_repeats) < round_trip {
+            return;
+        }
+        self.due.last_repeats = now;
+        if std::mem::take(&mut self.due.catch_up) {
+            self.ask_to_catch_up(now);
+        }
+        if let Some(relays) = &mut self.relays {
+            let patience = match &self.phase {
+                Phase::Open(shipping) => shipping.patience(),
+                Phase::Recovering(_) => RECOVERY_PATIENCE,
+            };
+            relays.replace_slow(now, patience.max(2 * round_trip), &self.roster);
+        }
+        self.fence(now);
+        self.ship_late(now);
+        if is_due(&mut self.due.heartbeat, now, HEARTBEAT) {
+            self.heartbeat(now);
+        }
+        self.assign(now);
+    }
+
+    fn fence(&mut self, now: Instant) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        if is_due(&mut self.due.fence, now, FENCE_AGAIN) {
+            let fence = |&node: &NodeId| {
+                let attempt = recovery.wants_report(node)?;
+                let news = (attempt, self.roster.answers(now, node));
+                self.fences.take_turn(now, node, news).then_some(())?;
+                let history = self.state.history.clone();
+                let layout_version = self.state.layout.version;
+                Some((node, RequestBody::Fence(Fence { attempt, history, layout_version })))
+            };
+            let fences = self.state.layout.nodes.keys().filter_map(fence).collect();
+            self.send_each(now, fences);
+        }
+    }
+
+    fn ship_late(&mut self, now: Instant) {
+        let Phase::Open(shipping) = &mut self.phase else { return };
+        let takes = |node| self.roster.takes_slices(now, node);
+        let (parcels, again) = shipping.poll_late(now, &self.state.layout, &self.quorum, takes);
+        if parcels.is_empty() {
+            return;
+        }
+        tracing::debug!(nodes = parcels.len(), again, "resending slices");
+        let frames = self.appends(now, parcels, false);
+        if again {
+            self.send_or_bypass(now, frames)
+        } else {
+            self.send_by_relays(frames, Some(now))
+        }
+    }
+
+    fn heartbeat(&mut self, now: Instant) {
+        let full = is_due(&mut self.due.full_heartbeat, now, FULL_HEARTBEAT);
+        let everyone = self.state.layout.nodes.keys();
+        let mut parcels: Parcels = everyone.map(|&node| (node, Vec::new())).collect();
+        let (shipped, recipients) = &self.last_shipped;
+        if !full && now.since(*shipped) < BATCH_SPARES_HEARTBEAT {
+            for node in recipients {
+                parcels.remove(node);
+            }
+        }
+        let mut frames = self.appends(now, parcels, full);
+        if let Some(relays) = &self.relays {
+            let answers = |node| self.roster.answers(now, node);
+            self.bypasses
+                .retain(|node| self.state.layout.nodes.contains_key(&node) && !answers(node));
+            let unreached = frames.iter().filter(|&(&node, _)| {
+                full && relays.should_bypass(now, node)
+                    && (answers(node) || self.bypasses.take_turn(now, node, ()))
+            });
+            self.actions
+                .extend(unreached.map(|(&to, frame)| Action::Send { to, frame: frame.clone() }));
+            frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
+        }
+        self.send_by_relays(frames, Some(now));
+    }
+
+    fn assign(&mut self, now: Instant) {
+        let mut asks = Vec::new();
+        for &node in self.state.layout.nodes.keys().filter(|&&node| self.roster.answers(now, node))
+        {
+            let assign = self
+                .roster
+                .get(node)
+                .and_then(|contact| self.assignments.poll(now, &self.state, node, contact));
+            asks.extend(assign.map(|assign| (node, RequestBody::Assign(assign))));
+        }
+        self.send_each(now, asks);
+    }
+
+    pub(super) fn order_archiving(&mut self, now: Instant) {
+        let (Phase::Open(shipping), Some(archiving)) = (&self.phase, &mut self.archiving) else {
+            return;
+        };
+        let moment = Moment {
+            now,
+            wall_micros: self.wall_micros,
+            epoch: self.state.epoch,
+            durable: shipping.durable(),
+            is_leased: now < self.lease_end,
+        };
+        let (layout, history) = (&self.state.layout, &self.state.history);
+        let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
+        for (node, order) in archiving.poll(&moment, facts) {
+            self.send_direct(node, RequestBody::Archive(Box::new(order)));
+        }
+    }
+
+    /// Begins a round of confirmation, and encodes an append of that round for each node.
+    fn appends(&mut self, now: Instant, parcels: Parcels, ack_all: bool) -> Frames {
+        let round = self.rounds.begin(now);
+        let (durable, floor) = match &self.phase {
+            Phase::Open(shipping) => {
+                (shipping.durable().lsn, self.floor.min(shipping.durable().lsn))
+            }
+            // R7: until it is recorded, the cut is no durable point.
+            Phase::Recovering(_) => (Lsn::ZERO, Lsn::ZERO),
+        };
+        let append = |(node, batches)| {
+            let hears_you = self.roster.has_just_answered(now, node);
+            (
+                node,
+                self.frame(
+                    node,
+                    RequestBody::Append(Append {
+                        round,
+                        durable,
+                        floor,
+                        hears_you,
+                        ack_all,
+                        batches,
+                    }),
+                ),
+            )
+        };
+        parcels.into_iter().map(append).collect()
+    }
+
+    /// Sends each node its request through relays, except to nodes that they do not seem to reach.
+    pub(super) fn send_each(&mut self, now: Instant, asks: Vec<(NodeId, RequestBody)>) {
+        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask))).collect();
+        self.send_or_bypass(now, frames);
+    }
+
+    fn send_or_bypass(&mut self, now: Instant, frames: Frames) {
+        let bypass =
+            |node| self.relays.as_ref().is_none_or(|relays| relays.should_bypass(now, node));
+        let (direct, relayed): (Frames, Frames) =
+            frames.into_iter().partition(|&(node, _)| bypass(node));
+        self.send_frames(direct);
+        self.send_by_relays(relayed, None);
+    }
+
+    pub(super) fn send_direct(&mut self, to: NodeId, ask: RequestBody) {
+        self.send_frames([(to, self.frame(to, ask))]);
+    }
+
+    fn send_by_relays(&mut self, frames: Frames, expecting: Option<Instant>) {
+        match &mut self.relays {
+            Some(relays) if !frames.is_empty() => {
+                let packed = relays.route(&self.state.layout, frames, expecting);
+                self.send_frames(packed);
+            }
+            _ => self.send_frames(frames),
+        }
+    }
+
+    fn send_frames(&mut self, frames: impl IntoIterator<Item = (NodeId, Bytes)>) {
+        self.actions.extend(frames.into_iter().map(|(to, frame)| Action::Send { to, frame }));
+    }
+
+    fn frame(&self, to: NodeId, body: RequestBody) -> Bytes {
+        codec::encode(&Request { to, view: self.view(), body })
+    }
+}

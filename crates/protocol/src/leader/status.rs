@@ -1,0 +1,154 @@
+//! The leader's account of the fleet.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::{GroupId, PAGE_SIZE};
+
+use super::{Leader, Phase};
+use crate::NodeId;
+use crate::layout::{Members, WRITE_QUORUM};
+use crate::recovery::{Shortfall, short_groups};
+use crate::roster::{Condition, UP_WITHIN};
+use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
+
+/// A commit that has waited this long is worth explaining.
+const STALL: Duration = Duration::from_millis(500);
+/// A disk that is slow for less than this has had a hiccup, which is not worth reporting.
+const SLOW_FOR: Duration = Duration::from_secs(2);
+
+impl Leader {
+    /// Describes the fleet for operators.
+    pub fn status(&self, now: Instant) -> FleetStatus {
+        let layout = &self.state.layout;
+        // Count each node's segments, and each group's reachable voters.
+        let mut nodes: BTreeMap<NodeId, StorageStatus> =
+            layout.nodes.keys().map(|&node| (node, self.storage_status(now, node))).collect();
+        let mut copies = Vec::with_capacity(layout.groups.len());
+        for (group, members) in layout.iter() {
+            let expected = self.recent.front().map(|older| older.of(group)).unwrap_or_default();
+            for member in members {
+                let voter =
+                    nodes.get_mut(&member.voter.node).expect("a node with a segment is listed");
+                voter.segments += 1;
+                voter.segments_behind +=
+                    u32::from(self.quorum.complete(member.voter.id) < expected);
+                if let Some(new) = member.learner {
+                    nodes.get_mut(&new.node).expect("a node with a segment is listed").learners +=
+                        1;
+                }
+            }
+            let is_reachable = |node| self.roster.answers(now, node) || self.awaits(now, node);
+            copies.push(members.iter().filter(|member| is_reachable(member.voter.node)).count() as u8);
+        }
+        let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
+        storage.sort_by(|a, b| a.name.cmp(&b.name));
+        // Add what concerns the volume as a whole.
+        let (recovery_step, durable) = match &self.phase {
+            Phase::Recovering(recovery) => {
+                (Some(recovery.step_name().to_owned()), self.state.history.last_cut())
+            }
+            Phase::Open(shipping) => (None, shipping.durable().lsn),
+        };
+        let floor = self.floor;
+        let relays = self.relays.is_some();
+        let blockage = self.blockage(now);
+        let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);
+        let short_of_room = layout.groups.iter().any(|members| self.is_short_of_room(now, members));
+        FleetStatus {
+            recovery_step,
+            durable,
+            floor,
+            relays,
+            copies,
+            storage,
+            blockage,
+            headroom_bytes,
+            short_of_room,
+            archive: self.archiving.as_ref().map(|archiving| archiving.status(now)),
+        }
+    }
+
+    /// Whether recovery began so lately that the node's first answer is not overdue. Its silence so
+    /// far is no news.
+    fn awaits(&self, now: Instant, node: NodeId) -> bool {
+        !self.is_open()
+            && !self.roster.answers(now, node)
+            && matches!(self.roster.condition(now, node), Condition::Away(time) if time < UP_WITHIN)
+    }
+
+    /// Whether the group has voters enough to commit, but not without those that are nearly full.
+    fn is_short_of_room(&self, now: Instant, members: &Members) -> bool {
+        let voters = members.iter().map(|member| member.voter.node);
+        let answering = voters.filter(|&node| self.roster.answers(now, node));
+        let has_room = |&node: &_| self.roster.get(node).is_some_and(|it| !it.health.short_of_room);
+        answering.clone().count() >= WRITE_QUORUM
+            && answering.filter(has_room).count() < WRITE_QUORUM
+    }
+
+    fn storage_status(&self, now: Instant, id: NodeId) -> StorageStatus {
+        let node = &self.state.layout.nodes[&id];
+        let contact = self.roster.get(id).cloned().unwrap_or_default();
+        let state = match self.roster.condition(now, id) {
+            Condition::Up => StorageState::Up,
+            Condition::Away(_) if self.roster.answers(now, id) => StorageState::DiskFull,
+            Condition::Away(_) if self.awaits(now, id) => StorageState::Up,
+            Condition::Away(silent_for) => StorageState::Away { silent_for },
+            Condition::Gone => StorageState::DiskLost,
+        };
+        StorageStatus {
+            id,
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.address.clone(),
+            state,
+            slow: contact.slow_since.is_some_and(|since| now.since(since) > SLOW_FOR),
+            draining: self.repair.is_leaving(now, &self.roster, id),
+            segments: 0,
+            segments_behind: 0,
+            learners: 0,
+            health: contact.health,
+        }
+    }
+
+    /// What recovery, or a stalled commit, is waiting for.
+    pub fn blockage(&self, now: Instant) -> Option<Blockage> {
+        let lacking = |reason, groups: Vec<GroupId>, wanted: &dyn Fn(GroupId) -> _| {
+            Blockage::new(reason, &self.state.layout, groups, |group, voter| {
+                self.quorum.complete(voter.id) < wanted(group)
+                    || !self.roster.answers(now, voter.node)
+            })
+        };
+        let recovery = match &self.phase {
+            Phase::Open(shipping) if shipping.waited(now) < STALL => return None,
+            Phase::Open(_) => {
+                let (lsn, groups) = self.quorum.blockers()?;
+                let groups: Vec<_> = groups.collect();
+                let is_recorded = |group: &GroupId| group.index() < self.state.layout.groups.len();
+                let reason = match groups.iter().any(is_recorded) {
+                    true => Reason::CommitShortOfCopies,
+                    false => Reason::GrowthNotRecorded,
+                };
+                return lacking(reason, groups, &|_| lsn);
+            }
+            Phase::Recovering(recovery) => recovery,
+        };
+        if let Some(cut) = recovery.cut() {
+            return lacking(
+                Reason::CutShortOfCopies,
+                short_groups(cut, self.facts()).collect(),
+                &|group| cut.of(group),
+            );
+        }
+        if self.state.layout.nodes.keys().any(|&node| self.awaits(now, node)) {
+            return None;
+        }
+        let unfenced = recovery.unfenced(self.facts());
+        let unreachable = unfenced.values().any(|&shortfall| shortfall == Shortfall::Unreachable);
+        let reason = if unreachable { Reason::TooFewReplies } else { Reason::DoubtfulDisks };
+        Blockage::new(reason, &self.state.layout, unfenced.into_keys().collect(), |_, voter| {
+            recovery.wants_report(voter.node).is_some()
+        })
+    }
+}

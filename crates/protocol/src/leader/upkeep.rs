@@ -1,0 +1,215 @@
+//! What the leader writes to the metadata store: the cut, membership and marks; and the review of
+//! the fleet that leads to it. Commits wait for none of this.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::PAGE_SIZE;
+
+use super::{Action, Leader, Phase, is_due};
+use crate::history::Cut;
+use crate::message::{CatchUp, RequestBody};
+use crate::metadata::{Registration, VolumeState};
+use crate::recovery::Facts;
+use crate::relay::Relays;
+use crate::roster::Condition;
+use crate::{Geometry, History, Layout, catch_up, placement};
+
+const REVIEW: Duration = Duration::from_millis(100);
+/// A segment counts as behind when it lacks what was durable this many reviews ago.
+const REVIEWS_KEPT: usize = 4;
+/// How often the marks are recorded. A disk rolled back by more than this is caught even if the
+/// writer is lost too (R9).
+const MARKS: Duration = Duration::from_secs(1);
+/// A change of members has most nodes store new hard state at the same moment, and commits wait for
+/// that. So unless commits are waiting already, learners that are ready are promoted together.
+const PROMOTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A volume of small groups keeps this much room recorded, if so many stripes hold it.
+const LEAST_HEADROOM_BYTES: u64 = 1 << 30;
+const MOST_SPARE_STRIPES: u64 = 4;
+/// Bounds the reserve. It is more than the writes that can be under way, unless one transaction has
+/// buffered that much.
+const MOST_RESERVE_BYTES: u64 = 2 << 30;
+
+/// Returns how many unused pages the recorded groups should have. A commit that needs a group which
+/// is not yet recorded holds up all later ones. So groups are recorded long before their first
+/// page, while the metadata store can be reached.
+fn wanted_headroom(geometry: Geometry) -> u64 {
+    let stripe = geometry.stripe_pages();
+    let least = LEAST_HEADROOM_BYTES / PAGE_SIZE as u64;
+    least.min(stripe.saturating_mul(MOST_SPARE_STRIPES)).max(stripe / 2)
+}
+
+/// The last of the recorded pages do not count as headroom. Once the headroom is gone and the store
+/// does not answer, new writes are refused, and these pages are for those that were already admitted.
+fn reserve(geometry: Geometry) -> u64 {
+    (wanted_headroom(geometry) / 4).min(MOST_RESERVE_BYTES / PAGE_SIZE as u64)
+}
+
+impl Leader {
+    pub(super) fn upkeep(&mut self, now: Instant) {
+        if self.proposed.is_none()
+            && let Phase::Recovering(recovery) = &mut self.phase
+        {
+            let layout = &self.state.layout;
+            let history = &self.state.history;
+            if let Some(at) = recovery.poll_record(Facts {
+                layout,
+                history,
+                roster: &self.roster,
+                quorum: &self.quorum,
+            }) {
+                let mut history = history.clone();
+                history.push(Cut { epoch: self.state.epoch, at, nonce: self.state.leader.nonce });
+                self.roster.start_vouching();
+                self.propose(now, history, self.state.layout.clone());
+            }
+        }
+        if is_due(&mut self.due.review, now, REVIEW) {
+            self.review(now);
+        }
+    }
+
+    fn review(&mut self, now: Instant) {
+        self.roster.judge_speeds(now);
+        if let Phase::Open(shipping) = &mut self.phase {
+            shipping.set_smallest_journal(self.roster.smallest_journal());
+        }
+        for &node in self.state.layout.nodes.keys() {
+            if self.roster.condition(now, node) != Condition::Gone {
+                self.forgotten.remove(&node);
+            } else if self.forgotten.insert(node) {
+                self.quorum.forget(node);
+            }
+        }
+        if let Some(target) = self.phase.target() {
+            if self.recent.len() == REVIEWS_KEPT {
+                self.recent.pop_front();
+            }
+            self.recent.push_back(target.clone());
+            self.due.catch_up = true;
+        }
+        if self.proposed.is_none() {
+            let layout = self.next_layout(now);
+            if layout != self.state.layout || now >= self.due.marks {
+                self.propose(now, self.state.history.clone(), layout);
+            }
+        }
+    }
+
+    pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
+        // A segment that lacks only the last moment's slices is about to have them.
+        let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
+        let wants = catch_up::wants(now, self.facts(), newer, older);
+        let longest_wait = match &mut self.phase {
+            Phase::Open(shipping) => shipping.take_longest_wait(now),
+            Phase::Recovering(_) => Duration::ZERO,
+        };
+        let bytes_per_second = self.budget.adjust(longest_wait, !wants.is_empty());
+        let ask = |(node, wants)| (node, RequestBody::CatchUp(CatchUp { bytes_per_second, wants }));
+        self.send_each(now, wants.into_iter().map(ask).collect());
+    }
+
+    fn next_layout(&mut self, now: Instant) -> Layout {
+        let mut next = self.state.layout.clone();
+        self.repair.enrol(now, &mut next, &self.registrations);
+        // R7: no segment is replaced before there is a cut for its successor to reach.
+        if let Some(target) = self.phase.target() {
+            let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
+            if pressing || now >= self.due.promotion {
+                let recent = self.recent.front().unwrap_or(target);
+                self.changes.advance(now, &mut next, &mut self.quorum, target, recent);
+                if next.groups != self.state.layout.groups {
+                    self.due.promotion = now + PROMOTION_INTERVAL;
+                }
+            }
+            self.repair.plan(now, &mut next, &self.roster, &self.changes);
+        }
+        if self.is_open()
+            && self.headroom() < wanted_headroom(next.geometry)
+            && placement::add_stripe(&mut next, |node| {
+                self.repair.is_usable(now, &self.roster, node)
+            })
+        {
+            tracing::info!(groups = next.groups.len(), "the volume gains groups");
+        }
+        if next != self.state.layout {
+            next.version += 1;
+        }
+        next
+    }
+
+    /// The pages that the recorded groups have room for, beyond the highest written in this epoch
+    /// and the reserve.
+    pub fn headroom(&self) -> u64 {
+        let layout = &self.state.layout;
+        let capacity = (layout.groups.len() as u64).saturating_mul(layout.geometry.group_pages);
+        let capacity = capacity.saturating_sub(reserve(layout.geometry));
+        match &self.phase {
+            Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),
+            Phase::Recovering(_) => capacity,
+        }
+    }
+
+    /// What the metadata store holds, or would if the write that is under way had landed. Commits
+    /// have been counted so that a recovery may start from it (R8).
+    pub fn latest_state(&self) -> &VolumeState {
+        self.proposed.as_ref().unwrap_or(&self.state)
+    }
+
+    pub fn registrations(&self) -> &BTreeMap<String, Registration> {
+        &self.registrations
+    }
+
+    /// Asks for a new state to be recorded, if it differs from the last. Every write carries the
+    /// marks, so they cover whatever the write relies on (R9).
+    fn propose(&mut self, now: Instant, history: History, layout: Layout) {
+        self.due.marks = now + MARKS;
+        let mut marks = self.roster.marks();
+        marks.retain(|node, _| layout.nodes.contains_key(node));
+        let next = VolumeState {
+            epoch: self.state.epoch,
+            leader: self.state.leader.clone(),
+            history,
+            layout,
+            marks,
+        };
+        if next != self.state {
+            self.actions.push_back(Action::Record(Box::new(next.clone())));
+            self.proposed = Some(next);
+        }
+    }
+
+    /// Adopts the proposed state, once the last [`Action::Record`] has landed.
+    pub fn handle_recorded(&mut self, now: Instant) {
+        let recorded = self.proposed.take().expect("something was proposed");
+        let before = std::mem::replace(&mut self.state, recorded);
+        if before.layout.version != self.state.layout.version {
+            if before.layout.nodes != self.state.layout.nodes {
+                self.relays = Relays::plan(now, self.fan_out, &self.state.layout);
+            }
+            self.adopt_layout();
+        }
+        if before.history != self.state.history {
+            let Phase::Recovering(recovery) = &mut self.phase else {
+                unreachable!("only recovery records a cut")
+            };
+            recovery.handle_recorded();
+            let learn = |&node| (node, RequestBody::Learn(self.state.history.clone()));
+            self.send_each(now, self.state.layout.nodes.keys().map(learn).collect());
+            self.actions.push_back(Action::Adopted);
+        }
+    }
+
+    pub(super) fn adopt_layout(&mut self) {
+        let layout = &self.state.layout;
+        self.roster.set_layout(layout);
+        self.roster.handle_registrations(layout, &self.registrations);
+        self.quorum.set_layout(layout);
+        self.forgotten.retain(|node| layout.nodes.contains_key(node));
+        self.assignments.set_layout(&self.state);
+        self.configure_archiving();
+        self.actions.push_back(Action::Adopted);
+    }
+}

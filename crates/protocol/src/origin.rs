@@ -1,0 +1,142 @@
+//! A volume that begins as a batch of an archive: what the metadata store holds during a restore.
+//!
+//! 1. The command records the [`RestorePlan`], in a store that is empty. From then on no database
+//!    node makes an empty volume there.
+//! 2. Once the storage nodes have registered, it adds the volume's first state to the plan.
+//! 3. Each node fetches its own segments, as of the origin's batch, and reports in a [`Fetched`].
+//! 4. When at least four copies of every group are whole, the command records that state as the
+//!    volume's. Its one cut is the origin's batch, and nobody holds its epoch.
+//!
+//! An ordinary recovery then opens the volume. Any three copies of a group include a whole one, so it
+//! takes no unfinished segment for an empty group (P3). The cluster's id, the disks and the segments
+//! are all new, so nothing that the new volume says can be taken for the old one's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_log::Lsn;
+use serde::{Deserialize, Serialize};
+
+use crate::history::Cut;
+use crate::layout::{MAX_GROUPS, WRITE_QUORUM};
+use crate::metadata::{Claimant, Registration, VolumeState};
+use crate::{Geometry, History, NodeId, placement};
+
+/// The key of the [`RestorePlan`], which is there only until the volume has opened.
+pub const RESTORE_KEY: &str = "restore";
+/// A storage node's [`Fetched`] is under this and its name.
+pub const FETCHED_PREFIX: &str = "fetched/";
+
+/// One batch of one volume's archive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Origin {
+    pub url: String,
+    /// Where each node finds the archive's key. The key itself is never in the metadata store.
+    pub key_file: Option<String>,
+    pub volume: String,
+    /// The target in the operator's terms, by which a rerun is told from another request.
+    pub asked: String,
+    pub lsn: Lsn,
+    /// How many groups the volume had.
+    pub groups: u32,
+    pub geometry: Geometry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestorePlan {
+    pub origin: Origin,
+    /// What the volume's state will be. It is absent until the storage nodes have registered.
+    pub state: Option<VolumeState>,
+}
+
+/// How far one disk has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fetched {
+    pub disk: NodeId,
+    /// These two count bytes of the archive.
+    pub done_bytes: u64,
+    pub all_bytes: u64,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Fetching,
+    /// The object store does not answer, for this reason.
+    Retrying(String),
+    /// An operator is needed. The node tries again now and then all the same.
+    Failed(String),
+    /// All its segments are on its disk, and synced.
+    Finished,
+}
+
+impl Origin {
+    pub fn is_same_batch(&self, other: &Self) -> bool {
+        (&self.url, &self.volume, self.lsn) == (&other.url, &other.volume, other.lsn)
+    }
+
+    /// Whether a volume's history begins with this batch.
+    pub fn is_start_of(&self, state: &VolumeState) -> bool {
+        state.history.cuts().first().is_some_and(|cut| cut.at == self.lsn)
+    }
+
+    fn first_state(
+        &self,
+        registrations: &BTreeMap<String, Registration>,
+        nonce: u64,
+    ) -> Option<VolumeState> {
+        let mut layout = placement::first_layout(self.geometry, registrations)?;
+        while layout.groups.len() < self.groups.min(MAX_GROUPS) as usize {
+            placement::add_stripe(&mut layout, |_| true).then_some(())?;
+        }
+        // The pages bear LSNs up to the origin's, and all new ones must be later.
+        let epoch = self.lsn.epoch().next();
+        let mut history = History::default();
+        history.push(Cut { epoch, at: self.lsn, nonce });
+        let (leader, marks) = (Claimant::default(), BTreeMap::new());
+        Some(VolumeState { epoch, leader, history, layout, marks })
+    }
+}
+
+impl RestorePlan {
+    /// Returns the plan with its segments on the disks that are registered now, or `None` if that
+    /// changes nothing or cannot be done. A new disk takes the place of its node's old one, since
+    /// nothing has been promised yet.
+    pub fn laid_out(
+        &self,
+        registrations: &BTreeMap<String, Registration>,
+        nonce: u64,
+    ) -> Option<Self> {
+        let Some(mut state) = self.state.clone() else {
+            let state = Some(self.origin.first_state(registrations, nonce)?);
+            return Some(Self { origin: self.origin.clone(), state });
+        };
+        let layout = &mut state.layout;
+        let (old, new) = layout.nodes.iter().find_map(|(&id, node)| {
+            let new = registrations.get(&node.name)?.id;
+            (!layout.nodes.contains_key(&new)).then_some((id, new))
+        })?;
+        let node = layout.nodes.remove(&old)?;
+        layout.nodes.insert(new, node);
+        for member in layout.groups.iter_mut().flatten().filter(|it| it.voter.node == old) {
+            member.voter.node = new;
+        }
+        Some(Self { origin: self.origin.clone(), state: Some(state) })
+    }
+}
+
+impl Fetched {
+    pub fn is_finished(&self) -> bool {
+        self.standing == Standing::Finished
+    }
+
+    /// Whether the disks that have finished hold four copies of every group.
+    pub fn suffice<'a>(state: &VolumeState, reports: impl Iterator<Item = &'a Self>) -> bool {
+        let whole: BTreeSet<_> = reports.filter(|it| it.is_finished()).map(|it| it.disk).collect();
+        state.layout.groups.iter().all(|members| {
+            members.iter().filter(|it| whole.contains(&it.voter.node)).count() >= WRITE_QUORUM
+        })
+    }
+}

@@ -1,0 +1,247 @@
+//! A new fleet is filled from an archive while its machines lose power and disks, and the store fails.
+//!
+//! The referee follows one volume from its start, so the new fleet has a world of its own, and what it
+//! serves is held against pages that the referee has checked in the old one.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_archive::{Location, Target};
+use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_log::port::{Compute, Log};
+use ledgerline_log::{GroupId, Lsn, Page, PageId, ReadPoint, Record};
+use ledgerline_meta::embedded;
+use ledgerline_protocol::origin::Origin;
+use ledgerline_sim::archive::FAIR_WEATHER;
+use ledgerline_sim::plan::{ArchivePlan, Plan};
+use ledgerline_simhost::{BucketConditions, Machine, Sim};
+use ledgerline_storage::{Limits, Origins};
+use ledgerline_volume::origin::{self, Error, Stage};
+use ledgerline_volume::{Creation, FanOut, Volume};
+use parking_lot::Mutex;
+
+use crate::stage::{MILLISECOND, SECOND, play_times};
+
+const META: &str = "meta:1";
+const SEEDS: u64 = 40;
+
+/// An archive, a batch from its middle, and every page as of that batch.
+struct Backup {
+    objects: BTreeMap<String, Bytes>,
+    location: Location,
+    origin: Origin,
+    pages: Vec<(PageId, Page)>,
+}
+
+fn back_up() -> Backup {
+    let backup = RefCell::new(None);
+    let archived = |plan: &mut Plan| (plan.groups, plan.archive) = (12, Some(ArchivePlan::LASTING));
+    play_times(1, archived, async |stage| {
+        let mut batches = Vec::new();
+        for round in 0..60 {
+            // The last group is left without a page.
+            batches.push(stage.append((round * 9..round * 9 + 40).filter(|page| page % 12 != 11)));
+            stage.wait(100 * MILLISECOND).await;
+        }
+        let last = stage.commit().await;
+        let is_archived = || stage.archive_status().is_some_and(|it| it.archived >= last);
+        stage.until("all is archived", is_archived).await;
+        stage.power_off(&stage.all());
+
+        let (lsn, location) = (batches[40], stage.site().location());
+        let snapshot = stage.catalog().await.unwrap().snapshot(Target::Lsn(lsn)).await.unwrap();
+        stage.check_restore(&snapshot).await.unwrap();
+        let mut pages = Vec::new();
+        for mut group in (0..snapshot.groups()).map(|group| snapshot.pages(GroupId(group))) {
+            while let Some(page) = group.next().await.unwrap() {
+                pages.push(page);
+            }
+        }
+        let volumes = ledgerline_archive::volumes(&stage.bystander_host, &location).await.unwrap();
+        let origin = Origin {
+            url: location.url.clone(),
+            key_file: None,
+            volume: volumes[0].to_string(),
+            asked: lsn.to_string(),
+            lsn,
+            groups: snapshot.groups(),
+            geometry: stage.recorded().unwrap().layout.geometry,
+        };
+        let objects = stage.site().bucket.with_objects(|all| all.clone());
+        backup.replace(Some(Backup { objects, location, origin, pages }));
+    });
+    backup.into_inner().unwrap()
+}
+
+#[derive(Debug)]
+struct OneArchive(Location);
+
+impl Origins for OneArchive {
+    fn locate(&self, _: &Origin) -> Result<Location, String> {
+        Ok(self.0.clone())
+    }
+}
+
+/// Stands in for the engine, and only notes where the volume opens.
+#[derive(Default)]
+struct Opening {
+    point: Mutex<Option<ReadPoint>>,
+    first: Mutex<Option<Lsn>>,
+}
+
+impl Compute for Opening {
+    fn skip(&self, to: ReadPoint, _: Option<&[PageId]>) {
+        *self.point.lock() = Some(to);
+    }
+    fn lead(&self, _: Arc<dyn Log>, first: Lsn) {
+        *self.first.lock() = Some(first);
+    }
+    fn follow(&self, _: ReadPoint, _: &[Record<'_>]) {}
+    fn fresh(&self, _: Instant) {}
+    fn durable(&self, _: ReadPoint) {}
+    fn leased(&self, _: Instant) {}
+    fn drain(&self) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+    fn retire(&self) -> Option<ReadPoint> {
+        None
+    }
+    fn depose(&self) {}
+}
+
+fn boot(machine: &Machine, location: &Location) {
+    let (process, name) = (machine.start(), machine.name());
+    let (host, disk) = (process.host(), process.disk());
+    if name == "meta" {
+        return embedded::serve(&host, disk, META).unwrap();
+    }
+    let config = ledgerline_storage::Config {
+        name: name.to_owned(),
+        zone: name[..1].to_owned(),
+        listen: format!("{name}:1"),
+        advertise: format!("{name}:1"),
+        http_address: None,
+        limits: Limits::tiny(),
+        archive: None,
+        origins: Some(Arc::new(OneArchive(location.clone()))),
+    };
+    let store = Arc::new(embedded::Client::new(&host, META));
+    process.host().spawn(async move {
+        ledgerline_storage::start(host, disk, store, config).await.unwrap();
+    });
+}
+
+/// Starts a database node, which would make an empty volume as soon as it could.
+fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
+    let host = sim.machine("db").start().host();
+    let config = ledgerline_volume::Config {
+        name: "db".to_owned(),
+        zone: "a".to_owned(),
+        listen: "db:1".to_owned(),
+        advertise: "db:1".to_owned(),
+        sql_address: String::new(),
+        http_address: None,
+        last_resort: false,
+        creation: Creation { groups: 3, group_bytes: 1 << 30, storage_nodes: 6 },
+        fan_out: FanOut::Auto,
+        repair: Default::default(),
+        snapshot_log_bytes: u64::MAX,
+    };
+    let volume = Volume::new(host.clone(), Arc::new(embedded::Client::new(&host, META)), config);
+    let opening = Arc::new(Opening::default());
+    volume.start(opening.clone()).unwrap();
+    (volume, opening)
+}
+
+/// Gives one node its own way to the archive, which is closed for the first `outage`.
+fn reach_archive(sim: &Sim, backup: &Backup, outage: Duration) -> Location {
+    let bucket = sim.bucket();
+    bucket.with_objects(|all| *all = backup.objects.clone());
+    bucket.set_conditions(BucketConditions { down: true, ..FAIR_WEATHER });
+    let (mended, outage) = (bucket.clone(), sim.sleep(outage));
+    sim.spawn(async move {
+        outage.await;
+        mended.set_conditions(BucketConditions {
+            fail_chance: 0.1,
+            loss_chance: 0.01,
+            ..FAIR_WEATHER
+        });
+    });
+    Location { store: Arc::new(bucket), ..backup.location.clone() }
+}
+
+/// Returns whether the volume was recorded while some node had fetched nothing.
+async fn restore_under_faults(sim: &Sim, backup: &Backup) -> bool {
+    let mut rng = sim.rng();
+    let names = ["a1", "a2", "a3", "b1", "b2", "c1", "c2"].map(str::to_owned);
+    let mut nodes = names.each_ref().map(|name| {
+        let outage =
+            if rng.chance(0.5) { rng.duration(SECOND..100 * SECOND) } else { Duration::ZERO };
+        (sim.machine(name), reach_archive(sim, backup, outage), outage)
+    });
+    let meta = (sim.machine("meta"), backup.location.clone(), Duration::ZERO);
+    let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+    boot(&meta.0, &meta.1);
+    let (volume, opening) = start_database(sim);
+    while origin::begin(&store, &backup.origin).await.is_err() {}
+    nodes.iter().for_each(|(machine, location, _)| boot(machine, location));
+
+    // Most runs have a command that waits for no straggler.
+    let (impatient, mut faults) = (rng.chance(0.75), 12);
+    loop {
+        assert!(sim.now() < 600 * SECOND, "the restore does not end");
+        match origin::advance(&store, (&backup.origin, &names), impatient, rng.next_u64()).await {
+            Ok(Stage::Recorded) => break,
+            Ok(_) | Err(Error::Meta(_)) => {}
+            Err(error) => panic!("{error}"),
+        }
+        sim.sleep(rng.any_scale(2 * SECOND)).await;
+        if faults > 0 {
+            faults -= 1;
+            let (victim, location, _) = if rng.chance(0.1) { &meta } else { rng.pick(&nodes) };
+            victim.power_off();
+            if victim.name() != "meta" && rng.chance(0.2) {
+                victim.drive().wipe();
+            }
+            boot(victim, location);
+        }
+    }
+
+    // Those that have fetched least come back first, so that recovery hears from them.
+    nodes.iter().for_each(|(machine, ..)| machine.power_off());
+    nodes.sort_by_key(|&(.., outage)| Reverse(outage));
+    let had_stragglers = sim.now() < nodes[0].2;
+    for (machine, location, _) in &nodes {
+        boot(machine, location);
+        sim.sleep(3 * SECOND).await;
+    }
+    while opening.first.lock().is_none() {
+        assert!(sim.now() < 900 * SECOND, "the volume does not open");
+        sim.sleep(100 * MILLISECOND).await;
+    }
+    let point = opening.point.lock().clone().unwrap();
+    assert_eq!(point.lsn(), backup.origin.lsn);
+    assert!(opening.first.lock().unwrap().epoch() > point.lsn().epoch());
+    for (id, page) in &backup.pages {
+        assert!(volume.pages().read(*id, point.clone()).await.unwrap() == *page, "{id:?}");
+    }
+    assert!(volume.pages().read(PageId(11), point).await.unwrap() == Page::zeroed());
+    had_stragglers
+}
+
+#[test]
+fn a_restore_that_is_hit_at_any_step_opens_on_exactly_its_batch() {
+    let backup = back_up();
+    let with_stragglers = (0..SEEDS).filter(|&seed| {
+        println!("seed {seed}");
+        let sim = Sim::new(seed);
+        let had_stragglers = sim.run(restore_under_faults(&sim, &backup));
+        sim.shut_down();
+        had_stragglers
+    });
+    assert!(with_stragglers.count() > 0);
+}

@@ -1,0 +1,337 @@
+//! Foreign keys.
+//!
+//! A child holds `KEY SHARE` on its parent's key, which updates of the parent's other columns do not
+//! conflict with. Whoever removes that key must wait for those locks, and then looks for children in
+//! the newest state of the table. So one of the two always sees the other.
+//!
+//! What cannot be settled at once becomes an [`Obligation`]. It names key values and not rows, and is
+//! tested against the tables as they are by then, so one that a later write made needless is harmless.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::row_format::{long_key, row_bytes};
+use ledgerline_catalog::{
+    Catalog, ColumnId, EngineResult, ForeignKey, Oid, ReferentialAction, Relation, parse,
+};
+use ledgerline_engine::{
+    Columns, Error, Followed, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId, Wait,
+};
+use ledgerline_log::Malformed;
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+use rustc_hash::FxHashMap;
+
+use super::{AfterQueue, violation};
+use crate::Context;
+use crate::exec::{Packer, Unpacker};
+use crate::statement::{Plan, compile_trusted, execute_on_latest};
+
+/// A foreign key's check or action that is still to be carried out, for one set of key values.
+#[derive(Clone)]
+pub struct Obligation {
+    child: Oid,
+    pub(super) constraint: Oid,
+    /// The key's values, in the order of [`ForeignKey::columns`].
+    values: Vec<Value>,
+    cause: Cause,
+}
+
+#[derive(Clone)]
+enum Cause {
+    ChildWritten,
+    ParentDeleted,
+    ParentUpdated(Vec<Value>),
+}
+
+/// One connection's statements that act on children, by their text.
+pub type ActionPlans = FxHashMap<String, Arc<Plan>>;
+
+/// A buffer of this size holds most encoded keys without growing.
+const USUAL_KEY_BYTES: usize = 48;
+/// More cached statements than this are left over from tables that no longer exist.
+const MAX_PLANS: usize = 256;
+
+fn pick(row: &[Value], columns: &[ColumnId]) -> Vec<Value> {
+    columns.iter().map(|&id| row[id].clone()).collect()
+}
+
+impl Obligation {
+    pub(super) fn heap_bytes(&self) -> usize {
+        let new_key =
+            if let Cause::ParentUpdated(values) = &self.cause { &values[..] } else { &[] };
+        row_bytes(&self.values) + row_bytes(new_key)
+    }
+
+    pub(super) fn pack(&self, row: &mut Packer) {
+        row.number(self.child.into());
+        row.number(self.constraint.into());
+        row.list(Some(&self.values));
+        row.number(matches!(self.cause, Cause::ChildWritten).into());
+        row.list(if let Cause::ParentUpdated(values) = &self.cause { Some(values) } else { None });
+    }
+
+    pub(super) fn unpack(row: &mut Unpacker) -> Result<Self> {
+        let child = row.number()? as Oid;
+        let constraint = row.number()? as Oid;
+        let values = row.list()?.unwrap_or_default();
+        let cause = match (row.number()? != 0, row.list()?) {
+            (true, _) => Cause::ChildWritten,
+            (false, None) => Cause::ParentDeleted,
+            (false, Some(values)) => Cause::ParentUpdated(values),
+        };
+        Ok(Obligation { child, constraint, values, cause })
+    }
+
+    /// `None` if the constraint has been dropped.
+    pub(super) fn key<'c>(&self, catalog: &'c Catalog) -> Option<&'c ForeignKey> {
+        let child = catalog.relation(self.child)?.table()?;
+        child.foreign_keys.iter().find(|key| key.oid == self.constraint)
+    }
+
+    /// What a parent row's change obliges its children to, where `new` is `None` for a delete.
+    /// There is nothing if the old key has a null, since no child can refer to that.
+    pub fn to_children(key: &ForeignKey, old: &[Value], new: Option<&[Value]>) -> Option<Self> {
+        let values = pick(old, &key.parent_columns);
+        let cause = match new {
+            Some(new) => Cause::ParentUpdated(pick(new, &key.parent_columns)),
+            None => Cause::ParentDeleted,
+        };
+        let referable = !values.iter().any(Value::is_null);
+        referable.then_some(Obligation { child: key.child, constraint: key.oid, values, cause })
+    }
+}
+
+/// The values by which a child row refers to a parent, unless a null exempts it.
+pub fn reference(
+    cx: &Context,
+    child: &Relation,
+    key: &ForeignKey,
+    row: &[Value],
+) -> Result<Option<Vec<Value>>> {
+    match key.columns.iter().filter(|&&id| row[id].is_null()).count() {
+        0 => Ok(Some(pick(row, &key.columns))),
+        nulls if key.match_full && nulls < key.columns.len() => {
+            Err(violation::partly_null(cx, child, key))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Locks a new child row's parent, if it is there and free. If not, the check is left to the
+/// statement's end, where PostgreSQL makes it.
+pub async fn find_parent(
+    cx: &mut Context,
+    child: &Relation,
+    key: &ForeignKey,
+    row: &[Value],
+) -> Result<Option<Obligation>> {
+    let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
+    let waits = cx.exec.deferred.defers_key(key);
+    if !waits && lock_parent(cx, child, key, &values, true, Wait::No).await? {
+        return Ok(None);
+    }
+    let cause = Cause::ChildWritten;
+    Ok(Some(Obligation { child: key.child, constraint: key.oid, values, cause }))
+}
+
+/// The tree and the key at which a parent with these values would be.
+pub fn locate_parent(
+    cx: &Context,
+    [child, parent]: [&Relation; 2],
+    key: &ForeignKey,
+    values: &[Value],
+    in_child_types: bool,
+) -> Result<(TreeId, Vec<u8>)> {
+    let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
+    let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
+    let mut bytes = Vec::with_capacity(USUAL_KEY_BYTES);
+    for part in &index.keys {
+        let at = key.parent_columns.iter().position(|&id| Some(id) == part.column());
+        let at = at.ok_or_else(broken)?;
+        let from = &child.columns[key.columns[at]].ty;
+        let mut value = values[at].clone();
+        if in_child_types && *from != part.ty && !(from.is_integer() && part.ty.is_integer()) {
+            let cast = Cast::find(from, &part.ty, Coercion::Assignment).ok_or_else(broken)?;
+            value = cast.apply(&cx.env, value)?;
+        }
+        let order = Order { descending: part.descending, nulls_first: part.nulls_first };
+        key::encode(&mut bytes, &value, order);
+    }
+    long_key::abbreviate(&mut bytes);
+    Ok((index.tree, bytes))
+}
+
+/// Takes `KEY SHARE` on the parent row with these values, and says whether it did. Only a parent
+/// that the transaction can see counts: one that another is still inserting is not waited for.
+async fn lock_parent(
+    cx: &mut Context,
+    child: &Relation,
+    key: &ForeignKey,
+    values: &[Value],
+    in_child_types: bool,
+    wait: Wait,
+) -> Result<bool> {
+    let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
+    let (tree, bytes) = locate_parent(cx, [child, parent], key, values, in_child_types)?;
+    let rows = parent.table().map_or(tree, |table| table.tree);
+    let snapshot = cx.txn.statement().sql()?;
+    let txn = &mut cx.txn;
+    let place = (tree, &bytes[..]);
+    let locked = txn.lock_to_read(Some(&snapshot), place, Columns::NONE, RowLock::KeyShare, wait);
+    let locked = match locked.await {
+        Ok(None) if txn.may_have_moved_rows(&snapshot, tree) => {
+            Box::pin(lock_returned_parent(txn, &snapshot, [rows, tree], &bytes, wait)).await
+        }
+        locked => locked.map(|value| value.is_some()),
+    };
+    match locked {
+        Err(Error::LockNotAvailable) => Ok(false),
+        locked => locked.sql(),
+    }
+}
+
+/// The parent that `snapshot` has at `key` of `index` has lost that key since. It still counts if it
+/// has the key again, though another row that has taken the key does not.
+async fn lock_returned_parent(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    [rows, index]: [TreeId; 2],
+    key: &[u8],
+    wait: Wait,
+) -> Result<bool, Error> {
+    let Some(entry) = txn.get(snapshot, index, key).await? else { return Ok(false) };
+    let row_of = |entry| long_key::bare_value(key, entry).map_err(|_| Malformed("long key"));
+    let entry = row_of(entry)?;
+    let mut row_key = if index == rows { key.to_vec() } else { entry.to_vec() };
+    let parent = txn.follow_and_lock(snapshot, rows, &mut row_key, RowLock::KeyShare, wait).await?;
+    if !matches!(parent, Followed::Locked(_)) {
+        return Ok(false);
+    } else if index == rows {
+        return Ok(row_key == key);
+    }
+    let entry = txn.lock_row(index, key, RowLock::KeyShare, wait).await?;
+    Ok(entry.map(row_of).transpose()?.is_some_and(|holder| *holder == *row_key))
+}
+
+/// Meets an obligation, or if `may_defer` and its constraint is deferred, keeps it for the commit.
+/// What must follow its action is left in `after`.
+pub async fn meet(
+    cx: &mut Context,
+    obligation: Obligation,
+    may_defer: bool,
+    after: &mut AfterQueue,
+) -> Result<()> {
+    cx.maybe_yield().await?;
+    // A parent's writer has not locked the child yet, which may be renamed or altered until it does.
+    let lock = LockName::Object(obligation.child.into());
+    cx.txn.lock(lock, LockMode::RowShare, Wait::Block).await.sql()?;
+    cx.refresh_catalog().await?;
+    let Some(child) = cx.catalog.relation(obligation.child).cloned() else { return Ok(()) };
+    let mut keys = child.table().into_iter().flat_map(|table| &table.foreign_keys);
+    let Some(key) = keys.find(|key| key.oid == obligation.constraint) else { return Ok(()) };
+    let Some(parent) = cx.catalog.relation(key.parent).cloned() else { return Ok(()) };
+    let tables = [&*child, &*parent];
+    let (action, from_child) = match obligation.cause {
+        Cause::ChildWritten => (ReferentialAction::NoAction, true),
+        Cause::ParentDeleted => (key.on_delete, false),
+        Cause::ParentUpdated(_) => (key.on_update, false),
+    };
+    if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
+        cx.require_unrestricted("fire deferred trigger")?;
+        let changed = if from_child { key.child } else { key.parent };
+        return cx.defer_key(changed, obligation);
+    }
+
+    // Carry out the referential action, if there is one, as a SQL statement on the child table.
+    let values = &obligation.values;
+    let (owner, columns) =
+        if from_child { (&child, &key.columns) } else { (&parent, &key.parent_columns) };
+    let types: Vec<Type> = columns.iter().map(|&id| owner.columns[id].ty.clone()).collect();
+    let names: Vec<_> =
+        key.columns.iter().map(|&id| quote_ident(&child.columns[id].name)).collect();
+    let each = |separator: &str, term: &dyn Fn(usize) -> String| {
+        let terms = names.iter().enumerate().map(|(at, name)| format!("{name} = {}", term(at + 1)));
+        terms.collect::<Vec<_>>().join(separator)
+    };
+    let matching = each(" AND ", &|number| format!("${number}"));
+    let update = |set: String| ("UPDATE", format!("SET {set} WHERE {matching}"));
+
+    let mut params = values.clone();
+    let change = match (action, &obligation.cause) {
+        (ReferentialAction::Cascade, Cause::ParentUpdated(new)) => {
+            params.extend(new.iter().cloned());
+            Some(update(each(", ", &|number| format!("${}", number + new.len()))))
+        }
+        (ReferentialAction::Cascade, _) => Some(("DELETE FROM", format!("WHERE {matching}"))),
+        (ReferentialAction::SetNull, _) => Some(update(each(", ", &|_| "NULL".into()))),
+        (ReferentialAction::SetDefault, _) => Some(update(each(", ", &|_| "DEFAULT".into()))),
+        _ => None,
+    };
+    if let Some(sql) = change {
+        // The child's defaults, checks and BEFORE triggers are its owner's code, which whoever
+        // changed the parent never chose to run. AFTER triggers fire later, as in PostgreSQL 15.
+        let outer = cx.set_definer(Some(child.owner));
+        let changed = run(cx, &child, sql, &types, &params, after).await;
+        cx.set_definer(outer);
+        changed?;
+        // A default may be the very key that is gone.
+        if action != ReferentialAction::SetDefault {
+            return Ok(());
+        }
+    }
+
+    // Then check. All is well if a parent has the key, which does not count for `RESTRICT`, or if
+    // no child refers to it.
+    if action != ReferentialAction::Restrict
+        && lock_parent(cx, &child, key, values, from_child, Wait::Block).await?
+    {
+        return Ok(());
+    }
+    let sql = ("SELECT FROM", format!("WHERE {matching} LIMIT 1 FOR KEY SHARE"));
+    match run(cx, &child, sql, &types, values, after).await? {
+        0 => Ok(()),
+        _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
+        _ => Err(violation::still_referenced(cx, tables, key, values)),
+    }
+}
+
+/// Runs the statement `verb child clauses` on the newest committed rows, from a cached plan, and
+/// gives its row count. `types` is repeated if there are twice as many `params`, as for a cascading
+/// update.
+async fn run(
+    cx: &mut Context,
+    child: &Relation,
+    (verb, clauses): (&str, String),
+    types: &[Type],
+    params: &[Value],
+    after: &mut AfterQueue,
+) -> Result<u64> {
+    let types = || types.iter().cycle().take(params.len());
+    loop {
+        // The table's lock does not keep its schema from being renamed.
+        let schema = quote_ident(cx.catalog.schema_name(child.schema));
+        let sql = format!("{verb} {schema}.{} {clauses}", quote_ident(&child.name));
+        let cached = (cx.exec.action_plans.get(&sql))
+            .filter(|plan| plan.is_current(cx) && plan.param_types.iter().eq(types()));
+        let plan = match cached {
+            Some(plan) => plan.clone(),
+            None => {
+                let types: Vec<_> = types().cloned().map(Some).collect();
+                let plan = Arc::new(compile_trusted(cx, &parse::parse(&sql)?[0].node, &types)?);
+                if cx.exec.action_plans.len() >= MAX_PLANS {
+                    cx.exec.action_plans.clear();
+                }
+                cx.exec.action_plans.insert(sql.clone(), plan.clone());
+                plan
+            }
+        };
+        // In PostgreSQL this is a trigger's work.
+        cx.exec.trigger_depth += 1;
+        let count = execute_on_latest(cx, &plan, params, after).await;
+        cx.exec.trigger_depth -= 1;
+        if let Some(count) = count? {
+            return Ok(count);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! A table's rows in its trees. Here a row is one value for each of the relation's columns, by
+//! [`ledgerline_catalog::ColumnId`], with null for those that were dropped.
+
+mod after;
+mod backfill;
+mod bulk;
+mod deferred;
+pub mod foreign_key;
+mod in_use;
+mod row;
+mod violation;
+
+pub use after::AfterQueue;
+pub use backfill::backfill_index;
+pub use bulk::{TableReader, TableWriter, build_index, spill_load, validate_foreign_key};
+pub use deferred::{Deferred, DeferredMark};
+pub use foreign_key::ActionPlans;
+pub use in_use::{InUse, TablesInUse};
+pub use row::{
+    Conflict, Entry, Writing, can_insert_at_once, confirm_untouched, delete_row,
+    fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,
+    prepare_row, prepare_row_at_once, queue_after_statement, update_row,
+};
+pub use violation::changed_by_trigger;

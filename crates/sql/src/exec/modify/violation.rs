@@ -1,0 +1,167 @@
+//! The errors for broken constraints, in PostgreSQL's words.
+
+use ledgerline_catalog::{ColumnId, ForeignKey, Index, KeySource, Privileges, Relation};
+use ledgerline_planner::Command;
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::{SqlError, Value, error, wire};
+
+use crate::Context;
+
+/// PostgreSQL cuts each value of a failing row to this many bytes.
+const SHOWN_BYTES: usize = 64;
+
+fn about(cx: &Context, table: &Relation, error: SqlError) -> SqlError {
+    error.with_table(cx.catalog.schema_name(table.schema), &table.name)
+}
+
+/// An error's detail quotes values of a row, which a role that may only write must not learn.
+fn may_read(cx: &Context, table: &Relation) -> bool {
+    cx.catalog.privileges(cx.path.role, table).contains(Privileges::SELECT)
+}
+
+fn shown(cx: &Context, value: &Value) -> String {
+    if value.is_null() { "null".into() } else { wire::to_text(&cx.env, value) }
+}
+
+fn with_failing_row(cx: &Context, table: &Relation, row: &[Value], error: SqlError) -> SqlError {
+    let error = about(cx, table, error);
+    if !may_read(cx, table) {
+        return error;
+    }
+    let values = table.live_columns().map(|(id, _)| {
+        let text = shown(cx, &row[id]);
+        match (0..=SHOWN_BYTES).rev().find(|&at| text.is_char_boundary(at)) {
+            Some(end) if text.len() > SHOWN_BYTES => format!("{}...", &text[..end]),
+            _ => text,
+        }
+    });
+    error.with_detail(format!("Failing row contains ({}).", values.collect::<Vec<_>>().join(", ")))
+}
+
+fn key_text(cx: &Context, names: impl Iterator<Item = String>, values: &[Value]) -> String {
+    let values: Vec<_> = values.iter().map(|value| shown(cx, value)).collect();
+    format!("Key ({})=({})", names.collect::<Vec<_>>().join(", "), values.join(", "))
+}
+
+fn index_key(cx: &Context, table: &Relation, index: &Index, values: &[Value]) -> String {
+    let names = index.keys.iter().map(|key| match &key.source {
+        KeySource::Column(id) => quote_ident(&table.columns[*id].name),
+        KeySource::Expression(expression) => expression.sql.clone(),
+    });
+    key_text(cx, names, values)
+}
+
+fn column_key(cx: &Context, table: &Relation, columns: &[ColumnId], values: &[Value]) -> String {
+    if !may_read(cx, table) {
+        return "Key".to_owned();
+    }
+    key_text(cx, columns.iter().map(|&id| table.columns[id].name.clone()), values)
+}
+
+#[cold]
+pub fn not_null(cx: &Context, table: &Relation, column: ColumnId, row: &[Value]) -> SqlError {
+    let (name, column) = (&table.name, &table.columns[column].name);
+    let error = error!(
+        NOT_NULL_VIOLATION,
+        "null value in column \"{column}\" of relation \"{name}\" violates not-null constraint"
+    );
+    with_failing_row(cx, table, row, error).with_column(column)
+}
+
+#[cold]
+pub fn check(cx: &Context, table: &Relation, name: &str, row: &[Value]) -> SqlError {
+    let error = error!(
+        CHECK_VIOLATION,
+        "new row for relation \"{}\" violates check constraint \"{name}\"", table.name
+    );
+    with_failing_row(cx, table, row, error).with_constraint(name)
+}
+
+#[cold]
+pub fn duplicate(cx: &Context, table: &Relation, name: &str, key: &[Value]) -> SqlError {
+    let error =
+        error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
+    let mut error = about(cx, table, error).with_constraint(name);
+    error.detail = (table.indexes().find(|index| index.name == name))
+        .filter(|_| may_read(cx, table))
+        .map(|index| format!("{} already exists.", index_key(cx, table, index, key)));
+    error
+}
+
+/// The error for a row whose primary key is already taken.
+#[cold]
+pub fn duplicate_row(cx: &Context, table: &Relation, row: &[Value]) -> SqlError {
+    let Some(index) = table.table().and_then(|table| table.primary_key.as_ref()) else {
+        return error!(DATA_CORRUPTED, "a row id of \"{}\" was given out twice", table.name);
+    };
+    let key: Vec<_> =
+        index.keys.iter().filter_map(|key| Some(row[key.column()?].clone())).collect();
+    duplicate(cx, table, &index.name, &key)
+}
+
+#[cold]
+pub fn not_unique(cx: &Context, table: &Relation, index: &Index, key: &[Value]) -> SqlError {
+    let error = error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
+    let detail = format!("{} is duplicated.", index_key(cx, table, index, key));
+    about(cx, table, error).with_constraint(&index.name).with_detail(detail)
+}
+
+#[cold]
+pub fn changed_by_trigger(event: Command) -> SqlError {
+    let verb = if event == Command::Delete { "deleted" } else { "updated" };
+    error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "tuple to be {verb} was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
+}
+
+fn in_child(cx: &Context, child: &Relation, key: &ForeignKey, detail: String) -> SqlError {
+    let error = error!(
+        FOREIGN_KEY_VIOLATION,
+        "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+        child.name,
+        key.name
+    );
+    about(cx, child, error).with_constraint(&key.name).with_detail(detail)
+}
+
+#[cold]
+pub fn partly_null(cx: &Context, child: &Relation, key: &ForeignKey) -> SqlError {
+    in_child(
+        cx,
+        child,
+        key,
+        "MATCH FULL does not allow mixing of null and nonnull key values.".into(),
+    )
+}
+
+#[cold]
+pub fn no_parent(
+    cx: &Context,
+    [child, parent]: [&Relation; 2],
+    key: &ForeignKey,
+    values: &[Value],
+) -> SqlError {
+    let shown = column_key(cx, child, &key.columns, values);
+    in_child(cx, child, key, format!("{shown} is not present in table \"{}\".", parent.name))
+}
+
+#[cold]
+pub fn still_referenced(
+    cx: &Context,
+    [child, parent]: [&Relation; 2],
+    key: &ForeignKey,
+    values: &[Value],
+) -> SqlError {
+    let error = error!(
+        FOREIGN_KEY_VIOLATION,
+        "update or delete on table \"{}\" violates foreign key constraint \"{}\" on table \"{}\"",
+        parent.name,
+        key.name,
+        child.name
+    );
+    let shown = column_key(cx, parent, &key.parent_columns, values);
+    let detail = format!("{shown} is still referenced from table \"{}\".", child.name);
+    about(cx, child, error).with_constraint(&key.name).with_detail(detail)
+}

@@ -1,0 +1,289 @@
+//! `pg_class`, and the catalogs that describe one relation or index each.
+
+use ledgerline_catalog::{
+    Collation, Column, ColumnId, FIRST_USER_OID, Identity, Index, KeySource, Oid, Relation,
+    RelationKind, StoredSql, is_temporary,
+};
+use ledgerline_value::{Type, Value};
+
+use super::rights::acl;
+use super::types::{self, Physical};
+use crate::Context;
+use crate::ddl::index::column_names;
+use crate::system_object::relation::{FIRST_VIEW_OID, Row, attnum, list, vector};
+use crate::system_object::{SystemRelation, row};
+
+pub(super) const PG_CLASS: Oid = 1259;
+pub(super) const PG_ATTRDEF: Oid = 2604;
+pub(super) const PG_REWRITE: Oid = 2618;
+pub(super) const HEAP: Oid = 2;
+pub(super) const BTREE: Oid = 403;
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            PG_CLASS,
+            "pg_class",
+            "oid oid, relname name, relnamespace oid, reltype oid, reloftype oid=0, relowner oid, \
+             relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
+             relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
+             relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
+             relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, \
+             relforcerowsecurity bool=f, relispopulated bool, relreplident char, \
+             relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
+             relacl _aclitem, reloptions _text, relpartbound pg_node_tree=null",
+            classes,
+        ),
+        SystemRelation::new(
+            1249,
+            "pg_attribute",
+            "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, \
+             attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
+             attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
+             atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
+             attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=null, \
+             attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
+            attributes,
+        ),
+        SystemRelation::new(
+            PG_ATTRDEF,
+            "pg_attrdef",
+            "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
+            defaults,
+        ),
+        SystemRelation::new(
+            2610,
+            "pg_index",
+            "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
+             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, \
+             indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
+             indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, \
+             indcollation oidvector, indclass oidvector, indoption int2vector, \
+             indexprs pg_node_tree, indpred pg_node_tree",
+            indexes,
+        ),
+        SystemRelation::new(
+            2224,
+            "pg_sequence",
+            "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, \
+             seqmin int8, seqcache int8, seqcycle bool",
+            sequences,
+        ),
+        SystemRelation::new(
+            PG_REWRITE,
+            "pg_rewrite",
+            "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, \
+             is_instead bool=t, ev_qual pg_node_tree=<>, ev_action pg_node_tree",
+            rules,
+        ),
+    ]
+}
+
+pub(super) fn relkind(relation: &Relation) -> &'static str {
+    match relation.kind {
+        _ if relation.materialized().is_some() => "m",
+        RelationKind::Composite => "c",
+        RelationKind::Sequence(_) => "S",
+        RelationKind::View(_) => "v",
+        RelationKind::System if relation.oid >= FIRST_VIEW_OID => "v",
+        RelationKind::Table(_) | RelationKind::System => "r",
+    }
+}
+
+pub(super) fn is_primary(table: &Relation, index: &Index) -> bool {
+    table
+        .table()
+        .and_then(|table| table.primary_key.as_ref())
+        .is_some_and(|key| key.oid == index.oid)
+}
+
+/// Returns the relation's `relhastriggers`. PostgreSQL enforces foreign keys with triggers, and
+/// psql lists them only if this is true.
+pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
+    relation.table().is_some_and(|table| {
+        table.triggers.len()
+            + table.foreign_keys.len()
+            + cx.catalog.references_to(relation.oid).len()
+            > 0
+    })
+}
+
+fn classes(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for relation in cx.catalog.relations() {
+        let table = relation.table();
+        let kind = relkind(relation);
+        let persistence = if is_temporary(relation.schema) { "t" } else { "p" };
+        let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
+        let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
+        rows.push(row![
+            relation.oid,
+            &*relation.name,
+            relation.schema,
+            if has_row_type { relation.oid + 1 } else { 0 },
+            relation.owner,
+            if matches!(kind, "r" | "m") { HEAP } else { 0 },
+            if matches!(kind, "v" | "c") { 0 } else { relation.oid },
+            relation.indexes().next().is_some(),
+            persistence,
+            kind,
+            relation.columns.len() as i64,
+            table.map_or(0, |table| table.checks.len() as i64),
+            relation.definition().is_some(),
+            has_triggers(cx, relation),
+            relation.require_populated().is_ok(),
+            if table.is_some() { "d" } else { "n" },
+            acl(&cx.catalog, &**relation),
+            list(options.into_iter().flatten().map(String::as_str)),
+        ]);
+        // Each index has a row too, although here it is a part of its table.
+        rows.extend(relation.indexes().map(|index| {
+            let oid = index.oid;
+            let columns = (index.keys.len() + index.include.len()) as i64;
+            let schema = relation.schema;
+            let owner = relation.owner;
+            row![
+                oid,
+                &*index.name,
+                schema,
+                0,
+                owner,
+                BTREE,
+                oid,
+                false,
+                persistence,
+                "i",
+                columns,
+                0,
+                false,
+                false,
+                true,
+                "n",
+                Value::Null,
+                list(index.options.iter().map(String::as_str))
+            ]
+        }));
+    }
+    rows
+}
+
+/// Returns the default that the catalogs show for a column. An identity column's call of `nextval`
+/// is ours alone: PostgreSQL shows no default for it.
+pub(super) fn visible_default(column: &Column) -> Option<&StoredSql> {
+    column.default.as_ref().filter(|_| column.identity.is_none())
+}
+
+/// Defaults have no oids of their own, and `pg_depend` needs some. A table has under 2^11 columns.
+pub(super) fn default_oid(table: Oid, column: ColumnId) -> Oid {
+    1 << 31 | table << 11 | column as Oid
+}
+
+fn attributes(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for relation in cx.catalog.relations() {
+        let columns = relation.columns.iter().enumerate();
+        rows.extend(columns.map(|(id, column)| attribute(relation.oid, id, column)));
+        for index in relation.indexes() {
+            let sources = index.keys.iter().map(|key| (key.column(), &key.ty));
+            let included = index.include.iter().map(|id| (Some(*id), &relation.columns[*id].ty));
+            let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
+            rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
+                let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
+                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod))
+            }));
+        }
+    }
+    rows
+}
+
+fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
+    let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
+    let option =
+        column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
+    row![
+        relation,
+        &*column.name,
+        if column.dropped { 0 } else { column.ty.oid() },
+        column.statistics,
+        column.ty.length(),
+        attnum(id),
+        i32::from(matches!(column.ty, Type::Array(_))),
+        column.typmod,
+        by_value,
+        alignment,
+        storage,
+        column.not_null,
+        visible_default(column).is_some(),
+        match column.identity {
+            Some(Identity::Always) => "a",
+            Some(Identity::ByDefault) => "d",
+            None => "",
+        },
+        if column.generated { "s" } else { "" },
+        column.dropped,
+        column.collation.map_or(collation, Collation::oid),
+        list(option.as_deref()),
+    ]
+}
+
+fn defaults(cx: &Context) -> Vec<Row> {
+    let namer = cx.namer();
+    let mut rows = Vec::new();
+    for table in cx.catalog.user_relations() {
+        rows.extend(table.live_columns().filter_map(|(id, column)| {
+            let text = visible_default(column)?.shown(&namer);
+            Some(row![default_oid(table.oid, id), table.oid, attnum(id), text])
+        }));
+    }
+    rows
+}
+
+fn indexes(cx: &Context) -> Vec<Row> {
+    let namer = cx.namer();
+    let describe = |table: &Relation, index: &Index| {
+        let keys = || index.keys.iter();
+        let columns = keys().map(|key| key.column().map_or(0, attnum));
+        let expressions: Vec<String> = keys()
+            .filter_map(|key| match &key.source {
+                KeySource::Expression(expression) => Some(expression.shown(&namer)),
+                KeySource::Column(_) => None,
+            })
+            .collect();
+        row![
+            index.oid,
+            table.oid,
+            (index.keys.len() + index.include.len()) as i64,
+            index.keys.len() as i64,
+            index.unique,
+            index.nulls_not_distinct,
+            is_primary(table, index),
+            index.valid,
+            vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),
+            vector(keys().map(|key| {
+                let named = key.collation.or_else(|| table.columns[key.column()?].collation);
+                named.map_or(Physical::of(&key.ty).collation, Collation::oid)
+            })),
+            vector(keys().map(types::operator_class)),
+            vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
+            (!expressions.is_empty()).then(|| expressions.join(", ")),
+            index.predicate.as_ref().map(|predicate| predicate.shown(&namer)),
+        ]
+    };
+    let tables = cx.catalog.user_relations();
+    tables.flat_map(|table| table.indexes().map(|index| describe(table, index))).collect()
+}
+
+fn sequences(cx: &Context) -> Vec<Row> {
+    let describe = |oid: Oid, it: &ledgerline_catalog::Sequence| {
+        row![oid, it.ty.oid(), it.start, it.increment, it.max, it.min, it.cache, it.cycle]
+    };
+    cx.catalog.relations().filter_map(|it| Some(describe(it.oid, it.sequence()?))).collect()
+}
+
+/// Lists the rows of `pg_rewrite`. A view's rule has the view's own oid.
+fn rules(cx: &Context) -> Vec<Row> {
+    cx.catalog
+        .relations()
+        .filter_map(|it| Some(row![it.oid, it.oid, &*it.definition()?.query.sql]))
+        .collect()
+}

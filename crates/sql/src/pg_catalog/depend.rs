@@ -1,0 +1,116 @@
+//! `pg_depend`, from which `pg_dump` learns in what order to create things.
+
+use ledgerline_catalog::{Catalog, DATABASE, Oid, RelationKind};
+
+use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
+use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
+use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
+use super::routines::PG_EXTENSION;
+use super::types::PG_TYPE;
+use crate::Context;
+use crate::ddl::dependency::{Edge, Item, Link, edges};
+use crate::ddl::extension::AVAILABLE;
+use crate::system_object::relation::{Row, attnum};
+use crate::system_object::{SystemRelation, row};
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    let columns = "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, \
+                   refobjsubid int4, deptype char";
+    vec![SystemRelation::new(2608, "pg_depend", columns, dependencies)]
+}
+
+/// A catalog, a row of it, and a column number or 0.
+type Address = (Oid, Oid, i64);
+
+fn address(item: Item) -> Address {
+    match item {
+        Item::Database => (PG_DATABASE, DATABASE, 0),
+        Item::Role(oid) => (PG_AUTHID, oid, 0),
+        Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
+        Item::Enum(oid) => (PG_TYPE, oid, 0),
+        Item::Function(oid) => (PG_PROC, oid, 0),
+        Item::Relation(oid) | Item::Index(_, oid) => (PG_CLASS, oid, 0),
+        Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
+        Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
+        Item::Check(_, oid) | Item::ForeignKey(_, oid) => (PG_CONSTRAINT, oid, 0),
+        Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
+    }
+}
+
+/// Returns an edge as PostgreSQL records it, if it does.
+fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
+    let mut from = address(edge.dependent);
+    let mut to = address(edge.on);
+    let as_type = |it: Address| match catalog.relation(it.1) {
+        Some(ty) if ty.kind == RelationKind::Composite && it == (PG_CLASS, ty.oid, 0) => {
+            (PG_TYPE, ty.oid + 1, 0)
+        }
+        _ => it,
+    };
+    let mut kind = if edge.link == Link::Automatic { "a" } else { "n" };
+    let relation = edge.dependent.relation().and_then(|oid| catalog.relation(oid));
+    match (edge.dependent, edge.on, relation) {
+        (_, Item::Schema(_), _) | (_, _, None) => {}
+        (Item::Relation(oid), _, Some(view)) if view.definition().is_some() => {
+            from = (PG_REWRITE, oid, 0);
+            if let Item::Index(_, key) = edge.on {
+                to = catalog.index(key)?.1.constraint.map_or(to, |oid| (PG_CONSTRAINT, oid, 0));
+            }
+        }
+        (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
+        (Item::Column(..), Item::Relation(_) | Item::Column(..), _) => return None,
+        (Item::Index(_, oid), _, _) => {
+            from = catalog.index(oid)?.1.constraint.map_or(from, |oid| (PG_CONSTRAINT, oid, 0));
+        }
+        _ => {}
+    }
+    Some((as_type(from), as_type(to), kind))
+}
+
+fn dependencies(cx: &Context) -> Vec<Row> {
+    let catalog = &*cx.catalog;
+    // Start with the dependencies that `DROP` follows.
+    let mut all: Vec<_> =
+        edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
+    // Add those on which PostgreSQL's catalogs rely as well: of array types, row types, views'
+    // rules, defaults, the indexes of keys, extensions and triggers.
+    for ty in catalog.enum_types() {
+        all.push(((PG_TYPE, ty.array_oid, 0), (PG_TYPE, ty.oid, 0), "i"));
+    }
+    for relation in catalog.user_relations().filter(|relation| relation.sequence().is_none()) {
+        let oid = relation.oid;
+        let row_type = (PG_TYPE, relation.oid + 1, 0);
+        let class = (PG_CLASS, oid, 0);
+        let is_type = relation.kind == RelationKind::Composite;
+        all.push(if is_type { (class, row_type, "i") } else { (row_type, class, "i") });
+        all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
+        all.extend(relation.definition().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
+        let defaults =
+            relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
+        all.extend(
+            defaults.map(|(id, _)| {
+                (address(Item::Default(oid, id)), address(Item::Column(oid, id)), "a")
+            }),
+        );
+    }
+    for constraint in constraints::all(catalog) {
+        if let Kind::Primary(index) | Kind::Unique(index) = constraint.kind {
+            all.push(((PG_CLASS, index.oid, 0), (PG_CONSTRAINT, constraint.oid, 0), "i"));
+        }
+    }
+    for extension in &AVAILABLE {
+        let Some((oid, schema)) = extension.installed(catalog) else { continue };
+        let members =
+            catalog.functions().filter(|it| it.extension.as_deref() == Some(extension.name));
+        all.extend(members.map(|it| ((PG_PROC, it.oid, 0), (PG_EXTENSION, oid, 0), "e")));
+        all.push(((PG_EXTENSION, oid, 0), (PG_NAMESPACE, schema, 0), "n"));
+    }
+    for (table, trigger) in constraints::triggers(catalog) {
+        all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));
+    }
+    all.sort_unstable();
+    all.dedup();
+    all.into_iter()
+        .map(|(from, to, kind)| row![from.0, from.1, from.2, to.0, to.1, to.2, kind])
+        .collect()
+}

@@ -1,0 +1,195 @@
+//! Access lists as `aclitem`s, and the `has_…_privilege` functions.
+
+use std::ops::Range;
+
+use ledgerline_catalog::{Catalog, DATABASE, Grant, ObjectClass, Oid, PUBLIC, Privileges, Secured};
+use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
+
+use super::info_functions::class_oid;
+use crate::Context;
+use crate::system_object::function::{oid, text};
+use crate::system_object::relation::attnum;
+use crate::system_object::{Function, builtins};
+
+pub(super) fn functions() -> Vec<Function> {
+    let mut all = builtins! { |cx, args|
+        Stable "has_table_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, class_oid)?;
+        Stable "has_any_column_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, class_oid)?;
+        Stable "has_sequence_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, class_oid)?;
+        Stable "has_function_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, function_oid)?;
+        Stable "has_schema_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, schema_oid)?;
+        Stable "has_database_privilege" [
+            (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
+            (Text, Text) (Oid, Text)
+        ] -> Bool = holds(cx, args, database_oid)?;
+        Stable "has_column_privilege" [
+            (Name, Text, Text, Text) (Name, Text, Int2, Text) (Name, Oid, Text, Text)
+            (Name, Oid, Int2, Text) (Oid, Text, Text, Text) (Oid, Text, Int2, Text)
+            (Oid, Oid, Text, Text) (Oid, Oid, Int2, Text)
+            (Text, Text, Text) (Text, Int2, Text) (Oid, Text, Text) (Oid, Int2, Text)
+        ] -> Bool = holds_on_column(cx, args)?;
+        Stable "pg_has_role" [
+            (Name, Name, Text) (Name, Oid, Text) (Oid, Name, Text) (Oid, Oid, Text)
+            (Name, Text) (Oid, Text)
+        ] -> Bool = has_role(cx, args)?;
+    };
+    let defaults = builtins! { |cx, args|
+        Stable "acldefault" [(Char, Oid)] -> AclItem =
+            default_acl(&cx.catalog, text(&args[0]), oid(&args[1]));
+    };
+    all.extend(defaults.into_iter().map(Function::returning_array));
+    all
+}
+
+/// Returns an object's `aclitem[]`, which is null until the first GRANT or REVOKE.
+pub(super) fn acl(catalog: &Catalog, object: &dyn Secured) -> Value {
+    object.acl().as_ref().map_or(Value::Null, |grants| acl_items(catalog, object.owner(), grants))
+}
+
+pub(super) fn acl_items(catalog: &Catalog, grantor: Oid, grants: &[Grant]) -> Value {
+    let name = |role: Oid| match catalog.role_name(role) {
+        name if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') => name.to_owned(),
+        name => format!("\"{}\"", name.replace('"', "\"\"")),
+    };
+    Value::array(grants.iter().map(|grant| {
+        let held = Privileges::NAMED.iter().filter(|named| grant.privileges.contains(named.0));
+        let letters: String = held.map(|named| named.2).collect();
+        format!("{}={letters}/{}", name(grant.grantee), name(grantor)).into()
+    }))
+}
+
+fn default_acl(catalog: &Catalog, kind: &str, owner: Oid) -> Value {
+    let grant = |grantee, privileges| Grant { grantee, privileges };
+    let grants = match kind {
+        "r" => ObjectClass::Table.built_in_grants(owner),
+        "s" => ObjectClass::Sequence.built_in_grants(owner),
+        "f" => ObjectClass::Function.built_in_grants(owner),
+        "n" => vec![grant(owner, Privileges::ALL_ON_SCHEMA)],
+        "d" => {
+            let public = Privileges::CONNECT.with(Privileges::TEMPORARY);
+            vec![grant(PUBLIC, public), grant(owner, Privileges::ALL_ON_DATABASE)]
+        }
+        "T" | "l" => vec![grant(PUBLIC, Privileges::USAGE), grant(owner, Privileges::USAGE)],
+        _ => Vec::new(),
+    };
+    acl_items(catalog, owner, &grants)
+}
+
+fn role_oid(cx: &Context, value: &Value) -> Result<Oid> {
+    match value.as_str() {
+        None => Ok(oid(value)),
+        Some("public") => Ok(PUBLIC),
+        Some(name) => (cx.catalog.role_named(name).map(|role| role.oid))
+            .ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")),
+    }
+}
+
+fn function_oid(cx: &Context, value: &Value) -> Result<Oid> {
+    value.as_str().map_or(Ok(oid(value)), |name| cx.namer().oid_of(&Type::RegProcedure, name))
+}
+
+fn schema_oid(cx: &Context, value: &Value) -> Result<Oid> {
+    let Some(name) = value.as_str() else { return Ok(oid(value)) };
+    let schema = cx.catalog.schema_named(name).map(|schema| schema.oid);
+    schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
+}
+
+fn database_oid(cx: &Context, value: &Value) -> Result<Oid> {
+    match value.as_str() {
+        None => Ok(oid(value)),
+        Some(name) if name == cx.catalog.database().name => Ok(DATABASE),
+        Some(name) => bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"),
+    }
+}
+
+/// Splits the arguments of a privilege function into the role, which is the current one unless it
+/// is given, the object, and the list of privileges.
+fn question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<String>)> {
+    let role = if args.len() == 3 { role_oid(cx, &args[0])? } else { cx.path.role };
+    let asked = text(&args[args.len() - 1]).split(',').map(|word| word.trim().to_uppercase());
+    Ok((role, &args[args.len() - 2], asked.collect()))
+}
+
+/// Whether the role has any of the privileges; null if there is no such object.
+fn holds(
+    cx: &Context,
+    args: &[Value],
+    find: fn(&Context, &Value) -> Result<Oid>,
+) -> Result<Option<bool>> {
+    let (role, object, asked) = question(cx, args)?;
+    let Some(object) = cx.catalog.object(find(cx, object)?).and_then(|object| object.secured())
+    else {
+        return Ok(None);
+    };
+    let mut any = false;
+    for word in asked {
+        let to_pass_on = word.strip_suffix(" WITH GRANT OPTION");
+        let Some(privilege) = Privileges::from_keyword(to_pass_on.unwrap_or(&word)) else {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
+        };
+        any |= match to_pass_on {
+            Some(_) => cx.catalog.acts_as(role, object.owner()),
+            None => cx.catalog.privileges(role, object).contains(privilege),
+        };
+    }
+    Ok(Some(any))
+}
+
+/// Answers `has_column_privilege`. There are no grants on columns, so the answer is the table's. It
+/// is null for a column that was dropped, or for a number that no column has.
+fn holds_on_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
+    /// The `attnum`s of `ctid`, `xmin` and the other system columns.
+    const SYSTEM_COLUMNS: Range<i64> = -6..0;
+    let mut args = args.to_vec();
+    let column = args.remove(args.len() - 2);
+    let Some(table) = cx.catalog.relation(class_oid(cx, &args[args.len() - 2])?) else {
+        return Ok(None);
+    };
+    let exists = match (column.as_str(), column.as_int()) {
+        (Some("tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid"), _) => true,
+        (Some(name), _) => match table.columns.iter().find(|column| column.name == name) {
+            Some(column) => !column.dropped,
+            None => bail!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" of relation \"{}\" does not exist",
+                table.name
+            ),
+        },
+        (None, number) => {
+            number.is_some_and(|number| SYSTEM_COLUMNS.contains(&number))
+                || table.live_columns().any(|(id, _)| number == Some(attnum(id)))
+        }
+    };
+    Ok(holds(cx, &args, class_oid)?.filter(|_| exists))
+}
+
+fn has_role(cx: &Context, args: &[Value]) -> Result<bool> {
+    let (role, other, asked) = question(cx, args)?;
+    let other = role_oid(cx, other)?;
+    asked.iter().try_fold(false, |any, word| match word.as_str() {
+        "MEMBER" => Ok(any || cx.catalog.is_member_of(role, other)),
+        "USAGE" => Ok(any || cx.catalog.acts_as(role, other)),
+        "MEMBER WITH ADMIN OPTION"
+        | "MEMBER WITH GRANT OPTION"
+        | "USAGE WITH ADMIN OPTION"
+        | "USAGE WITH GRANT OPTION" => {
+            Ok(any || cx.catalog.is_superuser(role) || cx.catalog.has_admin_option(role, other))
+        }
+        _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\""),
+    })
+}

@@ -1,0 +1,118 @@
+//! The built-in functions, as `pg_proc` lists them; and the catalogs of extensions.
+
+use std::sync::LazyLock;
+
+use ledgerline_catalog::{
+    Advice, BOOTSTRAP_SUPERUSER, Function, Language, Oid, PG_CATALOG, Parameter, ParameterMode,
+};
+use ledgerline_value::{Body, Signature, Volatility, builtin};
+
+use super::FUNCTIONS;
+use crate::Context;
+use crate::ddl::extension::AVAILABLE;
+use crate::system_object::{SystemRelation, row};
+
+pub(super) const PG_EXTENSION: Oid = 3079;
+/// Built-in functions are numbered from here in order of name, so their oids are not PostgreSQL's.
+const FIRST_OID: Oid = 7000;
+
+/// The built-in functions, each with a flag that says whether it is an aggregate.
+pub(super) static BUILT_IN: LazyLock<Vec<(Function, bool)>> = LazyLock::new(|| {
+    let plain = builtin::all().filter(|it| it.name.starts_with(char::is_alphabetic)).map(|it| {
+        let function = describe(
+            it.name,
+            &it.signature,
+            it.volatility,
+            it.strict,
+            matches!(it.body, Body::Set(_)),
+        );
+        (function, matches!(it.body, Body::Aggregate(_)))
+    });
+    let system = FUNCTIONS.declarations.values().flatten().map(|it| {
+        (describe(it.name, &it.signature, it.volatility, it.strict, it.returns_set), false)
+    });
+    let mut all: Vec<_> = plain.chain(system).collect();
+    all.sort_by(|a, b| a.0.name.cmp(&b.0.name));
+    for ((function, _), oid) in all.iter_mut().zip(FIRST_OID..) {
+        function.oid = oid;
+    }
+    all
+});
+
+fn describe(
+    name: &str,
+    signature: &Signature,
+    volatility: Volatility,
+    strict: bool,
+    returns_set: bool,
+) -> Function {
+    let parameters = signature.params.iter().map(|ty| Parameter {
+        name: String::new(),
+        ty: ty.clone(),
+        mode: ParameterMode::In,
+        default: None,
+    });
+    Function {
+        oid: 0,
+        schema: PG_CATALOG,
+        name: name.into(),
+        owner: BOOTSTRAP_SUPERUSER,
+        acl: None,
+        comment: None,
+        is_procedure: false,
+        parameters: parameters.collect(),
+        returns: signature.returns.clone(),
+        returns_set,
+        variadic: false,
+        language: Language::Sql,
+        body: name.into(),
+        bound: None,
+        extension: None,
+        volatility,
+        strict,
+        security_definer: false,
+        settings: Vec::new(),
+        advice: Advice::DEFAULT,
+    }
+}
+
+/// Finds a user's function, or a built-in one.
+pub(super) fn find(cx: &Context, oid: Oid) -> Option<&Function> {
+    let built_in =
+        || BUILT_IN.get(oid.checked_sub(FIRST_OID)? as usize).map(|(function, _)| function);
+    cx.catalog.function(oid).map(|function| &**function).or_else(built_in)
+}
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            PG_EXTENSION,
+            "pg_extension",
+            "oid oid, extname name, extowner oid=10, extnamespace oid, extrelocatable bool, \
+             extversion text, extconfig _oid=null, extcondition _text=null",
+            |cx| {
+                let rows = AVAILABLE.iter().filter_map(|it| {
+                    let (oid, schema) = it.installed(&cx.catalog)?;
+                    Some(row![oid, it.name, schema, schema != PG_CATALOG, it.version])
+                });
+                rows.collect()
+            },
+        ),
+        SystemRelation::new(
+            12081,
+            "pg_available_extensions",
+            "name name, default_version text, installed_version text, comment text",
+            |cx| {
+                let rows = AVAILABLE.iter().map(|it| {
+                    row![
+                        it.name,
+                        it.version,
+                        it.installed(&cx.catalog).map(|_| it.version),
+                        it.comment
+                    ]
+                });
+                rows.collect()
+            },
+        ),
+    ]
+}

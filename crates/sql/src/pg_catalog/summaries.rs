@@ -1,0 +1,156 @@
+//! The views that summarise the catalogs by name: `pg_tables` and its kin.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{EngineResult, Privileges, Relation};
+use ledgerline_value::{Result, Value};
+
+use super::classes::{has_triggers, relkind};
+use super::definitions;
+use crate::Context;
+use crate::sequence::read_position;
+use crate::system_object::relation::Row;
+use crate::system_object::{SystemRelation, row};
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            12033,
+            "pg_tables",
+            "schemaname name, tablename name, tableowner name, tablespace name=null, \
+             hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",
+            |cx| {
+                let tables = cx.catalog.relations().filter(|relation| relkind(relation) == "r");
+                let flags =
+                    |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
+                tables.map(|table| [heading(cx, table), flags(table)].concat()).collect()
+            },
+        ),
+        SystemRelation::new(
+            12028,
+            "pg_views",
+            "schemaname name, viewname name, viewowner name, definition text",
+            |cx| {
+                let views = cx.catalog.relations().filter(|relation| relkind(relation) == "v");
+                let definition = |view: &Relation| row![definitions::view(&cx.namer(), view.oid)];
+                views.map(|view| [heading(cx, view), definition(view)].concat()).collect()
+            },
+        ),
+        SystemRelation::new(
+            12038,
+            "pg_matviews",
+            "schemaname name, matviewname name, matviewowner name, tablespace name=null, \
+             hasindexes bool, ispopulated bool, definition text",
+            |cx| {
+                let rows = cx.catalog.relations().filter_map(|it| {
+                    let flags = row![it.indexes().next().is_some(), it.materialized()?.populated];
+                    Some(
+                        [heading(cx, it), flags, row![definitions::view(&cx.namer(), it.oid)]]
+                            .concat(),
+                    )
+                });
+                rows.collect()
+            },
+        ),
+        SystemRelation::new(
+            12043,
+            "pg_indexes",
+            "schemaname name, tablename name, indexname name, tablespace name=null, indexdef text",
+            indexes,
+        ),
+        SystemRelation::reading(
+            12048,
+            "pg_sequences",
+            "schemaname name, sequencename name, sequenceowner name, data_type regtype, \
+             start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool, \
+             cache_size int8, last_value int8",
+            |cx| Box::pin(sequences(cx)),
+        )
+        .live(),
+        SystemRelation::reading(
+            12146,
+            "pg_stat_user_tables",
+            "relid oid, schemaname name, relname name, seq_scan int8=null, seq_tup_read int8=null, \
+             idx_scan int8=null, idx_tup_fetch int8=null, n_tup_ins int8=null, \
+             n_tup_upd int8=null, n_tup_del int8=null, n_tup_hot_upd int8=null, n_live_tup int8, \
+             n_dead_tup int8=0, n_mod_since_analyze int8=null, n_ins_since_vacuum int8=null, \
+             last_vacuum timestamptz=null, last_autovacuum timestamptz=null, \
+             last_analyze timestamptz=null, last_autoanalyze timestamptz=null, \
+             vacuum_count int8=0, autovacuum_count int8=0, analyze_count int8=0, \
+             autoanalyze_count int8=0",
+            |cx| Box::pin(table_statistics(cx)),
+        ),
+        SystemRelation::new(
+            12160,
+            "pg_statio_all_tables",
+            "relid oid, schemaname name, relname name, heap_blks_read int8=null, \
+             heap_blks_hit int8=null, idx_blks_read int8=null, idx_blks_hit int8=null, \
+             toast_blks_read int8=null, toast_blks_hit int8=null, tidx_blks_read int8=null, \
+             tidx_blks_hit int8=null",
+            |cx| {
+                let tables = cx.catalog.relations().filter(|it| matches!(relkind(it), "r" | "m"));
+                tables
+                    .map(|it| row![it.oid, cx.catalog.schema_name(it.schema), &*it.name])
+                    .collect()
+            },
+        ),
+    ]
+}
+
+fn heading(cx: &Context, relation: &Relation) -> Row {
+    row![
+        cx.catalog.schema_name(relation.schema),
+        &*relation.name,
+        cx.catalog.role_name(relation.owner)
+    ]
+}
+
+fn indexes(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for table in cx.catalog.user_relations() {
+        rows.extend(table.indexes().map(|index| {
+            let definition = definitions::index(cx, table, index, false);
+            row![cx.catalog.schema_name(table.schema), &*table.name, &*index.name, definition]
+        }));
+    }
+    rows
+}
+
+async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
+    let catalog = cx.catalog.clone();
+    let mut rows = Vec::new();
+    for relation in catalog.relations() {
+        let Some(it) = relation.sequence() else { continue };
+        let position = read_position(it, cx).await?;
+        let readable = Privileges::SELECT.with(Privileges::USAGE);
+        let shown =
+            position.called && catalog.privileges(cx.path.role, &**relation).intersects(readable);
+        let ty = Value::Reg(it.ty.oid(), Arc::new(it.ty.to_string()));
+        let last = position.last;
+        let rest = row![
+            ty,
+            it.start,
+            it.min,
+            it.max,
+            it.increment,
+            it.cycle,
+            it.cache,
+            shown.then_some(last)
+        ];
+        rows.push([heading(cx, relation), rest].concat());
+    }
+    Ok(rows)
+}
+
+/// Lists the rows of `pg_stat_user_tables`. The number of rows is the engine's estimate. What is
+/// not counted is null.
+async fn table_statistics(cx: &mut Context) -> Result<Vec<Row>> {
+    let catalog = cx.catalog.clone();
+    let mut rows = Vec::new();
+    for relation in catalog.user_relations() {
+        let Some(table) = relation.table() else { continue };
+        let live = cx.txn.tree_size(table.tree).await.sql()?.rows as i64;
+        rows.push(row![relation.oid, catalog.schema_name(relation.schema), &*relation.name, live]);
+    }
+    Ok(rows)
+}

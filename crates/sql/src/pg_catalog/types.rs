@@ -1,0 +1,195 @@
+//! `pg_type`, and the catalogs of what belongs to types: labels, collations, operator classes.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::built_in_oids::{family, support_function_oid};
+use ledgerline_catalog::{BOOTSTRAP_SUPERUSER, Collation, IndexKey, Oid, PG_CATALOG};
+use ledgerline_value::{Category, Type, Value};
+
+use super::classes::BTREE;
+use crate::Context;
+use crate::system_object::relation::{Row, no_function};
+use crate::system_object::{SystemRelation, row};
+
+pub(super) const PG_TYPE: Oid = 1247;
+
+const PATTERN_CLASSES: [(Oid, &str, Type); 3] = [
+    (4217, "text_pattern_ops", Type::Text),
+    (4218, "varchar_pattern_ops", Type::Text),
+    (4219, "bpchar_pattern_ops", Type::BpChar),
+];
+
+pub(super) fn relations() -> Vec<SystemRelation> {
+    vec![
+        SystemRelation::new(
+            PG_TYPE,
+            "pg_type",
+            "oid oid, typname name, typnamespace oid, typowner oid, typlen int2, typbyval bool, \
+             typtype char, typcategory char, typispreferred bool, typisdefined bool=t, \
+             typdelim char, typrelid oid, typsubscript regproc, typelem oid, typarray oid, \
+             typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, \
+             typmodin regproc=-, typmodout regproc=-, typanalyze regproc=-, typalign char, \
+             typstorage char, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, \
+             typndims int4=0, typcollation oid, typdefaultbin pg_node_tree=null, \
+             typdefault text=null, typacl _aclitem=null",
+            types,
+        ),
+        SystemRelation::new(
+            3501,
+            "pg_enum",
+            "oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+            labels,
+        ),
+        SystemRelation::new(
+            3456,
+            "pg_collation",
+            "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char, \
+             collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text, \
+             colliculocale text=null, collversion text=null",
+            |_| {
+                vec![
+                    row![Collation::Default.oid(), "default", "d", Value::Null, Value::Null],
+                    row![Collation::C.oid(), "C", "c", "C", "C"],
+                    row![Collation::Posix.oid(), "POSIX", "c", "POSIX", "POSIX"],
+                ]
+            },
+        ),
+        SystemRelation::new(
+            2616,
+            "pg_opclass",
+            "oid oid, opcmethod oid, opcname name, opcnamespace oid=11, opcowner oid=10, \
+             opcfamily oid=0, opcintype oid, opcdefault bool, opckeytype oid=0",
+            operator_classes,
+        ),
+    ]
+}
+
+/// How PostgreSQL would lay a type out. Dumps compare a column's with its type's.
+pub(super) struct Physical {
+    pub by_value: bool,
+    pub alignment: &'static str,
+    pub storage: &'static str,
+    pub collation: Oid,
+}
+
+impl Physical {
+    pub fn of(ty: &Type) -> Physical {
+        let element = ty.element().unwrap_or(ty);
+        Physical {
+            by_value: matches!(ty.length(), 1 | 2 | 4 | 8),
+            alignment: match (ty.length(), element.length()) {
+                _ if matches!(ty, Type::Uuid | Type::Name) => "c",
+                (1, _) => "c",
+                (2, _) => "s",
+                (_, 8) => "d",
+                _ if *element == Type::Interval => "d",
+                _ => "i",
+            },
+            storage: match ty {
+                Type::Numeric | Type::Inet => "m",
+                _ if ty.length() == -1 => "x",
+                _ => "p",
+            },
+            collation: match element {
+                Type::Text | Type::Varchar | Type::BpChar => Collation::Default.oid(),
+                Type::Name => Collation::C.oid(),
+                _ => 0,
+            },
+        }
+    }
+}
+
+fn types(cx: &Context) -> Vec<Row> {
+    let built_in = Type::BUILTIN.iter().map(|ty| (ty.clone(), PG_CATALOG, BOOTSTRAP_SUPERUSER, 0));
+    let enums = cx.catalog.enum_types().map(|ty| (ty.to_type(), ty.schema, ty.owner, 0));
+    let relations = cx.catalog.user_relations().filter(|relation| relation.sequence().is_none());
+    let row_types = relations.map(|it| (it.row_type(), it.schema, it.owner, it.oid));
+    let mut rows = Vec::new();
+    for (ty, schema, owner, relation) in built_in.chain(enums).chain(row_types) {
+        rows.push(describe(&ty, schema, owner, relation));
+        if ty.array_oid() != 0 {
+            rows.push(describe(&ty.array(), schema, owner, 0));
+        }
+    }
+    rows
+}
+
+fn describe(ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
+    let Physical { by_value, alignment, storage, collation } = Physical::of(ty);
+    let kind = match ty.category() {
+        Category::Enum => "e",
+        Category::Composite => "c",
+        Category::Pseudo | Category::Unknown => "p",
+        _ => "b",
+    };
+    let function = |role: &str| {
+        let name = family(ty) + role;
+        support_function_oid(&name).map_or_else(no_function, |oid| Value::Reg(oid, Arc::new(name)))
+    };
+    row![
+        ty.oid(),
+        ty.name(),
+        schema,
+        owner,
+        ty.length(),
+        by_value,
+        kind,
+        char::from(ty.category() as u8).to_string(),
+        ty.is_preferred(),
+        ",",
+        relation,
+        function("subscript_handler"),
+        ty.element().map_or(0, Type::oid),
+        ty.array_oid(),
+        function("in"),
+        function("out"),
+        function("recv"),
+        function("send"),
+        alignment,
+        storage,
+        collation,
+    ]
+}
+
+fn labels(cx: &Context) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for ty in cx.catalog.enum_types() {
+        let labels = ty.labels.iter().zip(1_u16..);
+        rows.extend(
+            labels.map(|(label, place)| row![label.oid, ty.oid, f32::from(place), &*label.name]),
+        );
+    }
+    rows
+}
+
+/// Returns the oid of the type's default operator class. PostgreSQL numbers most operator classes
+/// as it installs them, from about here.
+fn default_class(ty: &Type) -> Oid {
+    10_000
+        + match ty {
+            Type::Array(_) => Type::AnyArray.oid(),
+            Type::Enum(_) => Type::AnyEnum.oid(),
+            Type::Varchar => Type::Text.oid(),
+            ty => ty.oid(),
+        }
+}
+
+pub(super) fn operator_class(key: &IndexKey) -> Oid {
+    let named =
+        PATTERN_CLASSES.into_iter().find(|class| key.operator_class.as_deref() == Some(class.1));
+    named.map_or_else(|| default_class(&key.ty), |class| class.0)
+}
+
+fn operator_classes(_: &Context) -> Vec<Row> {
+    let indexable = |ty: &&Type| match ty.category() {
+        Category::Pseudo => matches!(ty, Type::AnyArray | Type::AnyEnum),
+        _ => ty.is_ordered() && !matches!(ty, Type::Varchar | Type::Unknown),
+    };
+    let defaults = Type::BUILTIN.iter().filter(indexable).map(|ty| {
+        let name = format!("{}_ops", ty.name().trim_start_matches("any"));
+        row![default_class(ty), BTREE, name, ty.oid(), true]
+    });
+    defaults
+        .chain(PATTERN_CLASSES.map(|(oid, name, ty)| row![oid, BTREE, name, ty.oid(), false]))
+        .collect()
+}

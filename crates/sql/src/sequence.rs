@@ -1,0 +1,150 @@
+//! Drawing from sequences. Their positions are the engine's counters, outside any transaction.
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{EngineResult, Oid, Privileges, Relation, Sequence, denied};
+use ledgerline_engine::{Counter, LockMode, LockName, Wait};
+use ledgerline_value::{Result, bail, error};
+use rustc_hash::FxHashMap;
+
+use crate::Context;
+
+/// What `currval` and `lastval` remember for one session.
+#[derive(Default)]
+pub struct Drawn {
+    current: FxHashMap<Oid, i64>,
+    last: Option<Oid>,
+}
+
+impl Drawn {
+    /// For sequences whose creation was rolled back.
+    pub(crate) fn forget(&mut self, oids: &[Oid]) {
+        for oid in oids {
+            self.current.remove(oid);
+            self.last.take_if(|last| last == oid);
+        }
+    }
+}
+
+/// The value that follows a position, or `None` at the end.
+fn next_after(sequence: &Sequence, position: Option<Counter>) -> Option<i64> {
+    let position = position.unwrap_or(first_position(sequence));
+    if !position.called {
+        return Some(position.last);
+    }
+    let next = position.last.checked_add(sequence.increment);
+    let wrapped =
+        sequence.cycle.then_some(if sequence.increment > 0 { sequence.min } else { sequence.max });
+    next.filter(|next| (sequence.min..=sequence.max).contains(next)).or(wrapped)
+}
+
+fn first_position(sequence: &Sequence) -> Counter {
+    Counter { last: sequence.first, called: false }
+}
+
+pub(crate) async fn read_position(sequence: &Sequence, cx: &mut Context) -> Result<Counter> {
+    Ok(cx.txn.read_counter(sequence.counter).await.sql()?.unwrap_or(first_position(sequence)))
+}
+
+/// Locks a sequence against `ALTER` and `DROP`, and returns its definition as of then.
+async fn open(cx: &mut Context, oid: Oid, function: &str) -> Result<(Arc<Relation>, Sequence)> {
+    if cx.is_read_only(oid) || cx.txn.check_writable().is_err() {
+        bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {function}() in a read-only transaction");
+    }
+    cx.txn.lock(LockName::Object(oid.into()), LockMode::RowExclusive, Wait::Block).await.sql()?;
+    definition(cx.catalog.newest_relation(&mut cx.txn, oid).await?, oid)
+}
+
+fn definition(relation: Option<Arc<Relation>>, oid: Oid) -> Result<(Arc<Relation>, Sequence)> {
+    let Some(relation) = relation else {
+        bail!(UNDEFINED_TABLE, "relation with OID {oid} does not exist");
+    };
+    match relation.sequence().cloned() {
+        Some(sequence) => Ok((relation, sequence)),
+        None => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name),
+    }
+}
+
+fn require_any(cx: &Context, sequence: &Relation, privileges: Privileges) -> Result<()> {
+    let allowed = cx.catalog.privileges(cx.path.role, sequence).intersects(privileges);
+    if allowed { Ok(()) } else { Err(denied(sequence)) }
+}
+
+/// An identity column's sequence is part of its table: whoever may write there may draw from it.
+fn may_draw_identity(cx: &Context, sequence: &Sequence) -> bool {
+    let Some((table, column)) = sequence.owned_by else { return false };
+    cx.catalog.relation(table).is_some_and(|table| {
+        let writes = Privileges::INSERT.with(Privileges::UPDATE);
+        table.columns.get(column).is_some_and(|column| column.identity.is_some())
+            && cx.catalog.privileges(cx.path.role, &**table).intersects(writes)
+    })
+}
+
+pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
+    let (relation, sequence) = open(cx, oid, "nextval").await?;
+    if !may_draw_identity(cx, &sequence) {
+        require_any(cx, &relation, Privileges::USAGE.with(Privileges::UPDATE))?;
+    }
+    let step = |position| next_after(&sequence, position);
+    let Some(value) = cx.txn.next_counter(sequence.counter, step).await.sql()? else {
+        let (end, bound) = if sequence.increment > 0 {
+            ("maximum", sequence.max)
+        } else {
+            ("minimum", sequence.min)
+        };
+        bail!(
+            SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+            "nextval: reached {end} value of sequence \"{}\" ({bound})",
+            relation.name
+        );
+    };
+    cx.exec.drawn.current.insert(oid, value);
+    cx.exec.drawn.last = Some(oid);
+    Ok(value)
+}
+
+pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()> {
+    let (relation, Sequence { min, max, counter, .. }) = open(cx, oid, "setval").await?;
+    require_any(cx, &relation, Privileges::UPDATE)?;
+    if !(min..=max).contains(&to.last) {
+        bail!(
+            NUMERIC_VALUE_OUT_OF_RANGE,
+            "setval: value {} is out of bounds for sequence \"{}\" ({min}..{max})",
+            to.last,
+            relation.name
+        );
+    }
+    cx.txn.set_counter(counter, to).await.sql()?;
+    if to.called {
+        cx.exec.drawn.current.insert(oid, to.last);
+    }
+    Ok(())
+}
+
+pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
+    let (relation, _) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
+    cx.exec.drawn.current.get(&oid).copied().ok_or_else(|| {
+        error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "currval of sequence \"{}\" is not yet defined in this session", relation.name
+        )
+    })
+}
+
+pub(crate) fn lastval(cx: &Context) -> Result<i64> {
+    match cx.exec.drawn.last.filter(|oid| cx.catalog.relation(*oid).is_some()) {
+        Some(oid) => currval(cx, oid),
+        None => {
+            bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")
+        }
+    }
+}
+
+/// The last value that any session drew, if one has.
+pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>> {
+    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
+    let position = read_position(&sequence, cx).await?;
+    Ok(position.called.then_some(position.last))
+}

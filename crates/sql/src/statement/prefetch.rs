@@ -1,0 +1,175 @@
+//! The keys that a plan will touch, as far as its parameters alone tell.
+//!
+//! The engine looks for several such keys at once, which overlaps their waits for memory and for
+//! storage. A wrong guess costs time and nothing else.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{KeyPrefetch, Purpose, TreeId};
+use ledgerline_planner::Body;
+use ledgerline_planner::expr::{Expr, Kind, Scope};
+use ledgerline_planner::plan::{KeyRange, KeyTerm, Op, PlanNode, Victims, WriteAction, WritePlan};
+use ledgerline_value::Value;
+use ledgerline_value::key::{self, Order};
+
+use super::Plan;
+use crate::Context;
+
+/// Sorts after every key with the same beginning. A key whose later columns are not known yet is
+/// most often a new time or serial number, and so belongs there.
+const AFTER_ALL: u8 = 0xff;
+/// Of one statement. The engine follows no more.
+pub const MAX_KEY_TEMPLATES: usize = 12;
+
+/// How to make a key, or its beginning, from parameters.
+pub(super) struct KeyTemplate {
+    tree: TreeId,
+    columns: Vec<(Expr, Order)>,
+    is_whole: bool,
+    purpose: Purpose,
+}
+
+/// Gathers keys from one or more plans.
+#[derive(Default)]
+pub struct KeysToPrefetch {
+    keys: Box<KeyPrefetch>,
+    buffer: Vec<u8>,
+}
+
+impl KeysToPrefetch {
+    pub fn add(&mut self, cx: &Context, plan: &Plan, params: &[Value]) {
+        let scope = Scope { params, ..Scope::empty(&cx.env) };
+        for template in &plan.key_templates {
+            if let Some(is_whole) = template.encode(&scope, &mut self.buffer) {
+                // Whether a made-up key is new is not worth asking storage.
+                let purpose = match template.purpose {
+                    Purpose::Insert if !is_whole => Purpose::UncheckedWrite,
+                    purpose => purpose,
+                };
+                self.keys.add_for(purpose, template.tree, &self.buffer);
+            }
+        }
+    }
+
+    /// A single key has nothing to overlap with.
+    pub fn announce(self, cx: &mut Context) {
+        if self.keys.len() > 1 {
+            cx.txn.prefetch_keys(self.keys);
+        }
+    }
+}
+
+impl KeyTemplate {
+    /// `None` unless the first of the key's columns is known.
+    fn new<'a>(
+        tree: TreeId,
+        columns: impl IntoIterator<Item = (Option<&'a Expr>, Order)>,
+        is_whole: bool,
+    ) -> Option<Self> {
+        let mut columns = columns.into_iter().peekable();
+        let known = |(expr, _): &(Option<&Expr>, Order)| expr.is_some_and(is_cheap);
+        let leading = std::iter::from_fn(|| columns.next_if(known));
+        let leading: Vec<_> =
+            leading.filter_map(|(it, order)| Some((it?.clone(), order))).collect();
+        let is_whole = is_whole && columns.next().is_none();
+        (!leading.is_empty()).then_some(Self {
+            tree,
+            columns: leading,
+            is_whole,
+            purpose: Purpose::Read,
+        })
+    }
+
+    /// Says whether the whole key is known. A null is a variable that has not been set yet.
+    fn encode(&self, scope: &Scope<'_>, out: &mut Vec<u8>) -> Option<bool> {
+        out.clear();
+        for (expr, order) in &self.columns {
+            let value = expr.eval(scope).ok().filter(|value| !value.is_null());
+            let Some(value) = value else {
+                return (!out.is_empty()).then(|| out.push(AFTER_ALL)).map(|()| false);
+            };
+            key::encode(out, &value, *order);
+        }
+        out.extend((!self.is_whole).then_some(AFTER_ALL));
+        Some(self.is_whole)
+    }
+}
+
+/// Whether an expression takes next to no time, and has no effect but its value.
+fn is_cheap(expr: &Expr) -> bool {
+    let cheap = matches!(
+        expr.kind,
+        Kind::Const(_)
+            | Kind::Param(_)
+            | Kind::Cast(_)
+            | Kind::Fit { .. }
+            | Kind::Int(..)
+            | Kind::Field(_)
+            | Kind::Element
+            | Kind::Least
+            | Kind::Greatest
+    );
+    cheap && !expr.waits && expr.args.iter().all(is_cheap)
+}
+
+pub(super) fn key_templates(writes: &[(usize, Arc<WritePlan>)], body: &Body) -> Vec<KeyTemplate> {
+    let mut key_templates = Vec::new();
+    for (_, write) in writes.iter() {
+        of_write(write, &mut key_templates);
+    }
+    match body {
+        Body::Write(write) => of_write(write, &mut key_templates),
+        Body::Query(node) => of_query(node, &mut key_templates),
+    }
+    key_templates.truncate(MAX_KEY_TEMPLATES);
+    key_templates
+}
+
+fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
+    let layout = &write.target.layout;
+    let indexes = &write.target.indexes;
+    match &write.action {
+        WriteAction::Insert(insert) if insert.source.is_none() => {
+            for row in insert.rows.iter().take(MAX_KEY_TEMPLATES) {
+                let row_key = || layout.key.iter().map(|&id| (row.get(id), Order::ASC));
+                let template = KeyTemplate::new(layout.tree, row_key(), true);
+                key_templates
+                    .extend(template.map(|it| KeyTemplate { purpose: Purpose::Insert, ..it }));
+                for index in indexes.iter().filter(|index| index.predicate.is_none()) {
+                    let own = index.keys.iter().map(|(key, order)| match key.kind {
+                        Kind::Slot(id) => (row.get(id), *order),
+                        _ => (None, *order),
+                    });
+                    let columns = own.chain(row_key().filter(|_| !index.unique));
+                    let is_whole = index.unique || !layout.key.is_empty();
+                    let template = KeyTemplate::new(index.tree, columns, is_whole);
+                    let purpose =
+                        if index.unique { Purpose::Insert } else { Purpose::UncheckedWrite };
+                    key_templates.extend(template.map(|it| KeyTemplate { purpose, ..it }));
+                }
+            }
+        }
+        WriteAction::Insert(_) | WriteAction::Merge(_) => {}
+        WriteAction::Change(change) => match &change.victims {
+            Victims::One(range) => key_templates.extend(of_range(layout.tree, range)),
+            Victims::Found(found) => of_query(&found.source, key_templates),
+        },
+    }
+}
+
+fn of_query(node: &PlanNode, key_templates: &mut Vec<KeyTemplate>) {
+    match &node.op {
+        Op::Scan(scan) if scan.is_one_key() => {
+            key_templates.extend(of_range(scan.tree, &scan.range))
+        }
+        _ => node.inputs().into_iter().for_each(|input| of_query(input, key_templates)),
+    }
+}
+
+fn of_range(tree: TreeId, range: &KeyRange) -> Option<KeyTemplate> {
+    let values = range.equal.iter().map(|term| match term {
+        KeyTerm::Value(expr) => Some(expr),
+        KeyTerm::Null | KeyTerm::Any(_) => None,
+    });
+    KeyTemplate::new(tree, values.zip(range.orders.iter().copied()), range.exact)
+}

@@ -1,0 +1,170 @@
+//! How a system relation is declared.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, Column, Grant, INFORMATION_SCHEMA, Oid, PG_CATALOG, PUBLIC, Privileges,
+    Relation, RelationKind,
+};
+use ledgerline_memory::meter::Footprint;
+use ledgerline_value::interrupt::checkpoint;
+use ledgerline_value::panics::metered;
+use ledgerline_value::{self as value, Array, Result, Type, Value, wire};
+
+use crate::Context;
+
+pub(crate) type Row = Vec<Value>;
+
+/// A [`Row`] from anything that converts to values.
+macro_rules! row {
+    ($($value:expr),* $(,)?) => { vec![$(ledgerline_value::Value::from($value)),*] };
+}
+pub(crate) use row;
+
+/// PostgreSQL's catalog tables have oids below this, and its system views have the rest.
+pub(crate) const FIRST_VIEW_OID: Oid = 12000;
+
+enum Source {
+    Now(fn(&Context) -> Vec<Row>),
+    Later(for<'a> fn(&'a mut Context) -> BoxFuture<'a, Result<Vec<Row>>>),
+}
+
+pub(crate) struct SystemRelation {
+    pub oid: Oid,
+    name: &'static str,
+    /// Each with its value, if that is the same in every row.
+    columns: Vec<(Column, Option<Value>)>,
+    source: Source,
+    public: bool,
+    /// Whether it shows state that no snapshot fixes, to those who have a right to it.
+    pub(crate) is_live: bool,
+}
+
+impl SystemRelation {
+    /// `columns` reads `name type, name type=constant, …`, where a constant is `null` or in the
+    /// type's text form. `rows` gives the other columns, in order. Oids above that of
+    /// `information_schema` are in that schema.
+    pub fn new(
+        oid: Oid,
+        name: &'static str,
+        columns: &str,
+        rows: fn(&Context) -> Vec<Row>,
+    ) -> Self {
+        let columns = columns.split(',').map(|column| declare(column.trim())).collect();
+        SystemRelation {
+            oid,
+            name,
+            columns,
+            source: Source::Now(rows),
+            public: true,
+            is_live: false,
+        }
+    }
+
+    /// For a feature that Ledgerline lacks, of which tools ask all the same.
+    pub fn empty(oid: Oid, name: &'static str, columns: &str) -> Self {
+        SystemRelation::new(oid, name, columns, |_| Vec::new())
+    }
+
+    /// For rows that have to be read from the volume.
+    pub fn reading(
+        oid: Oid,
+        name: &'static str,
+        columns: &str,
+        rows: for<'a> fn(&'a mut Context) -> BoxFuture<'a, Result<Vec<Row>>>,
+    ) -> Self {
+        SystemRelation { source: Source::Later(rows), ..SystemRelation::empty(oid, name, columns) }
+    }
+
+    pub fn for_superusers(self) -> Self {
+        SystemRelation { public: false, ..self }
+    }
+
+    /// For rows that show the present even to an old snapshot, so that the newest rights must decide
+    /// who sees them.
+    pub fn live(self) -> Self {
+        SystemRelation { is_live: true, ..self }
+    }
+
+    pub(crate) fn describe(&self) -> Relation {
+        let owner = Grant { grantee: BOOTSTRAP_SUPERUSER, privileges: Privileges::ALL_ON_TABLE };
+        let public = Grant { grantee: PUBLIC, privileges: Privileges::SELECT };
+        Relation {
+            oid: self.oid,
+            schema: if self.oid > INFORMATION_SCHEMA { INFORMATION_SCHEMA } else { PG_CATALOG },
+            name: self.name.into(),
+            owner: BOOTSTRAP_SUPERUSER,
+            acl: self.public.then(|| vec![owner, public]),
+            comment: None,
+            columns: self.columns.iter().map(|(column, _)| column.clone()).collect(),
+            kind: RelationKind::System,
+        }
+    }
+
+    pub(crate) async fn rows(&self, cx: &mut Context) -> Result<(Vec<Row>, Footprint)> {
+        let rows = match self.source {
+            // A view of `information_schema` can have a row for each column and grant, and so be
+            // far larger than the catalog. It takes no lock, so a checkpoint may end it.
+            Source::Now(rows) if self.oid > INFORMATION_SCHEMA => {
+                return metered(|| Ok(self.with_constants(rows(cx))));
+            }
+            Source::Now(rows) => rows(cx),
+            Source::Later(rows) => rows(cx).await?,
+        };
+        Ok((self.with_constants(rows), Footprint::default()))
+    }
+
+    fn with_constants(&self, rows: Vec<Row>) -> Vec<Row> {
+        let varying = self.columns.iter().filter(|(_, constant)| constant.is_none()).count();
+        let complete = |row: Row| {
+            checkpoint();
+            assert_eq!(row.len(), varying, "a row of {} has the wrong width", self.name);
+            let mut given = row.into_iter();
+            self.columns
+                .iter()
+                .filter_map(|(_, value)| value.clone().or_else(|| given.next()))
+                .collect()
+        };
+        rows.into_iter().map(complete).collect()
+    }
+}
+
+fn declare(text: &str) -> (Column, Option<Value>) {
+    let (name, rest) = text.split_once(' ').expect("a system column has a type");
+    let (ty, constant) = rest.split_once('=').map_or((rest, None), |(ty, text)| (ty, Some(text)));
+    let ty = Type::from_name(ty).expect("a system column's type is built in");
+    let constant = constant.map(|text| match text {
+        "null" => Value::Null,
+        "-" => no_function(),
+        _ if ty.is_integer() || matches!(ty, Type::Oid | Type::Xid) => {
+            Value::Int(text.parse().expect("an integer constant"))
+        }
+        _ => wire::parse_text(&value::Context::new(), &ty, text).expect("a constant of its type"),
+    });
+    (Column::new(name, ty, -1), constant)
+}
+
+pub(crate) fn no_function() -> Value {
+    Value::Reg(0, Arc::new("-".into()))
+}
+
+/// An `int2vector` or an `oidvector`.
+pub(crate) fn vector<T: Into<Value>>(items: impl IntoIterator<Item = T>) -> Value {
+    Array::vector(items.into_iter().map(Into::into).collect()).into()
+}
+
+/// An array, or null in place of an empty one.
+pub(crate) fn list<T: Into<Value>>(items: impl IntoIterator<Item = T>) -> Value {
+    let items: Vec<Value> = items.into_iter().map(Into::into).collect();
+    if items.is_empty() { Value::Null } else { Value::array(items) }
+}
+
+/// A column's `attnum`.
+pub(crate) fn attnum(id: usize) -> i64 {
+    id as i64 + 1
+}
+
+pub(crate) fn settings(pairs: &[(String, String)]) -> Value {
+    list(pairs.iter().map(|(name, value)| format!("{name}={value}")))
+}

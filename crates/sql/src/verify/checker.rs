@@ -1,0 +1,421 @@
+//! The checks of one table's rows and index entries.
+//!
+//! An index equals its table if each row has its entry, and each entry is that of a row. Both take a
+//! look-up in another tree. Those are gathered, sorted and prefetched, because on a table that is
+//! larger than the cache each would otherwise wait for its own read from storage.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use ledgerline_catalog::row_format::long_key;
+use ledgerline_catalog::{EngineResult, Relation};
+use ledgerline_engine::{Blob, Direction, Error, KeyPrefetch, Snapshot, TreeId};
+use ledgerline_planner::Command;
+use ledgerline_planner::write_rules::{IndexRule, Target};
+use ledgerline_value::{Result, SqlError, Value, Volatility, state};
+
+use super::report::{Kind, Problem, show_columns, show_key, show_row, show_value};
+use crate::Context;
+use crate::exec::modify::{Entry, foreign_key, index_entry};
+use crate::exec::{Run, RunState};
+
+/// Bounds the memory of the look-ups that wait to be made.
+const MAX_PROBE_BYTES: usize = 8 << 20;
+/// Ends a stretch of large rows early, so that its snapshot is not held for long.
+const MAX_STRETCH_BYTES: usize = 64 << 20;
+/// Ends a stretch of bad rows early, which bounds the memory of the result.
+const MAX_STRETCH_PROBLEMS: usize = 1000;
+/// How many look-ups have their pages asked for together.
+const PREFETCH_PROBES: usize = 48;
+
+pub(super) struct Checker {
+    /// The table's rules, without those that the stored rows need not meet.
+    rules: Target,
+    snapshot: Snapshot,
+    /// The look-ups that are yet to be made. There are none between stretches.
+    probes: Vec<Probe>,
+    probe_bytes: usize,
+    pub problems: Vec<Problem>,
+    /// Rows and index entries, so far.
+    pub checked: u64,
+}
+
+/// A key to look up, on behalf of the row or entry whose key is `source`.
+struct Probe {
+    tree: TreeId,
+    key: Vec<u8>,
+    source: Vec<u8>,
+    seeks: Sought,
+}
+
+/// The numbers are positions in [`Target::indexes`] and [`Target::parents`].
+#[derive(Clone, Copy)]
+enum Sought {
+    EntryOfRow { index: usize, entry: Entry },
+    RowOfEntry { index: usize, entry: Entry },
+    Parent { foreign_key: usize },
+}
+
+impl Checker {
+    pub fn new(cx: &Context, table: &Arc<Relation>, snapshot: Snapshot) -> Result<Checker> {
+        let mut bare = Relation::clone(table);
+        if let Some(table) = bare.table_mut() {
+            table.triggers.clear();
+            table.checks.retain(|check| check.validated);
+            table.foreign_keys.retain(|key| key.validated);
+            table.indexes.retain(|index| index.valid);
+        }
+        let mut rules = Target::compile(cx.plan_env(), &Arc::new(bare), Command::Insert, &[])?;
+        // A condition such as `expires > now()` had to be true only when the row was written.
+        rules.checks.retain(|(_, condition)| condition.volatility() == Volatility::Immutable);
+        let (probes, problems) = Default::default();
+        Ok(Checker { rules, snapshot, probes, probe_bytes: 0, problems, checked: 0 })
+    }
+
+    pub fn trees(&self) -> Vec<TreeId> {
+        let indexes = self.rules.indexes.iter().map(|index| index.tree);
+        indexes.chain([self.rules.layout.tree]).collect()
+    }
+
+    /// Checks about `entries` keys of one of [`Checker::trees`], and gives the key to go on from.
+    pub async fn check_stretch(
+        &mut self,
+        cx: &mut Context,
+        tree: TreeId,
+        from: &[u8],
+        entries: usize,
+    ) -> Result<Option<Vec<u8>>> {
+        let index = self.rules.indexes.iter().position(|index| index.tree == tree);
+        let name = index.map_or(&self.rules.relation.name, |at| &self.rules.indexes[at].name);
+        let name = name.clone();
+        // Check the pages first. If one is bad, report it and pass over the stretch.
+        let stretch = cx.txn.check_pages(&self.snapshot, tree, from, entries).await.sql()?;
+        if let Some(page) = stretch.bad_page {
+            let detail = format!("page {} was passed over: {}", page.id.0, page.fault);
+            self.problems.push(Problem::new(Kind::BadPage, &name, None, detail));
+            return Ok(stretch.end);
+        }
+
+        // Check each row or index entry. The stretch ends early after too many bytes or problems.
+        let mut state = RunState::default();
+        state.snapshot = Some(self.snapshot.clone());
+        let run = &mut Run::new(cx, &[], &mut state);
+        let mut end = stretch.end;
+        let high = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut cursor =
+            run.cx.txn.scan(&self.snapshot, tree, Bound::Included(from), high, Direction::Forward);
+        let mut bytes = 0;
+        let most_problems = self.problems.len() + MAX_STRETCH_PROBLEMS;
+        loop {
+            let (key, value) = match cursor.next(&mut run.cx.txn).await {
+                Err(cause @ Error::Corrupt(_)) => {
+                    let detail = format!("some rows were passed over: {cause}");
+                    self.problems.push(Problem::new(Kind::BadPage, &name, None, detail));
+                    break;
+                }
+                next => match next.sql()? {
+                    Some(next) => next,
+                    None => break,
+                },
+            };
+            if bytes > MAX_STRETCH_BYTES || self.problems.len() >= most_problems {
+                end = Some(key.to_vec());
+                break;
+            }
+            bytes += key.len() + value.len();
+            self.checked += 1;
+            match index {
+                Some(index) => self.check_entry(index, key, value),
+                None => self.check_row(run, key, value).await?,
+            }
+            if self.probe_bytes > MAX_PROBE_BYTES {
+                self.make_probes(run).await?;
+            }
+            run.cx.maybe_yield().await?;
+        }
+        // Make the look-ups that are still waiting.
+        self.make_probes(run).await?;
+        Ok(end)
+    }
+
+    fn decode(&self, key: &[u8], value: &[u8]) -> Result<Vec<Value>> {
+        let layout = &self.rules.layout;
+        let mut row = vec![Value::Null; layout.width];
+        layout.decode(key, value, &mut row)?;
+        if !layout.key.is_empty() {
+            let mut own_key = Vec::new();
+            layout.encode_key(&row, &mut own_key);
+            let (whole, _) = long_key::unwrap(key, value)?;
+            if own_key != whole || *long_key::stored_key(whole) != *key {
+                return Err(SqlError::new(state::DATA_CORRUPTED, "it is under another row's key"));
+            }
+        }
+        Ok(row)
+    }
+
+    async fn check_row(&mut self, run: &mut Run<'_>, key: &[u8], value: &[u8]) -> Result<()> {
+        let row = match self.decode(key, value) {
+            Ok(row) => row,
+            Err(error) => {
+                let table = &self.rules.relation;
+                let columns = &self.rules.layout.key;
+                let shown = Some(show_key(run.cx, table, columns, key));
+                self.problems.push(Problem::new(Kind::BadRow, &table.name, shown, &error.message));
+                return Ok(());
+            }
+        };
+        let mut faults = self.check_values(run, &row).await?;
+        faults.extend(self.seek_entries(run, key, &row).await?);
+        faults.extend(self.seek_parents(run.cx, key, &row)?);
+        for (kind, object, detail) in faults {
+            let shown = show_row(run.cx, &self.rules.relation, &self.rules.layout.key, &row);
+            self.problems.push(Problem::new(kind, &object, Some(shown), detail));
+        }
+        Ok(())
+    }
+
+    /// Tests the constraints that need nothing but the row.
+    async fn check_values(&self, run: &mut Run<'_>, row: &[Value]) -> Result<Vec<Fault>> {
+        let mut faults = Vec::new();
+        let columns = &self.rules.relation.columns;
+        for &id in self.rules.not_null.iter().filter(|&&id| row[id].is_null()) {
+            faults.push((Kind::NotNull, columns[id].name.clone(), "it is null".to_owned()));
+        }
+        for (name, condition) in &self.rules.checks {
+            let detail = match run.truth(condition, row).await {
+                Ok(Some(false)) => "the condition is false".to_owned(),
+                Ok(_) => continue,
+                Err(error) => blame_row(error)?,
+            };
+            faults.push((Kind::Check, name.clone(), detail));
+        }
+        for (id, expression) in &self.rules.generated {
+            let detail = match run.eval(expression, row).await {
+                Ok(value) if value == row[*id] => continue,
+                Ok(value) => {
+                    let is = show_value(run.cx, &row[*id]);
+                    let should = show_value(run.cx, &value);
+                    format!("it is {is}, but its expression gives {should}")
+                }
+                Err(error) => blame_row(error)?,
+            };
+            faults.push((Kind::Generated, columns[*id].name.clone(), detail));
+        }
+        Ok(faults)
+    }
+
+    async fn seek_entries(
+        &mut self,
+        run: &mut Run<'_>,
+        row_key: &[u8],
+        row: &[Value],
+    ) -> Result<Vec<Fault>> {
+        let mut faults = Vec::new();
+        for index in 0..self.rules.indexes.len() {
+            let rule = &self.rules.indexes[index];
+            let mut key = Vec::new();
+            match index_entry(rule, run, row, row_key, &mut key).await {
+                Ok(Entry::Absent) => {}
+                Ok(entry) => {
+                    long_key::abbreviate(&mut key);
+                    self.seek(rule.tree, key, row_key, Sought::EntryOfRow { index, entry })
+                }
+                Err(error) => {
+                    faults.push((Kind::MissingEntry, rule.name.clone(), blame_row(error)?))
+                }
+            }
+        }
+        Ok(faults)
+    }
+
+    fn seek_parents(&mut self, cx: &Context, row_key: &[u8], row: &[Value]) -> Result<Vec<Fault>> {
+        let mut faults = Vec::new();
+        for at in 0..self.rules.parents.len() {
+            let child = &*self.rules.relation;
+            let key = &self.rules.parents[at];
+            let parent = cx.catalog.relation(key.parent);
+            let parent = parent.ok_or_else(|| SqlError::internal("a foreign key has no parent"))?;
+            let place = foreign_key::reference(cx, child, key, row).and_then(|values| {
+                let locate = |values: Vec<Value>| {
+                    foreign_key::locate_parent(cx, [child, parent], key, &values, true)
+                };
+                values.map(locate).transpose()
+            });
+            match place {
+                Ok(None) => {}
+                Ok(Some((tree, key))) => {
+                    self.seek(tree, key, row_key, Sought::Parent { foreign_key: at });
+                }
+                Err(error) => faults.push((Kind::ForeignKey, key.name.clone(), blame_row(error)?)),
+            }
+        }
+        Ok(faults)
+    }
+
+    fn check_entry(&mut self, index: usize, key: &[u8], value: &[u8]) {
+        let rule = &self.rules.indexes[index];
+        let Some((entry, row_key)) = row_of_entry(rule, key, value) else {
+            let detail = "an entry cannot be decoded";
+            return self.problems.push(Problem::new(Kind::ExtraEntry, &rule.name, None, detail));
+        };
+        self.seek(self.rules.layout.tree, row_key, key, Sought::RowOfEntry { index, entry });
+    }
+
+    fn seek(&mut self, tree: TreeId, key: Vec<u8>, source: &[u8], seeks: Sought) {
+        self.probe_bytes += size_of::<Probe>() + key.len() + source.len();
+        self.probes.push(Probe { tree, key, source: source.into(), seeks });
+    }
+
+    async fn make_probes(&mut self, run: &mut Run<'_>) -> Result<()> {
+        let mut probes = std::mem::take(&mut self.probes);
+        self.probe_bytes = 0;
+        probes.sort_unstable_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
+        for probes in probes.chunks(PREFETCH_PROBES) {
+            prefetch(run.cx, probes);
+            for probe in probes {
+                let found = match run.cx.txn.get(&self.snapshot, probe.tree, &probe.key).await {
+                    // The check of that tree reports its damage.
+                    Err(Error::Corrupt(_)) => continue,
+                    found => found.sql()?,
+                };
+                if let Some(fault) = self.judge(run, probe, found).await? {
+                    let row_key = match probe.seeks {
+                        Sought::RowOfEntry { .. } => &probe.key,
+                        _ => &probe.source,
+                    };
+                    let shown = self.name_row(run.cx, row_key).await?;
+                    self.problems.push(Problem::new(fault.0, &fault.1, Some(shown), fault.2));
+                }
+                run.cx.maybe_yield().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn judge(
+        &self,
+        run: &mut Run<'_>,
+        probe: &Probe,
+        found: Option<Blob>,
+    ) -> Result<Option<Fault>> {
+        let of_index = |index: usize, kind, detail: &str| {
+            Some((kind, self.rules.indexes[index].name.clone(), detail.to_owned()))
+        };
+        Ok(match (probe.seeks, found) {
+            (Sought::EntryOfRow { index, .. }, None) => {
+                of_index(index, Kind::MissingEntry, "the index has no entry for the row")
+            }
+            (Sought::EntryOfRow { index, entry }, Some(holder)) => {
+                // The check of the index reports an entry that cannot be decoded.
+                let Ok(holder) = long_key::bare_value(&probe.key, holder) else { return Ok(None) };
+                let due = if entry == Entry::Unique { &probe.source[..] } else { &[] };
+                if *holder == *due {
+                    return Ok(None);
+                }
+                let other = self.read_row(run.cx, &holder).await?.unwrap_or_default();
+                if !other.is_empty()
+                    && self.has_entry(run, index, (&holder, &other), (entry, &probe.key)).await?
+                {
+                    let other = self.name_row(run.cx, &holder).await?;
+                    of_index(index, Kind::Duplicate, &format!("{other} has the same unique key"))
+                } else {
+                    of_index(index, Kind::WrongEntry, "the row's entry leads elsewhere")
+                }
+            }
+            (Sought::RowOfEntry { index, .. }, None) => of_index(
+                index,
+                Kind::ExtraEntry,
+                "the index has an entry, but the row is not there",
+            ),
+            (Sought::RowOfEntry { index, entry }, Some(value)) => {
+                // The check of the table reports a row that cannot be decoded.
+                let Ok(row) = self.decode(&probe.key, &value) else { return Ok(None) };
+                if self.has_entry(run, index, (&probe.key, &row), (entry, &probe.source)).await? {
+                    return Ok(None);
+                }
+                of_index(
+                    index,
+                    Kind::WrongEntry,
+                    "the index has an entry that differs from the row",
+                )
+            }
+            (Sought::Parent { .. }, Some(_)) => None,
+            (Sought::Parent { foreign_key }, None) => {
+                let key = &self.rules.parents[foreign_key];
+                let row = self.read_row(run.cx, &probe.source).await?.unwrap_or_default();
+                let values: Vec<_> =
+                    key.columns.iter().filter_map(|&id| row.get(id).cloned()).collect();
+                let shown = show_columns(run.cx, &self.rules.relation, &key.columns, &values);
+                Some((Kind::ForeignKey, key.name.clone(), format!("{shown} has no parent")))
+            }
+        })
+    }
+
+    /// Whether a row, given with its key, is due exactly this entry.
+    async fn has_entry(
+        &self,
+        run: &mut Run<'_>,
+        index: usize,
+        (row_key, row): (&[u8], &[Value]),
+        (entry, key): (Entry, &[u8]),
+    ) -> Result<bool> {
+        let mut due_key = Vec::new();
+        match index_entry(&self.rules.indexes[index], run, row, row_key, &mut due_key).await {
+            Ok(due) => Ok(due == entry && *long_key::stored_key(&due_key) == *key),
+            Err(error) => blame_row(error).map(|_| false),
+        }
+    }
+
+    /// Reads the row with this key. Returns `None` if the row is missing or damaged.
+    async fn read_row(&self, cx: &mut Context, key: &[u8]) -> Result<Option<Vec<Value>>> {
+        match cx.txn.get(&self.snapshot, self.rules.layout.tree, key).await {
+            Err(Error::Corrupt(_)) => Ok(None),
+            value => Ok(value.sql()?.and_then(|value| self.decode(key, &value).ok())),
+        }
+    }
+
+    async fn name_row(&self, cx: &mut Context, key: &[u8]) -> Result<String> {
+        let table = &self.rules.relation;
+        let columns = &self.rules.layout.key;
+        Ok(match self.read_row(cx, key).await? {
+            Some(row) => show_row(cx, table, columns, &row),
+            None => show_key(cx, table, columns, key),
+        })
+    }
+}
+
+/// Returns an entry's kind and its row's stored key, or `None` if the entry is malformed.
+fn row_of_entry(rule: &IndexRule, key: &[u8], value: &[u8]) -> Option<(Entry, Vec<u8>)> {
+    let (whole, value) = long_key::unwrap(key, value).ok()?;
+    if *long_key::stored_key(whole) != *key {
+        return None;
+    }
+    if !value.is_empty() {
+        return Some((Entry::Unique, value.into()));
+    }
+    Some((Entry::Plain, long_key::stored_key(rule.after_columns(whole).ok()?).into()))
+}
+
+/// What is wrong with some row, the name of the object that it offends, and the detail.
+type Fault = (Kind, String, String);
+
+/// Words an error that an expression raised over a row. One that says nothing of the row, such as a
+/// cancel or a lack of memory, ends the check instead.
+fn blame_row(error: SqlError) -> Result<String> {
+    const NOT_THE_ROWS_FAULT: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
+    if NOT_THE_ROWS_FAULT.contains(&&error.state.as_str()[..2]) {
+        return Err(error);
+    }
+    Ok(format!("checking it fails with {}: {}", error.state, error.message))
+}
+
+fn prefetch(cx: &mut Context, probes: &[Probe]) {
+    let mut probes = probes.iter().peekable();
+    while probes.peek().is_some() {
+        let mut keys = Box::<KeyPrefetch>::default();
+        while let Some(probe) = probes.next_if(|_| !keys.is_full()) {
+            keys.add(probe.tree, &probe.key);
+        }
+        cx.txn.prefetch_keys(keys);
+    }
+}

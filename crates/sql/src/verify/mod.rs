@@ -1,0 +1,177 @@
+//! `ledgerline_verify` and `ledgerline_verify_step`, which check a table against its indexes and
+//! its constraints, as PostgreSQL's amcheck does.
+//!
+//! Every check is of one row or one index entry, against the other trees of the same snapshot. So a
+//! large table can be checked in steps that each have a snapshot of their own, and damage that
+//! stays for the whole run is found by the step that comes to it. No step takes a lock.
+
+mod checker;
+mod report;
+
+use std::sync::Arc;
+
+use ledgerline_catalog::{EngineResult, Oid, Relation};
+use ledgerline_engine::{Snapshot, TreeId};
+use ledgerline_value::{Field, Result, Type, Value, bail};
+
+use self::checker::Checker;
+use self::report::{Kind, Problem};
+use crate::Context;
+use crate::system_object::{Function, builtins, row};
+
+/// How many rows or entries `ledgerline_verify` takes at a time, and the most that a step may.
+const MAX_STEP_ENTRIES: usize = 100_000;
+/// Bounds the result of `ledgerline_verify`, which is held in memory.
+const MAX_PROBLEMS: usize = 10_000;
+
+pub(crate) fn functions() -> Vec<Function> {
+    let whole = builtins! { |cx, args|
+        Volatile "ledgerline_verify" [(RegClass)] -> Record = verify(cx, args).await?;
+    };
+    let step = builtins! { |cx, args|
+        Volatile "ledgerline_verify_step" [(RegClass, Bytea, Int4)] -> Record = verify_step(cx, args).await?;
+    };
+    let whole = whole.into_iter().map(|function| function.set_of(problem_fields().into()));
+    whole.chain(step.into_iter().map(|function| function.set_of(step_fields()))).collect()
+}
+
+fn problem_fields() -> [Field; 4] {
+    ["kind", "object", "row_key", "detail"].map(|name| Field::new(name, Type::Text))
+}
+
+fn step_fields() -> Arc<[Field]> {
+    let progress = [("checked", Type::Int8), ("estimate", Type::Int8), ("resume", Type::Bytea)];
+    problem_fields().into_iter().chain(progress.map(|(name, ty)| Field::new(name, ty))).collect()
+}
+
+/// Where the check of a table goes on. Trees are taken in the order of their ids, so a position
+/// still means something after DDL: a rebuilt tree has a higher id, and is checked later.
+#[derive(Default)]
+struct Position {
+    tree: u64,
+    key: Vec<u8>,
+}
+
+impl Position {
+    /// Decodes a position. An empty one stands for the beginning of the table.
+    fn decode(bytes: &[u8]) -> Result<Position> {
+        match bytes.split_first_chunk() {
+            Some((tree, key)) => Ok(Position { tree: u64::from_be_bytes(*tree), key: key.into() }),
+            None if bytes.is_empty() => Ok(Position::default()),
+            None => bail!(INVALID_PARAMETER_VALUE, "this is not a position that a step returned"),
+        }
+    }
+
+    fn encode(&self) -> Value {
+        Value::Bytea([&self.tree.to_be_bytes()[..], &self.key].concat()[..].into())
+    }
+}
+
+/// Gives a row for each problem in the table, as of one snapshot.
+async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
+    let (table, snapshot) = open(cx, &args[0]).await?;
+    let problems = with_checker(cx, &table, snapshot, async |cx, checker| {
+        let mut next = Some(Position::default());
+        while let Some(position) = next {
+            next = advance(cx, checker, position, MAX_STEP_ENTRIES).await?;
+            if next.is_some() && checker.problems.len() >= MAX_PROBLEMS {
+                let detail = "there are too many problems to list; `ledgerline verify` lists all";
+                checker.problems.push(Problem::new(Kind::Incomplete, &table.name, None, detail));
+                break;
+            }
+        }
+        Ok(std::mem::take(&mut checker.problems))
+    });
+    let fields: Arc<[Field]> = problem_fields().into();
+    let records = problems.await?.into_iter().map(|it| Value::record(fields.clone(), it.row()));
+    Ok(Value::array(records))
+}
+
+/// Gives a row for each problem in the next stretch of the table, and then one with the progress:
+/// the entries checked, a guess at how many the table and its indexes have, and where to resume.
+async fn verify_step(cx: &mut Context, args: &[Value]) -> Result<Value> {
+    let (table, snapshot) = open(cx, &args[0]).await?;
+    let position = match &args[1] {
+        Value::Bytea(bytes) => Position::decode(bytes)?,
+        _ => Position::default(),
+    };
+    let entries = args[2].as_int().unwrap_or(0).clamp(1, MAX_STEP_ENTRIES as i64) as usize;
+    with_checker(cx, &table, snapshot, async |cx, checker| {
+        let next = advance(cx, checker, position, entries).await?;
+        let mut estimate = 0u64;
+        for tree in checker.trees() {
+            // Damage that spoils the guess is reported by the step that comes to it.
+            estimate =
+                estimate.saturating_add(cx.txn.tree_size(tree).await.map_or(0, |it| it.rows));
+        }
+        let fields = step_fields();
+        let record = |problem: Vec<Value>, progress: Vec<Value>| {
+            Value::record(fields.clone(), [problem, progress].concat())
+        };
+        let mut records: Vec<_> =
+            checker.problems.drain(..).map(|it| record(it.row(), vec![Value::Null; 3])).collect();
+        let progress = row![
+            checker.checked as i64,
+            i64::try_from(estimate).unwrap_or(i64::MAX),
+            next.map(|next| next.encode())
+        ];
+        records.push(record(vec![Value::Null; 4], progress));
+        Ok(Value::array(records))
+    })
+    .await
+}
+
+/// Finds the table in a snapshot that agrees with the catalog, and checks the caller's right to it.
+async fn open(cx: &mut Context, table: &Value) -> Result<(Arc<Relation>, Snapshot)> {
+    let mut snapshot = cx.exec.pinned.clone();
+    while snapshot.is_none() {
+        snapshot = Some(cx.txn.statement().sql()?).filter(|it| cx.catalog.is_current(it));
+        if snapshot.is_none() {
+            cx.refresh_catalog().await?;
+        }
+    }
+    let oid = table.as_int().unwrap_or(0) as Oid;
+    let Some(table) = cx.catalog.relation(oid).cloned() else {
+        bail!(UNDEFINED_TABLE, "there is no table with OID {oid}");
+    };
+    if table.table().is_none() {
+        bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table or a materialized view", table.name);
+    }
+    cx.catalog.require_owner(cx.path.role, &*table)?;
+    cx.path.refuse_foreign_temporary(table.schema)?;
+    Ok((table, snapshot.expect("the loop ends with one")))
+}
+
+/// Runs `work` as the table's owner, whose functions the checks may call, and lets it write nothing.
+async fn with_checker<T>(
+    cx: &mut Context,
+    table: &Arc<Relation>,
+    snapshot: Snapshot,
+    work: impl AsyncFnOnce(&mut Context, &mut Checker) -> Result<T>,
+) -> Result<T> {
+    let was_read_only = std::mem::replace(&mut cx.exec.read_only, true);
+    let as_owner = cx.as_owner(table.owner, async |cx| {
+        let mut checker = Checker::new(cx, table, snapshot)?;
+        work(cx, &mut checker).await
+    });
+    let result = as_owner.await;
+    cx.exec.read_only = was_read_only;
+    result
+}
+
+/// Checks about `entries` rows or index entries from `position` on. `None` at the table's end.
+async fn advance(
+    cx: &mut Context,
+    checker: &mut Checker,
+    position: Position,
+    entries: usize,
+) -> Result<Option<Position>> {
+    let trees = checker.trees();
+    let first_from = |id: u64| trees.iter().map(|tree| tree.0).filter(|tree| *tree >= id).min();
+    let Some(tree) = first_from(position.tree) else { return Ok(None) };
+    let from = if tree == position.tree { position.key } else { Vec::new() };
+    Ok(match checker.check_stretch(cx, TreeId(tree), &from, entries).await? {
+        Some(key) => Some(Position { tree, key }),
+        None => first_from(tree + 1).map(|tree| Position { tree, key: Vec::new() }),
+    })
+}

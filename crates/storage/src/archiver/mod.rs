@@ -1,0 +1,89 @@
+//! The storage node's part in continuous backup. It carries out the leader's orders, and keeps up the
+//! archive of the groups that they name.
+//!
+//! Nothing here is on the commit path, and nothing is kept on disk. A node that restarts, or that
+//! takes a group over, finds all that it needs in the archive and in its own segments.
+
+mod orders;
+mod scan;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_archive::{Archive, Settings};
+use ledgerline_host::{Instant, Priority};
+use ledgerline_log::GroupId;
+use ledgerline_protocol::archiving::Survey;
+pub use orders::Order;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::queue::Queue;
+use crate::store::Store;
+
+/// A duty lapses if no order has named it for this long, since another node will have it by then.
+const DUTY_LAPSES_AFTER: Duration = Duration::from_secs(10);
+
+/// What the archiver's tasks share.
+struct Archiver {
+    store: Arc<Store>,
+    settings: Settings,
+    duties: Mutex<Duties>,
+    /// The orders have brought something that upkeep should not wait a whole period for.
+    upkeep_wanted: Notify,
+    survey_wanted: Notify,
+    /// The groups that need a base or a long merge. Each is listed once at most.
+    long_jobs: Queue<GroupId>,
+}
+
+#[derive(Default)]
+struct Duties {
+    /// The archive that the last order was for.
+    archive: Option<Archive>,
+    /// When an order last named each group, and when one last had this node publish.
+    groups: BTreeMap<GroupId, Instant>,
+    published: Option<Instant>,
+    /// When this node first packed after it last read the manifests.
+    unread_since: Option<Instant>,
+    survey: Option<Survey>,
+    /// The groups that are in `long_jobs`, or whose job is under way.
+    queued: Vec<GroupId>,
+}
+
+pub fn spawn(store: &Arc<Store>, settings: &Settings, orders: Arc<Queue<Order>>) {
+    let archiver = Arc::new(Archiver {
+        store: store.clone(),
+        settings: settings.clone(),
+        duties: Mutex::default(),
+        upkeep_wanted: Notify::new(),
+        survey_wanted: Notify::new(),
+        long_jobs: Queue::default(),
+    });
+    let runtime = &store.host.runtime;
+    // The lag has a limit, so the orders do not yield to a busy node's other work.
+    let serve = Box::pin(archiver.clone().serve(orders));
+    runtime.spawn_dedicated("archiver", Priority::Foreground, serve);
+    let upkeep = Box::pin(archiver.clone().keep_up());
+    runtime.spawn_dedicated("archive upkeep", Priority::Background, upkeep);
+    runtime.spawn_dedicated(
+        "archive bases",
+        Priority::Background,
+        Box::pin(archiver.do_long_jobs()),
+    );
+}
+
+impl Archiver {
+    fn is_current(&self, named: Instant) -> bool {
+        self.store.host.now().since(named) < DUTY_LAPSES_AFTER
+    }
+
+    /// Returns the archive, and the groups whose upkeep falls to this node.
+    fn kept_groups(&self) -> Option<(Archive, Vec<GroupId>)> {
+        let mut duties = self.duties.lock();
+        duties.groups.retain(|_, named| self.is_current(*named));
+        let groups: Vec<_> = duties.groups.keys().copied().collect();
+        duties.archive.clone().filter(|_| !groups.is_empty()).zip(Some(groups))
+    }
+}

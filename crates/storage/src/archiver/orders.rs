@@ -1,0 +1,169 @@
+//! Carries out the leader's orders: to find the archive's end, to pack slices, or to publish a manifest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_archive::{Archive, Error, PackWriter, VolumeId};
+use ledgerline_host::Link;
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_protocol::archiving::{
+    ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest, Stretch,
+};
+use ledgerline_protocol::message::ReplyBody;
+use ledgerline_protocol::{Geometry, History};
+
+use super::Archiver;
+use super::scan::{self, ScanError};
+use crate::peer::snapshot::Snapshot;
+use crate::queue::Queue;
+
+/// A durable slice may be on only four copies, so this one is given a moment to get it.
+const SLICE_PATIENCE: Duration = Duration::from_millis(400);
+const SLICE_POLL: Duration = Duration::from_millis(5);
+/// Bounds the calls under way. One that is left out is taken up when the leader repeats it.
+const MOST_CALLS: usize = 8;
+
+/// An order, with what the journal's task knew when it found the sender to be the leader.
+pub struct Order {
+    pub link: Link,
+    pub epoch: Epoch,
+    pub history: Arc<History>,
+    pub geometry: Geometry,
+    pub order: ArchiveOrder,
+}
+
+impl Archiver {
+    /// Takes orders until the boot ends. A call is carried out once, and answered each time it comes.
+    pub(super) async fn serve(self: Arc<Self>, orders: Arc<Queue<Order>>) {
+        let mut round = (Epoch::default(), 0);
+        let mut calls: BTreeMap<u64, Option<ArchiveOutcome>> = BTreeMap::new();
+        let mut running = FuturesUnordered::new();
+        let answer = |link: &Link, call, outcome| {
+            self.store.reply(link, ReplyBody::Archived { call, outcome: Box::new(outcome) });
+        };
+        loop {
+            let order = tokio::select! {
+                biased;
+                Some((link, call, outcome)) = running.next() => {
+                    answer(&link, call, ArchiveOutcome::clone(&outcome));
+                    // The leader never repeats a call that failed, and may make any number of them.
+                    calls.retain(|_, it| !matches!(it, Some(ArchiveOutcome::Failed(_))));
+                    calls.insert(call, Some(outcome));
+                    continue;
+                }
+                order = orders.pop() => order,
+            };
+            let Some(order) = order else { break };
+            let (its_round, call) = ((order.epoch, order.order.round), order.order.call);
+            if its_round > round {
+                round = its_round;
+                calls.clear();
+                running.clear();
+            }
+            match calls.get(&call) {
+                _ if its_round < round => {}
+                Some(Some(outcome)) => answer(&order.link, call, outcome.clone()),
+                None if running.len() < MOST_CALLS => {
+                    calls.insert(call, None);
+                    running.push(self.carry_out(order));
+                }
+                _ => {}
+            }
+        }
+        self.long_jobs.close();
+        self.upkeep_wanted.notify_one();
+        self.survey_wanted.notify_one();
+    }
+
+    async fn carry_out(&self, order: Order) -> (Link, u64, ArchiveOutcome) {
+        let outcome = match &order.order.task {
+            ArchiveTask::Resume => self.resume(order.geometry, &order.history).await,
+            ArchiveTask::Pack { timeline, durable, stretches } => {
+                self.pack(*timeline, *durable, stretches).await
+            }
+            ArchiveTask::Publish { timeline, manifest } => self.publish(*timeline, manifest).await,
+        };
+        let failed = |error: Error| {
+            tracing::debug!("an order to archive has failed: {error}");
+            ArchiveOutcome::Failed(format!("{}: {error}", self.store.identity.name))
+        };
+        (order.link, order.order.call, outcome.unwrap_or_else(failed))
+    }
+
+    async fn resume(&self, geometry: Geometry, history: &History) -> Result<ArchiveOutcome, Error> {
+        let volume = (self.store.identity.cluster, geometry);
+        let (archive, newest) =
+            Archive::resume(&self.store.host, &self.settings.location, volume, history).await?;
+        let newest = newest.map(|manifest| Manifest { parts: Vec::new(), ..manifest });
+        Ok(ArchiveOutcome::Resumed { timeline: archive.id().timeline, newest })
+    }
+
+    async fn archive(&self, timeline: u32) -> Result<Archive, Error> {
+        let id = VolumeId { cluster: self.store.identity.cluster, timeline };
+        if let Some(archive) = self.duties.lock().archive.clone().filter(|it| it.id() == id) {
+            return Ok(archive);
+        }
+        let archive = Archive::open(&self.store.host, &self.settings.location, id).await?;
+        self.duties.lock().archive = Some(archive.clone());
+        Ok(archive)
+    }
+
+    async fn pack(
+        &self,
+        timeline: u32,
+        durable: Lsn,
+        stretches: &[Stretch],
+    ) -> Result<ArchiveOutcome, Error> {
+        let (store, tuning) = (&*self.store, self.settings.tuning);
+        let archive = self.archive(timeline).await?;
+        self.check_upkeep(&archive).await?;
+        let mut pack = PackWriter::new(&archive, durable, tuning);
+        let deadline = store.host.now() + SLICE_PATIENCE;
+        for &stretch in stretches.iter().filter(|it| it.after < it.upto && it.upto <= durable) {
+            let Some(segment) = store.segment(stretch.group) else { continue };
+            while segment.complete() < stretch.upto && store.host.now() < deadline {
+                store.host.sleep(SLICE_POLL).await;
+            }
+            // A snapshot has only what this node knows to be durable, so nothing annulled (R16).
+            let snapshot = Snapshot::take(store, segment, stretch.after, store.limits.step_bytes);
+            if snapshot.folded > stretch.after {
+                pack.skip(stretch);
+            } else if snapshot.upto >= stretch.upto {
+                let mut part = pack.begin_part(stretch);
+                let limits = (stretch.upto, tuning.records_per_image_bytes);
+                match scan::write_records(store, &snapshot, limits, &mut part).await {
+                    Ok(()) => pack.add_part(part).await?,
+                    Err(ScanError::Unreadable) => store.check_for_damage(&snapshot.segment),
+                    Err(ScanError::Archive(error)) => return Err(error),
+                }
+            }
+        }
+        let (parts, folded) = pack.finish().await?;
+        self.store.metrics.archive_gaps.inc_by(folded.len() as u64);
+
+        let now = store.host.now();
+        let mut duties = self.duties.lock();
+        let is_first = duties.groups.is_empty();
+        duties.groups.extend(stretches.iter().map(|stretch| (stretch.group, now)));
+        if is_first || !folded.is_empty() {
+            self.upkeep_wanted.notify_one();
+        }
+        Ok(ArchiveOutcome::Packed { parts, folded })
+    }
+
+    async fn publish(&self, timeline: u32, manifest: &Manifest) -> Result<ArchiveOutcome, Error> {
+        self.archive(timeline).await?.publish(manifest).await?;
+        let mut duties = self.duties.lock();
+        let last = duties.published.replace(self.store.host.now());
+        if !last.is_some_and(|last| self.is_current(last)) {
+            duties.survey = None;
+        }
+        if duties.survey.is_none() || !manifest.skipped.is_empty() {
+            self.survey_wanted.notify_one();
+        }
+        Ok(ArchiveOutcome::Published { survey: duties.survey })
+    }
+}

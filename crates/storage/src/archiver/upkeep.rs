@@ -1,0 +1,264 @@
+//! The archive's upkeep: merges and bases for this node's groups, and the survey and collection of
+//! the whole archive on the node that publishes. Each pass starts from a listing, so two nodes that
+//! do the same work only waste some.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use ledgerline_archive::{Archive, Error, LayerId, Manifests, Merge, MergeError};
+use ledgerline_host::{Backoff, jitter};
+use ledgerline_log::{GroupId, Lsn};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Archiver;
+use super::scan::{self, ScanError};
+use crate::peer::snapshot::Snapshot;
+
+/// A pass that leaves something pressing undone is repeated after this long, and then ever less often.
+const FIRST_RETRY: Duration = Duration::from_millis(400);
+/// So many groups are seen to side by side, to hide the store's latency.
+const GROUPS_AT_ONCE: usize = 4;
+/// An input that was listed afresh, and yet could not be read, in so many merges is given up.
+const FAILURES_BEFORE_LOST: u32 = 3;
+/// A group that had nothing to do, and has had no slice since, is listed in one of so many passes.
+const PASSES_PER_IDLE_LOOK: u64 = 16;
+const PERIODS_PER_SURVEY: u32 = 2;
+/// All six copies of a group, one after another, then pack for half the time that manifests are read for.
+const MOST_UNREAD_PERIODS: u32 = 10;
+
+/// What a task remembers of a group from one pass to the next. All of it may be forgotten.
+#[derive(Default)]
+struct Notes {
+    /// The input that the last merges failed on, and how many did.
+    bad_input: Option<(LayerId, u32)>,
+    /// The group's last slice, if there was nothing to do with that.
+    settled_at: Option<Lsn>,
+}
+
+type Notebook = Mutex<BTreeMap<GroupId, Notes>>;
+
+impl Archiver {
+    pub(super) async fn keep_up(self: Arc<Self>) {
+        let period = self.settings.tuning.upkeep_period;
+        let notebook = Notebook::default();
+        futures::join!(
+            self.repeat(period, &self.upkeep_wanted, || self.tend_groups(&notebook)),
+            self.repeat(period * PERIODS_PER_SURVEY, &self.survey_wanted, || self.survey()),
+        );
+    }
+
+    /// Runs `pass` about once in a period, and sooner if it is wanted or says that it is not done.
+    async fn repeat<Pass: Future<Output = Result<bool, Error>>>(
+        &self,
+        period: Duration,
+        wanted: &Notify,
+        pass: impl Fn() -> Pass,
+    ) {
+        let host = &self.store.host;
+        let mut retries = Backoff::new(FIRST_RETRY.min(period), period);
+        let mut pause = period;
+        loop {
+            if host.timeout(pause, wanted.notified()).await.is_some() {
+                // What called for the pass shows in the archive once its round has been published.
+                host.sleep(FIRST_RETRY).await;
+                retries.reset();
+            }
+            if self.store.is_stopped() {
+                return;
+            }
+            let is_done = pass().await.unwrap_or_else(|error| self.report(&error));
+            pause =
+                if is_done { jitter(period, host.random()) } else { retries.pause(host.random()) };
+        }
+    }
+
+    /// Counts and logs a failure, and returns that the work is not done.
+    fn report(&self, error: &Error) -> bool {
+        self.store.metrics.archive_failed_upkeep.inc();
+        tracing::warn!("the archive's upkeep will be tried again, since {error}");
+        false
+    }
+
+    /// Makes the short merges that are due, and queues the long jobs. Says whether every group can
+    /// be restored.
+    async fn tend_groups(&self, notebook: &Notebook) -> Result<bool, Error> {
+        let Some((archive, groups)) = self.kept_groups() else { return Ok(true) };
+        let manifests = self.read_manifests(&archive).await?;
+        let mut passes = Vec::new();
+        for group in groups {
+            passes.push(self.tend(&archive, &manifests, group, notebook));
+        }
+        let mut outcomes = stream::iter(passes).buffer_unordered(GROUPS_AT_ONCE);
+        let mut is_done = true;
+        while let Some(outcome) = outcomes.next().await {
+            is_done &= match outcome {
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                outcome => outcome.unwrap_or_else(|error| self.report(&error)),
+            };
+        }
+        Ok(is_done)
+    }
+
+    async fn read_manifests(&self, archive: &Archive) -> Result<Manifests, Error> {
+        let manifests = archive.manifests().await?;
+        self.duties.lock().unread_since = None;
+        Ok(manifests)
+    }
+
+    /// Fails if this node has long been packing what it could not read back. Parts that are never
+    /// merged would end as a gap. This way another copy takes over, or storage keeps the log.
+    pub(super) async fn check_upkeep(&self, archive: &Archive) -> Result<(), Error> {
+        let now = self.store.host.now();
+        let since = *self.duties.lock().unread_since.get_or_insert(now);
+        if now.since(since) > self.settings.tuning.upkeep_period * MOST_UNREAD_PERIODS {
+            self.read_manifests(archive).await?;
+        }
+        Ok(())
+    }
+
+    async fn tend(
+        &self,
+        archive: &Archive,
+        manifests: &Manifests,
+        group: GroupId,
+        notebook: &Notebook,
+    ) -> Result<bool, Error> {
+        let Some(newest) = manifests.newest() else { return Ok(false) };
+        let (host, tail) = (&self.store.host, newest.tail_of(group));
+        let is_settled = notebook.lock().entry(group).or_default().settled_at == Some(tail);
+        if is_settled && !host.random().is_multiple_of(PASSES_PER_IDLE_LOOK) {
+            return Ok(true);
+        }
+        let layers = archive.layers(group, manifests).await?;
+        if is_settled && layers.lacks_base(newest.id.lsn) {
+            // Something else has deleted from the archive, and will not have stopped at one group.
+            notebook.lock().values_mut().for_each(|notes| notes.settled_at = None);
+        }
+        let (long, short): (Vec<_>, Vec<_>) = (layers.merges(&self.settings).into_iter())
+            .partition(|merge| merge.is_long(&self.settings.tuning));
+        let has_long_job = !long.is_empty()
+            || layers.wants_base(newest.id.lsn, &self.settings, host.runtime.wall_micros());
+        if has_long_job {
+            self.queue_long_job(group);
+        }
+        notebook.lock().entry(group).or_default().settled_at =
+            (!has_long_job && short.is_empty()).then_some(tail);
+        for merge in &short {
+            self.merge(archive, group, merge, notebook).await?;
+        }
+        Ok(!layers.lacks_base(newest.id.lsn))
+    }
+
+    /// Makes a merge. An input that stays unreadable would keep every later manifest from being
+    /// collected, so it is declared lost, and the gap that this shows calls for a new base.
+    async fn merge(
+        &self,
+        archive: &Archive,
+        group: GroupId,
+        merge: &Merge,
+        notebook: &Notebook,
+    ) -> Result<(), Error> {
+        let Err(MergeError { error, input }) = archive.merge(merge, self.settings.tuning).await
+        else {
+            self.store.metrics.archive_merges.inc();
+            return Ok(());
+        };
+        let Some(input) = input else { return Err(error) };
+        let failures = {
+            let mut notebook = notebook.lock();
+            let bad_input = &mut notebook.entry(group).or_default().bad_input;
+            let before = bad_input.filter(|&(bad, _)| bad == input).map_or(0, |(_, count)| count);
+            bad_input.insert((input, before + 1)).1
+        };
+        if failures >= FAILURES_BEFORE_LOST {
+            tracing::error!("the archive has a gap in group {}, since {error}", group.0);
+            archive.declare_lost(input, self.settings.tuning).await?;
+            self.store.metrics.archive_gaps.inc();
+        }
+        Err(error)
+    }
+
+    fn queue_long_job(&self, group: GroupId) {
+        let queued = &mut self.duties.lock().queued;
+        if !queued.contains(&group) {
+            queued.push(group);
+            self.long_jobs.push(group);
+        }
+    }
+
+    pub(super) async fn do_long_jobs(self: Arc<Self>) {
+        let notebook = Notebook::default();
+        while let Some(group) = self.long_jobs.pop().await {
+            if let Some((archive, _)) = self.kept_groups().filter(|(_, kept)| kept.contains(&group))
+                && let Err(error) = self.do_long_job(&archive, group, &notebook).await
+            {
+                self.report(&error);
+            }
+            self.duties.lock().queued.retain(|&queued| queued != group);
+        }
+    }
+
+    /// Looks again at what a group needs, since it may have waited long, and does that.
+    async fn do_long_job(
+        &self,
+        archive: &Archive,
+        group: GroupId,
+        notebook: &Notebook,
+    ) -> Result<(), Error> {
+        let store = &*self.store;
+        // The snapshot comes first. What it has folded was then under the floor, and so within the
+        // manifests that are read next, unless the archive is too far behind to hold the floor.
+        let Some(segment) = store.segment(group) else { return Ok(()) };
+        let snapshot = Snapshot::take(store, segment, Lsn::ZERO, store.limits.step_bytes);
+        let manifests = archive.manifests().await?;
+        let Some(newest) = manifests.newest() else { return Ok(()) };
+        let layers = archive.layers(group, &manifests).await?;
+        let upto = snapshot.upto.min(newest.tail_of(group));
+        if layers.wants_base(newest.id.lsn, &self.settings, store.host.runtime.wall_micros())
+            && layers.gains_by_base(upto, newest)
+            && snapshot.can_give((Lsn::ZERO, upto))
+        {
+            let mut base = archive.begin_base(group, upto, self.settings.tuning);
+            match scan::write_images(store, &snapshot, upto, &mut base).await {
+                Ok(()) => {
+                    base.commit().await.map(|()| _ = self.store.metrics.archive_bases.inc())?
+                }
+                Err(ScanError::Unreadable) => store.check_for_damage(&snapshot.segment),
+                Err(ScanError::Archive(error)) => return Err(error),
+            }
+            return Ok(());
+        }
+        drop(snapshot);
+        match layers.merges(&self.settings).iter().find(|it| it.is_long(&self.settings.tuning)) {
+            Some(merge) => self.merge(archive, group, merge, notebook).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Sums up the archive and collects it, if this is the node that publishes. Says whether all of
+    /// the volume can be restored.
+    async fn survey(&self) -> Result<bool, Error> {
+        let archive = {
+            let duties = self.duties.lock();
+            duties
+                .archive
+                .clone()
+                .filter(|_| duties.published.is_some_and(|at| self.is_current(at)))
+        };
+        let Some(archive) = archive else { return Ok(true) };
+        if archive.mend_marker().await? {
+            tracing::error!(
+                "something else deletes from the archive; its marker has been put back"
+            );
+            self.store.metrics.archive_gaps.inc();
+        }
+        let catalog = archive.catalog().await?;
+        let survey = catalog.survey().await?;
+        self.duties.lock().survey = Some(survey);
+        catalog.collect(self.settings.retention).await?;
+        Ok(survey.groups_without_base == 0)
+    }
+}

@@ -1,0 +1,114 @@
+//! The hard state, as Raft calls it: the epoch, history and assignment that the node must store
+//! before it answers the leader. It is kept in two files that are overwritten in turn.
+//!
+//! Commits wait while this is written, on every node at once. An overwrite costs one fsync that
+//! waits for no other file, and works on a full disk.
+//!
+//! A bad file may be a torn write or damage, and either way the other is used. Nothing is lost by
+//! that: epoch and history are read from the metadata store at start, and a journal frame that rests
+//! on the lost generation shows the damage.
+
+use std::io;
+use std::sync::Arc;
+
+use ledgerline_host::{Disk, File, Host};
+use ledgerline_log::Epoch;
+use ledgerline_protocol::History;
+use ledgerline_protocol::message::Assign;
+use ledgerline_protocol::rollback::Revision;
+use serde::{Deserialize, Serialize};
+
+use crate::format::files::{Identity, LoadError, read_sealed, seal, synced};
+
+/// The files grow in steps of this many journal blocks, which the usual assignment fits in.
+const BLOCKS_PER_STEP: u64 = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HardState {
+    pub generation: u64,
+    pub epoch: Epoch,
+    pub history: History,
+    pub assignment: Option<Assign>,
+}
+
+impl HardState {
+    pub fn layout_version(&self) -> u64 {
+        self.assignment.as_ref().map_or(0, |assign| assign.id.layout_version)
+    }
+
+    pub fn revision(&self) -> Revision {
+        Revision::new(self.epoch, &self.history, self.layout_version())
+    }
+}
+
+/// Written only by the journal's task.
+pub struct HardStateFiles {
+    files: Vec<Arc<dyn File>>,
+    step_bytes: usize,
+}
+
+impl HardStateFiles {
+    fn new(identity: &Identity) -> Self {
+        Self { files: Vec::new(), step_bytes: (BLOCKS_PER_STEP * identity.journal_block) as usize }
+    }
+
+    pub async fn create(host: &Host, disk: &dyn Disk, identity: &Identity) -> io::Result<()> {
+        let mut this = Self::new(identity);
+        for generation in 0..2 {
+            this.files.push(disk.create(&identity.hard_state_file(generation)).await?);
+            this.write(host, &HardState { generation, ..HardState::default() }).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn open(
+        disk: &dyn Disk,
+        identity: &Identity,
+    ) -> Result<(Self, HardState), LoadError> {
+        let mut this = Self::new(identity);
+        let mut sound = Vec::new();
+        for name in (0..2).map(|turn| identity.hard_state_file(turn)) {
+            let file = disk.open(&name).await.map_err(|error| LoadError::of_file(&name, error))?;
+            match read_sealed::<HardState>(&*file, &name).await {
+                Ok(hard_state) => sound.push(hard_state),
+                Err(LoadError::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+            this.files.push(file);
+        }
+        let newest = sound.into_iter().max_by_key(|hard_state| hard_state.generation);
+        Ok((
+            this,
+            newest.ok_or(LoadError::Damaged("both copies of the hard state are bad".into()))?,
+        ))
+    }
+
+    /// Writes the hard state to disk. Each generation must follow the last one written. After an
+    /// error that one still stands.
+    pub async fn write(&self, host: &Host, hard_state: &HardState) -> io::Result<()> {
+        let mut bytes = seal(hard_state);
+        bytes.resize(bytes.len().next_multiple_of(self.step_bytes), 0);
+        let file = self.file(hard_state.generation);
+        file.write_at(0, &bytes).await?;
+        synced(host, file.sync().await).await;
+        Ok(())
+    }
+
+    /// Makes this generation of the hard state durable. What was read at start may never have been
+    /// synced, and must be before the other file is overwritten. The same bytes are written again,
+    /// so a crash here tears nothing.
+    pub async fn secure(&self, host: &Host, generation: u64) -> io::Result<()> {
+        let file = self.file(generation);
+        let mut bytes =
+            vec![0; file.size().await?.min(crate::format::files::MAX_SMALL_FILE_BYTES) as usize];
+        file.read_at(0, &mut bytes).await?;
+        file.write_at(0, &bytes).await?;
+        synced(host, file.sync().await).await;
+        Ok(())
+    }
+
+    fn file(&self, generation: u64) -> &dyn File {
+        &*self.files[(generation % 2) as usize]
+    }
+}

@@ -1,0 +1,73 @@
+//! The manifest, whose atomic replacement is the one way in which a node's set of layers changes.
+
+use ledgerline_log::Lsn;
+use ledgerline_protocol::codec::is_default;
+use ledgerline_protocol::{JournalPosition, SegmentId};
+use serde::{Deserialize, Serialize};
+
+/// The manifest says which layers each segment has, and where the journal takes over from them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub generation: u64,
+    /// No layer holds anything later.
+    pub durable: Lsn,
+    pub floor: Lsn,
+    /// The first frame that is still needed.
+    pub replay_from: FramePlace,
+    /// A journal that ends before this position has lost frames.
+    pub position: JournalPosition,
+    pub segments: Vec<(SegmentId, Vec<StoredLayer>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoredLayer {
+    pub file: u64,
+    pub offset: u64,
+    pub info: LayerInfo,
+}
+
+/// Describes a layer. It says nothing of where the layer lies, so it means the same to a peer that
+/// copies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LayerInfo {
+    /// Covers the slices in `after < lsn <= upto`.
+    pub after: Lsn,
+    pub upto: Lsn,
+    /// Pages cannot be rebuilt as they were before this slice.
+    pub folded: Lsn,
+    /// The blocks, and then the index.
+    pub bytes: u64,
+    /// These two are of the index's directory, which ends the layer.
+    pub index_bytes: u32,
+    pub index_checksum: u32,
+    /// Bytes of records that would have been folded, had the floor allowed it.
+    pub backlog: u64,
+    /// Pages that this layer frees, while it or the layers below may still hold their contents.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub freed_pages: u64,
+    /// This is true if the layer has never been merged. Much of such a layer is records that its
+    /// first merge will fold.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_flushed: bool,
+    /// In a merged layer, this many bytes are for pages beyond any in the layers below. They
+    /// supersede nothing.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub new_bytes: u64,
+}
+
+/// A journal frame's position, and where in the file to look for it first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FramePlace {
+    pub position: JournalPosition,
+    pub offset: u64,
+}
+
+impl Default for FramePlace {
+    fn default() -> Self {
+        Self { position: JournalPosition(1), offset: 0 }
+    }
+}

@@ -1,0 +1,9 @@
+//! The files in a node's folder, and the values in the small ones (`docs/formats.md`).
+//!
+//! The journal's frames and a layer's blocks are defined beside the code that reads them, in
+//! `journal` and `layer`.
+
+pub mod files;
+pub mod hard_state;
+pub mod manifest;
+pub mod parity;

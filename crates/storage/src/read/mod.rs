@@ -1,0 +1,335 @@
+//! Page reads (R6) and probes (R14). A few threads serve them, each with many in flight.
+
+mod listing;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use ledgerline_host::{Instant, Link};
+use ledgerline_log::page::KeyHash;
+use ledgerline_log::{Lsn, Page, PageId};
+use ledgerline_protocol::message::{ListChanges, ReadPage, Refusal, ReplyBody};
+use parking_lot::Mutex;
+
+use crate::background::preload;
+use crate::layer::Key;
+use crate::layer::changes::{Changes, Version};
+use crate::queue::Queue;
+use crate::segment::key_filter::Filter;
+use crate::segment::rebuild::{Rebuilt, Source, rebuild};
+use crate::segment::{Contents, Segment};
+use crate::store::{Store, UnfilteredLeaf};
+
+/// Queries beyond this many would wait longer than it takes to ask another copy.
+const MAX_QUERIES: usize = 4096;
+/// Whoever asked for a page this long ago has asked another copy since. Serving it would only make
+/// the reads behind it as late, so that an overloaded node would do nothing useful at all.
+const MAX_WAIT: Duration = Duration::from_millis(250);
+/// Queries that one thread has under way. The threads together must keep a fast disk's queue full,
+/// but whatever is in that queue delays the journal's writes too.
+const MAX_IN_FLIGHT: usize = 32;
+/// Bound how long an answer waits for others to be sent with, and a new query for its disk reads to
+/// be submitted with others.
+const MAX_ROUND: usize = 16;
+const MAX_ROUND_TIME: Duration = Duration::from_micros(200);
+/// A page that took this many times the records that make a fold is remembered, so that the next
+/// read of a page which changes in every batch starts from there.
+const COSTLY_FOLDS: usize = 2;
+const REMEMBERED_PAGES: usize = 509;
+/// So many reads of a block cost about as much as merging a block: from the disk, and from memory.
+const DISK_READS_PER_MERGED_BLOCK: usize = 2;
+const CACHED_READS_PER_MERGED_BLOCK: usize = 32;
+/// The network's task brings a segment's filters forward by no more than this many slices.
+const MAX_SLICES_AT_ONCE: usize = 64;
+
+pub enum Query {
+    Page(Link, ReadPage),
+    Probe(Link, ReadPage, KeyHash),
+    Changes(Link, ListChanges),
+}
+
+/// The queries that no reader has begun, each with the time at which it came.
+pub type Queries = Queue<(Query, Instant)>;
+
+pub fn enqueue(store: &Store, queries: &Queries, query: Query) {
+    let weight = match &query {
+        Query::Page(..) | Query::Probe(..) => 1,
+        Query::Changes(_, list) => 1 + list.groups.len(),
+    };
+    let offered = queries.offer((query, store.host.now()), weight, MAX_QUERIES);
+    let busy = Refusal::TryAnother;
+    let (link, refusal) = match offered {
+        Err((Query::Page(link, ReadPage { id, .. }), _)) => {
+            (link, ReplyBody::Page { id, page: Err(busy) })
+        }
+        Err((Query::Probe(link, ReadPage { id, .. }, _), _)) => {
+            (link, ReplyBody::Probed { id, may_hold: Err(busy) })
+        }
+        Ok(()) | Err((Query::Changes(..), _)) => return,
+    };
+    store.metrics.reads_refused.inc();
+    store.metrics.reads_shed.inc();
+    store.reply(&link, refusal);
+}
+
+/// Answers a probe if a filter can, which costs less than waking a reader thread. Says whether it did.
+pub fn answer_probe_at_once(store: &Store, link: &Link, read: ReadPage, key: KeyHash) -> bool {
+    let Some(may_hold) = ask_filter(store, read, key, MAX_SLICES_AT_ONCE) else { return false };
+    link.send_soon(store.encode_reply(ReplyBody::Probed { id: read.id, may_hold: Ok(may_hold) }));
+    true
+}
+
+fn ask_filter(store: &Store, read: ReadPage, key: KeyHash, most_slices: usize) -> Option<bool> {
+    let segment = store.segment(read.group)?;
+    let Contents { tail, filters, .. } = &mut *segment.contents.lock();
+    if tail.end() < read.upto || filters.lags_by(tail, read.upto, most_slices) {
+        return None;
+    }
+    let may_hold = filters.may_hold(tail, read.page, key, read.upto)?;
+    store.metrics.probes_by_filter.inc();
+    Some(may_hold)
+}
+
+/// Versions of costly pages. Each is durable, so it stays true whatever happens to its segment.
+pub struct Remembered(Vec<Mutex<Option<(PageId, Version)>>>);
+
+impl Default for Remembered {
+    fn default() -> Self {
+        Self((0..REMEMBERED_PAGES).map(|_| Mutex::new(None)).collect())
+    }
+}
+
+impl Remembered {
+    fn slot(&self, page: PageId) -> &Mutex<Option<(PageId, Version)>> {
+        &self.0[(page.0 % REMEMBERED_PAGES as u64) as usize]
+    }
+
+    fn get(&self, page: PageId, upto: Lsn) -> Option<Version> {
+        let slot = self.slot(page).lock();
+        let usable = slot.as_ref().filter(|(id, version)| *id == page && version.lsn <= upto);
+        usable.map(|(_, version)| version.clone())
+    }
+}
+
+/// Runs one reader thread's task.
+pub async fn serve(store: Arc<Store>, queries: Arc<Queries>, remembered: Arc<Remembered>) {
+    let mut running = FuturesUnordered::new();
+    let mut outbox = Outbox::default();
+    let begin = |(query, arrived)| answer(&store, &remembered, query, arrived);
+    loop {
+        let has_room = running.len() < MAX_IN_FLIGHT;
+        tokio::select! {
+            biased;
+            Some(reply) = running.next() => outbox.push(reply),
+            query = queries.pop(), if has_room => match query {
+                Some(query) => running.push(begin(query)),
+                None => return,
+            },
+        }
+        // Whatever else can be done without waiting shares the system calls of this round.
+        let began = store.host.now();
+        while outbox.len < MAX_ROUND && store.host.now().since(began) < MAX_ROUND_TIME {
+            if let Some(Some(reply)) = running.next().now_or_never() {
+                outbox.push(reply);
+            } else if running.len() < MAX_IN_FLIGHT
+                && let Some(query) = queries.try_pop()
+            {
+                running.push(begin(query));
+            } else {
+                break;
+            }
+        }
+        outbox.send();
+        if running.len() == MAX_IN_FLIGHT {
+            queries.wake_another();
+        }
+        // Disk reads are submitted and reaped only between two polls of this task.
+        if !running.is_empty() {
+            yield_now().await;
+        }
+    }
+}
+
+async fn yield_now() {
+    let mut yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// Replies, gathered by link so that each link's share one system call.
+#[derive(Default)]
+struct Outbox {
+    links: Vec<(Link, Vec<Bytes>)>,
+    len: usize,
+}
+
+impl Outbox {
+    fn push(&mut self, (link, reply): (Link, Bytes)) {
+        self.len += 1;
+        match self.links.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link)) {
+            Some((_, replies)) => replies.push(reply),
+            None => self.links.push((link, vec![reply])),
+        }
+    }
+
+    fn send(&mut self) {
+        self.len = 0;
+        for (link, mut replies) in self.links.drain(..) {
+            link.send_all(&mut replies);
+        }
+    }
+}
+
+async fn answer(
+    store: &Store,
+    remembered: &Remembered,
+    query: Query,
+    arrived: Instant,
+) -> (Link, Bytes) {
+    match query {
+        Query::Page(link, read) => {
+            let pack = |segment: &Segment, page: &Page| {
+                if segment.contents.lock().filters.has(read.page) {
+                    keep_filter(store, segment, read, page)?;
+                }
+                Ok(page.pack(Bytes::copy_from_slice))
+            };
+            let page = serve_read(store, remembered, (&link, arrived), read, pack).await;
+            (link, store.encode_reply(ReplyBody::Page { id: read.id, page }))
+        }
+        Query::Probe(link, read, key) => {
+            let search = |segment: &Segment, page: &Page| {
+                keep_filter(store, segment, read, page)?;
+                store.metrics.probes_by_page.inc();
+                let leaf = UnfilteredLeaf { group: read.group, page: read.page, tree: page.tree() };
+                store.note_unfiltered(leaf);
+                Ok(page.key_hashes().any(|held| held == key))
+            };
+            let may_hold = match ask_filter(store, read, key, usize::MAX) {
+                Some(may_hold) => Ok(may_hold),
+                None => serve_read(store, remembered, (&link, arrived), read, search).await,
+            };
+            (link, store.encode_reply(ReplyBody::Probed { id: read.id, may_hold }))
+        }
+        Query::Changes(link, list) => {
+            let groups = Box::pin(listing::answer(store, &list)).await;
+            (link, store.encode_reply(ReplyBody::Changes { id: list.id, groups }))
+        }
+    }
+}
+
+/// Checks the page, and makes its filter anew.
+fn keep_filter(
+    store: &Store,
+    segment: &Segment,
+    read: ReadPage,
+    page: &Page,
+) -> Result<(), Refusal> {
+    page.check().map_err(|_| Refusal::TryAnother)?;
+    let filter = Filter::of(page);
+    let Contents { tail, filters, .. } = &mut *segment.contents.lock();
+    filters.keep((&store.filter_room, tail), read.page, filter, read.upto);
+    Ok(())
+}
+
+/// Gives the page to `take`, unless nobody is likely to be waiting for it any more.
+async fn serve_read<T>(
+    store: &Store,
+    remembered: &Remembered,
+    (link, arrived): (&Link, Instant),
+    read: ReadPage,
+    take: impl FnOnce(&Segment, &Page) -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    let started = store.host.now();
+    let outcome = if started.since(arrived) > MAX_WAIT || link.is_broken() {
+        store.metrics.reads_shed.inc();
+        Err(Refusal::TryAnother)
+    } else {
+        read_page(store, remembered, read, take).await
+    };
+    match outcome {
+        Ok(_) => store.metrics.reads.observe(store.host.now().since(started)),
+        Err(_) => _ = store.metrics.reads_refused.inc(),
+    }
+    outcome
+}
+
+/// Rebuilds a page as of the slice `read.upto`, and gives it to `take`. It refuses if the segment
+/// lacks that slice, or has folded later ones into its images (R6).
+async fn read_page<T>(
+    store: &Store,
+    remembered: &Remembered,
+    read: ReadPage,
+    take: impl FnOnce(&Segment, &Page) -> Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    let ReadPage { group, page, upto, .. } = read;
+    let segment = store.segment(group).ok_or(Refusal::TryAnother)?;
+    let known = remembered.get(page, upto);
+    // Under the segment's lock, copy the page's records from the tail, and note the layers.
+    let mut recent = Changes::default();
+    let stack = {
+        let mut contents = segment.contents.lock();
+        if contents.tail.end() < upto {
+            return Err(Refusal::TryAnother);
+        }
+        let after = known.as_ref().map_or(Lsn::ZERO, |known| known.lsn);
+        contents.tail.read(page, after, upto, &mut recent);
+        contents.stack.clone()
+    };
+    if stack.folded() > upto {
+        return Err(Refusal::TooOld);
+    }
+
+    // Build the page from the layers, which may read the disk.
+    let access = store.page_access();
+    let Ok(rebuilt) = rebuild(access, stack.layers(), Key { page, lsn: upto }, known).await else {
+        store.check_for_damage(&segment);
+        return Err(Refusal::TryAnother);
+    };
+    if let Some(delta) = rebuilt.delta(group, page) {
+        store.cache.keep_delta(page, delta);
+    }
+    store.metrics.blocks_read.inc_by(rebuilt.sources.len() as u64);
+    charge_for_extra_blocks(store, &rebuilt.sources);
+    for source in rebuilt.sources.iter().filter(|source| source.missed_records()) {
+        preload::count_miss(store, source.layer);
+    }
+
+    // Apply the tail's records, and remember the result if it was costly to make.
+    let Rebuilt { mut version, applied, .. } = rebuilt;
+    let applied =
+        applied + version.advance(&recent, recent.len()).map_err(|_| Refusal::TryAnother)?;
+    let taken = take(&segment, &version.page);
+    if applied >= COSTLY_FOLDS * store.limits.fold_bytes {
+        *remembered.slot(page).lock() = Some((page, version));
+    }
+    taken
+}
+
+/// Adds to the read debt of the layers that a page was read from. A page takes one block in any
+/// case. Each further one would have been spared by merging its layer into that of the block
+/// before, and so counts towards that merge.
+fn charge_for_extra_blocks(store: &Store, sources: &[Source<'_>]) {
+    let mut total = 0;
+    for pair in sources.windows(2).filter(|pair| pair[0].layer.id() != pair[1].layer.id()) {
+        let reads_per_block = match pair[1].was_cached {
+            true => CACHED_READS_PER_MERGED_BLOCK,
+            false => DISK_READS_PER_MERGED_BLOCK,
+        };
+        let bytes = (store.limits.block_bytes / reads_per_block) as u64;
+        pair[0].layer.add_read_debt(bytes);
+        total += bytes;
+    }
+    store.read_credit.fetch_add(total, Relaxed);
+}

@@ -1,0 +1,278 @@
+//! A segment's slices after its last layer, in memory, with no hole among them.
+//!
+//! Adding a slice is a copy to the end of two vectors. The index by page is built only when a read
+//! needs it, so a copy that serves no reads never pays for one.
+
+use std::iter::successors;
+
+use ledgerline_log::prefetch::{self, End};
+use ledgerline_log::{Lsn, PageId, Record, Records, varint};
+use rustc_hash::FxHashMap;
+
+use crate::layer::changes::Changes;
+
+/// A tail's vectors grow by at least this many items, so that a short tail is not moved for every
+/// slice.
+const LEAST_GROWTH: usize = 64;
+/// A reader is seldom more than this many slices behind.
+const RECENT_SLICES: usize = 32;
+
+#[derive(Default)]
+pub struct Tail {
+    /// The slice before the first.
+    base: Lsn,
+    /// The slices' records, all well formed.
+    bytes: Vec<u8>,
+    /// Each slice's LSN, and where it ends in `bytes`.
+    slices: Vec<(Lsn, usize)>,
+    index: PageIndex,
+}
+
+/// Says where each page's records are, in the first `slices`.
+#[derive(Default)]
+struct PageIndex {
+    slices: usize,
+    /// Each page's last place. Only the low half of a page's number is kept, so two pages of a volume
+    /// beyond 32 TiB could share a chain.
+    newest: FxHashMap<u32, u32>,
+    places: Vec<RecordPlace>,
+    /// Kept only for its allocation.
+    found: Vec<u32>,
+}
+
+/// There is one for each record, and many records are not much larger, so it leaves out the LSN.
+#[derive(Clone, Copy)]
+struct RecordPlace {
+    /// This is where the encoded record starts in the tail's bytes.
+    offset: u32,
+    /// The place of the page's record before this one; out of range if there is none.
+    previous: u32,
+}
+
+/// Says where a tail's next slice will go, unless a flush has moved that.
+#[derive(Clone, Copy, Default)]
+pub struct Ends {
+    bytes: End,
+    slices: End,
+}
+
+impl Ends {
+    /// Prefetches the memory that adding `records` will touch.
+    #[inline]
+    pub fn prefetch(self, records: &[u8]) {
+        self.bytes.prefetch(records.len());
+        self.slices.prefetch(0);
+    }
+}
+
+impl Tail {
+    pub fn new(base: Lsn) -> Self {
+        Self { base, ..Self::default() }
+    }
+
+    pub fn base(&self) -> Lsn {
+        self.base
+    }
+
+    #[inline]
+    pub fn end(&self) -> Lsn {
+        self.slices.last().map_or(self.base, |&(lsn, _)| lsn)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// About what it has allocated, with its index.
+    pub fn memory_bytes(&self) -> usize {
+        let PageIndex { newest, places, .. } = &self.index;
+        self.bytes.capacity()
+            + self.slices.capacity() * size_of::<(Lsn, usize)>()
+            + places.capacity() * size_of::<RecordPlace>()
+            + newest.capacity() * (size_of::<(u32, u32)>() + 1) * 8 / 7
+    }
+
+    #[inline]
+    pub fn ends(&self) -> Ends {
+        Ends { bytes: End::of(&self.bytes), slices: End::of(&self.slices) }
+    }
+
+    #[inline]
+    pub fn push(&mut self, lsn: Lsn, records: &[u8]) {
+        debug_assert!(lsn > self.end());
+        make_room(&mut self.bytes, records.len());
+        make_room(&mut self.slices, 1);
+        self.bytes.extend_from_slice(records);
+        self.slices.push((lsn, self.bytes.len()));
+    }
+
+    /// Each step of a search is a wait for memory, and most reads want all of the tail or nearly all. So
+    /// the search is kept to the last slices if it can be.
+    fn count_upto(&self, lsn: Lsn) -> usize {
+        if lsn <= self.base {
+            return 0;
+        }
+        let older = self.slices.len().saturating_sub(RECENT_SLICES);
+        let is_recent = self.slices.get(older).is_some_and(|&(at, _)| at <= lsn);
+        let skipped = if is_recent { older } else { 0 };
+        skipped + self.slices[skipped..].partition_point(|&(at, _)| at <= lsn)
+    }
+
+    fn start(&self, slice: usize) -> usize {
+        slice.checked_sub(1).map_or(0, |before| self.slices[before].1)
+    }
+
+    /// Returns the last slice at or before `lsn`, or the base.
+    pub fn last_upto(&self, lsn: Lsn) -> Lsn {
+        self.slices[..self.count_upto(lsn)].last().map_or(self.base, |&(lsn, _)| lsn)
+    }
+
+    /// Returns the slices in `after < lsn <= upto`, each with its encoded records.
+    pub fn between(&self, after: Lsn, upto: Lsn) -> impl Iterator<Item = (Lsn, &[u8])> {
+        (self.count_upto(after)..self.count_upto(upto)).map(|slice| {
+            let (lsn, end) = self.slices[slice];
+            (lsn, &self.bytes[self.start(slice)..end])
+        })
+    }
+
+    /// Copies the slices up to `lsn` into `copy`.
+    pub fn copy_upto(&self, lsn: Lsn, copy: &mut Tail) {
+        let count = self.count_upto(lsn);
+        copy.base = self.base;
+        self.bytes[..self.start(count)].clone_into(&mut copy.bytes);
+        self.slices[..count].clone_into(&mut copy.slices);
+        copy.index = PageIndex::default();
+    }
+
+    /// Returns a copy of the slices in `after < lsn <= upto`.
+    pub fn copy_between(&self, after: Lsn, upto: Lsn) -> Tail {
+        let after = after.min(upto);
+        let (first, end) = (self.count_upto(after), self.count_upto(upto));
+        let start = self.start(first);
+        Tail {
+            base: self.last_upto(after),
+            bytes: self.bytes[start..self.start(end)].to_vec(),
+            slices: self.slices[first..end].iter().map(|&(lsn, end)| (lsn, end - start)).collect(),
+            index: PageIndex::default(),
+        }
+    }
+
+    /// Drops the slices from the first annulled one on. True if there was one.
+    pub fn annul(&mut self, is_annulled: impl Fn(Lsn) -> bool) -> bool {
+        // What follows an annulled slice links to it, and so is annulled too.
+        let live = self.slices.partition_point(|&(lsn, _)| !is_annulled(lsn));
+        if live == self.slices.len() {
+            return false;
+        }
+        self.bytes.truncate(self.start(live));
+        self.slices.truncate(live);
+        self.index = PageIndex::default();
+        true
+    }
+
+    /// Layers now cover everything up to the slice `base`, which may lie past the end.
+    pub fn rebase(&mut self, base: Lsn) {
+        if base <= self.base {
+            return;
+        }
+        give_up_room(&mut self.bytes);
+        give_up_room(&mut self.slices);
+        let count = self.count_upto(base);
+        let dropped = self.start(count);
+        self.bytes.drain(..dropped);
+        self.slices.drain(..count);
+        self.slices.iter_mut().for_each(|(_, end)| *end -= dropped);
+        self.base = base;
+        self.index = PageIndex::default();
+    }
+
+    /// Adds the page's records in `after < lsn <= upto`.
+    pub fn read(&mut self, page: PageId, after: Lsn, upto: Lsn, out: &mut Changes) {
+        self.extend_index(upto);
+        let Some(&last) = self.index.newest.get(&(page.0 as u32)) else { return };
+        let wanted = self.start(self.count_upto(after))..self.start(self.count_upto(upto));
+        let PageIndex { places, found, .. } = &mut self.index;
+        let at = |place: u32| places.get(place as usize).copied();
+        let offsets = successors(at(last), |place| at(place.previous)).map(|it| it.offset as usize);
+        found.clear();
+        for offset in offsets.take_while(|&it| it >= wanted.start).filter(|&it| it < wanted.end) {
+            prefetch::for_reading(&self.bytes[offset]);
+            found.push(offset as u32);
+        }
+        let mut slices = &self.slices[..];
+        for offset in found.iter().rev().map(|&offset| offset as usize) {
+            slices = from_offset(slices, offset);
+            if let Some(record) = records(&self.bytes[offset..]).next().filter(|it| it.page == page)
+            {
+                out.push(slices[0].0, record.change);
+            }
+        }
+    }
+
+    fn extend_index(&mut self, upto: Lsn) {
+        while let Some(&(_, end)) = self.slices.get(self.index.slices).filter(|it| it.0 <= upto) {
+            let mut rest = Records(&self.bytes[self.start(self.index.slices)..end]);
+            let mut offset = end - rest.0.len();
+            let PageIndex { newest, places, .. } = &mut self.index;
+            while let Some(Ok(record)) = rest.next() {
+                let previous = newest.insert(record.page.0 as u32, places.len() as u32);
+                let previous = previous.unwrap_or(u32::MAX);
+                make_room(places, 1);
+                places.push(RecordPlace { offset: offset as u32, previous });
+                offset = end - rest.0.len();
+            }
+            self.index.slices += 1;
+        }
+    }
+
+    /// Encodes the slices after `after` for a peer, until `out` holds `limit` bytes.
+    pub fn encode_after(&self, after: Lsn, limit: usize, out: &mut Vec<u8>) {
+        let mut previous = after;
+        for (lsn, records) in self.between(after, Lsn::MAX) {
+            if out.len() >= limit {
+                break;
+            }
+            varint::put(out, lsn.0 - previous.0);
+            varint::put_bytes(out, records);
+            previous = lsn;
+        }
+    }
+}
+
+/// The slices from the one that holds the byte at `offset`. The records of a busy page lie close
+/// together, so the search starts at the front and doubles its steps.
+#[inline]
+fn from_offset(slices: &[(Lsn, usize)], offset: usize) -> &[(Lsn, usize)] {
+    let mut reach = 1;
+    while reach < slices.len() && slices[reach - 1].1 <= offset {
+        reach *= 2;
+    }
+    let candidates = &slices[reach / 2..reach.min(slices.len())];
+    &slices[reach / 2 + candidates.partition_point(|&(_, end)| end <= offset)..]
+}
+
+/// Tails are most of a node's memory, so they grow by a quarter and not by doubling.
+#[inline]
+fn make_room<T>(items: &mut Vec<T>, more: usize) {
+    if items.capacity() - items.len() < more {
+        items.reserve_exact(more.max(items.len() / 4).max(LEAST_GROWTH));
+    }
+}
+
+/// Gives up what a past burst needed. Under a steady load a tail stays where it is.
+fn give_up_room<T>(items: &mut Vec<T>) {
+    if items.capacity() > 2 * items.len() {
+        items.shrink_to(items.len() * 5 / 4);
+    }
+}
+
+/// The records of slices that have been let into a tail.
+#[inline]
+pub fn records(encoded: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    Records(encoded).map_while(Result::ok)
+}
+
+#[inline]
+pub fn well_formed(encoded: &[u8]) -> bool {
+    Records(encoded).all(|record| record.is_ok())
+}

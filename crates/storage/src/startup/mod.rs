@@ -1,0 +1,443 @@
+//! Starting: judge the disk against the metadata store (R9), register, and only then listen.
+
+mod condemn_guard;
+pub mod inspect;
+mod load;
+mod quarantine;
+pub mod restore;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_host::{Backoff, Disk, Host, Priority};
+use ledgerline_meta as meta;
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
+};
+use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
+use ledgerline_protocol::{BootNumber, NodeId};
+use tokio::sync::oneshot;
+
+use crate::background::{filters, flush, merge, preload, room, scrub};
+use crate::format::files::{self, IDENTITY, Identity, LoadError, read_small, replace_small};
+use crate::format::hard_state::HardStateFiles;
+use crate::format::manifest::Manifest;
+use crate::node::{Dispatcher, Ending, Queues, StorageNode};
+use crate::peer::{copy, donor};
+use crate::relay::Relay;
+use crate::startup::load::{Loaded, load};
+use crate::store::{Known, Store, WRITE_RETRY};
+use crate::{Config, Limits, metrics, read};
+
+/// A thousand nodes may start at once, and their retries must not keep the store from answering any.
+const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(6));
+
+/// Says why a node will not run. Each needs an operator, and leaves the folder as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder belongs to node {name} in zone {zone}")]
+    OtherNode { name: String, zone: String },
+    #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
+    OtherCluster,
+    #[error("{0}; see OldMetadata in the runbook")]
+    OldMetadata(OldMetadata),
+    #[error(transparent)]
+    Metadata(#[from] meta::Error),
+    #[error("cannot read the data folder")]
+    PageFolder(#[from] LoadError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+}
+
+enum Verdict {
+    Sound(Box<Loaded>),
+    /// The disk may never serve again, for this reason.
+    Condemned(String),
+    Contradicted(LostCommits),
+}
+
+struct Process {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+}
+
+/// Starts a node, which then runs for the life of the process. Resolves once it listens, however
+/// long the metadata store takes to answer, or an operator to end a quarantine.
+pub async fn start(
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+) -> Result<(), StartError> {
+    let (ready, outcome) = oneshot::channel();
+    let process = Process { host: host.clone(), disk, meta, config };
+    host.runtime.spawn_dedicated("journal", Priority::Foreground, Box::pin(process.run(ready)));
+    match outcome.await {
+        Ok(outcome) => outcome,
+        // The process is ending.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// A disk that is ready to serve.
+struct Booted {
+    node: StorageNode,
+    /// The copies that an earlier boot left unfinished.
+    interrupted: Vec<copy::Interrupted>,
+}
+
+impl Process {
+    async fn run(self, ready: oneshot::Sender<Result<(), StartError>>) {
+        metrics::quarantined(&self.host.metrics).set(0);
+        let dispatcher =
+            Arc::new(Dispatcher::new(Relay::new(self.host.clone(), self.config.advertise.clone())));
+        let first = self.boot(None).await.and_then(|booted| {
+            dispatcher.route_to(Some(&booted.node));
+            let address = self.config.listen.clone();
+            let listening = self.host.network.listen(&address, dispatcher.clone().inbox());
+            listening.map(|()| booted).map_err(|cause| StartError::Listen { address, cause })
+        });
+        let mut booted = match first {
+            Ok(booted) => booted,
+            Err(error) => return drop(ready.send(Err(error))),
+        };
+        ready.send(Ok(())).ok();
+        loop {
+            let Booted { node, interrupted } = booted;
+            let store = node.store.clone();
+            let queues = node.queues.clone();
+            spawn_tasks(&store, &queues, interrupted);
+            if let Some(settings) = &self.config.archive {
+                crate::archiver::spawn(&store, settings, queues.archive_orders.clone());
+            }
+            let ending = node.run().await;
+            dispatcher.route_to(None);
+            store.stop();
+            queues.close();
+            booted = match self.boot(Some((store.identity.id, ending))).await {
+                Ok(booted) => booted,
+                Err(error) => return self.host.runtime.halt(&error.to_string()),
+            };
+            dispatcher.route_to(Some(&booted.node));
+        }
+    }
+
+    /// `last` is the disk of this process's last boot, and how that ended.
+    async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<Booted, StartError> {
+        let Self { host, disk, config, .. } = self;
+        let identity = self.identity().await?;
+        let cluster = self.cluster(identity.as_ref()).await?;
+        let key = format!("{STORAGE_PREFIX}{}", config.name);
+        let registered = self.ask(|| meta::read::<Registration>(&*self.meta, &key)).await?;
+        let registered = registered.map(|it| it.value);
+        let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
+        let volume = volume.map(|it| it.value);
+
+        let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
+        let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
+        let known_loss = registered.as_ref().and_then(|it| it.lost_commits);
+        let suspected_loss = match last {
+            Some((_, Ending::Contradicted(lost))) => Some(lost),
+            _ => None,
+        };
+        let mut condemned = None;
+        let mut sound = None;
+        if let Some(identity) = identity {
+            let id = identity.id;
+            let judged = if accused == Some(id) {
+                Verdict::Condemned("the writer remembers more of it than it has".to_owned())
+            } else if was_condemned(id) {
+                Verdict::Condemned("it was condemned before".to_owned())
+            } else if let Some(lost) = known_loss.filter(|lost| lost.disk == id) {
+                Verdict::Contradicted(lost)
+            } else {
+                self.examine(&key, &identity, volume.as_ref(), suspected_loss).await?
+            };
+            match judged {
+                Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
+                Verdict::Condemned(reason) => condemned = Some((id, reason)),
+                Verdict::Contradicted(lost) => {
+                    let unregistered = self.first_registration(id, volume.as_ref());
+                    quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
+                    let reason = "an operator has accepted the loss of commits that it held";
+                    condemned = Some((id, reason.to_owned()));
+                }
+            }
+        } else if let Some(id) = registered.as_ref().map(|it| it.id) {
+            let names = disk.list().await.map_err(LoadError::Io)?;
+            let has_files = names.iter().any(|name| files::owner(name) == Some(id));
+            condemned = has_files.then(|| (id, "its identity is missing or damaged".to_owned()));
+        }
+
+        // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
+        // is registered only once it exists, or a new volume could be laid out on one that never will.
+        if let Some((id, ref reason)) = condemned {
+            if accused != Some(id) && !was_condemned(id) {
+                condemn_guard::wait(host, &*self.meta, id, reason).await;
+            }
+            let sentence = |entry: Option<Registration>| {
+                let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
+                entry.condemned.push(id);
+                Some(entry)
+            };
+            self.ask(|| meta::update(&*self.meta, &key, sentence)).await?;
+        }
+        let (identity, mut loaded) = match sound {
+            Some(sound) => sound,
+            None => self.format(cluster, NodeId(host.random()), volume.as_ref()).await?,
+        };
+        let boot = self.register(&key, identity.id, volume.as_ref()).await?;
+        if volume.is_none() && Box::pin(self.restore(&identity)).await? {
+            loaded = load(&**disk, &identity, &Default::default()).await?;
+        }
+        loaded.hard_state.epoch =
+            loaded.hard_state.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
+        let booted = self.assemble(identity, loaded, boot).await?;
+        if let Some((id, reason)) = condemned {
+            tracing::warn!(
+                "starting as a new, empty node: disk {:x} is condemned, as {reason}",
+                id.0
+            );
+            booted.node.store.metrics.condemned.inc();
+        }
+        Ok(booted)
+    }
+
+    /// Reads the disk's identity. Gives `None` if there is none that can be read.
+    async fn identity(&self) -> Result<Option<Identity>, StartError> {
+        match read_small::<Identity>(&*self.disk, IDENTITY).await {
+            Ok(Identity { name, zone, .. })
+                if name != self.config.name || zone != self.config.zone =>
+            {
+                Err(StartError::OtherNode { name, zone })
+            }
+            Ok(identity) => Ok(Some(identity).filter(Identity::is_sane)),
+            Err(LoadError::Damaged(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the cluster's id, which the first empty node draws.
+    async fn cluster(&self, identity: Option<&Identity>) -> Result<u64, StartError> {
+        loop {
+            let stored = self.ask(|| meta::read::<u64>(&*self.meta, CLUSTER_KEY)).await?;
+            match (stored.map(|it| it.value), identity.map(|it| it.cluster)) {
+                (Some(cluster), None) => return Ok(cluster),
+                (stored, Some(ours)) => {
+                    return stored.filter(|it| *it == ours).ok_or(StartError::OtherCluster);
+                }
+                (None, None) => {
+                    let drawn = self.host.random();
+                    let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
+                    self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
+                }
+            }
+        }
+    }
+
+    /// Holds the disk against the metadata. `key` is that of the node's registration.
+    ///
+    /// `suspected_loss` is what a message's history implied. A quarantine lasts until an operator ends
+    /// it, and a message may be wrong, so the loss counts only if the recorded history shows it too.
+    async fn examine(
+        &self,
+        key: &str,
+        identity: &Identity,
+        volume: Option<&VolumeState>,
+        suspected_loss: Option<LostCommits>,
+    ) -> Result<Verdict, StartError> {
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = match load(&*self.disk, identity, &history).await {
+            Ok(loaded) => Box::new(loaded),
+            Err(LoadError::Damaged(reason)) => return Ok(Verdict::Condemned(reason)),
+            Err(error) => return Err(error.into()),
+        };
+        let Some(volume) = volume else { return Ok(Verdict::Sound(loaded)) };
+        // The last boot may have been told a higher durable point than it had time to journal.
+        let durable = suspected_loss.map_or(loaded.told_durable, |it| it.durable);
+        let durable = durable.max(loaded.told_durable);
+        if let Some(lost) = LostCommits::find(identity.id, durable, &loaded.own_history, &history) {
+            return Ok(Verdict::Contradicted(lost));
+        }
+        if let Some(lost) = suspected_loss {
+            tracing::error!("a message implied that {lost}, which the metadata does not confirm");
+        }
+        if let Some(old) = OldMetadata::find(loaded.hard_state.revision(), volume) {
+            // `status` reads this, and could not otherwise tell why the node is down.
+            let note = |entry: Option<_>| Some(Registration { old_metadata: Some(old), ..entry? });
+            self.ask(|| meta::update(&*self.meta, key, note)).await?;
+            return Err(StartError::OldMetadata(old));
+        }
+        let position = loaded.replayed.ring.position();
+        Ok(match volume.marks.get(&identity.id) {
+            Some(mark) if position < mark.position => Verdict::Condemned(format!(
+                "its journal ends at frame {position}, and it has acknowledged frame {}",
+                mark.position
+            )),
+            _ => Verdict::Sound(loaded),
+        })
+    }
+
+    /// Makes the registration for a name that the metadata store does not know, before its first
+    /// boot.
+    fn first_registration(&self, id: NodeId, volume: Option<&VolumeState>) -> Registration {
+        Registration {
+            id,
+            zone: self.config.zone.clone(),
+            address: self.config.advertise.clone(),
+            http_address: self.config.http_address.clone(),
+            boot: volume.map_or(BootNumber::ZERO, |it| boots_before(&it.layout)),
+            condemned: Vec::new(),
+            draining: false,
+            vouched_boot: None,
+            lost_commits: None,
+            old_metadata: None,
+            archive: self.config.archive.as_ref().map(|it| it.location.fingerprint()),
+        }
+    }
+
+    /// Returns the number of this boot.
+    async fn register(
+        &self,
+        key: &str,
+        id: NodeId,
+        volume: Option<&VolumeState>,
+    ) -> Result<BootNumber, StartError> {
+        // A registration that the writer put back may have missed the last start.
+        let marked_boot =
+            volume.and_then(|it| it.marks.get(&id)).map_or(BootNumber::ZERO, |mark| mark.boot);
+        let next = |old: Option<Registration>| {
+            let first = self.first_registration(id, volume);
+            let old = old.unwrap_or_else(|| first.clone());
+            Some(Registration {
+                boot: old.boot.max(marked_boot).next(),
+                lost_commits: old.unacknowledged_loss(),
+                condemned: old.condemned,
+                draining: old.draining,
+                ..first
+            })
+        };
+        let written = self.ask(|| meta::update(&*self.meta, key, next)).await?;
+        Ok(written.expect("the change never declines").value.boot)
+    }
+
+    async fn format(
+        &self,
+        cluster: u64,
+        id: NodeId,
+        volume: Option<&VolumeState>,
+    ) -> Result<(Identity, Loaded), StartError> {
+        let Config { name, zone, limits, .. } = self.config.clone();
+        let Limits { journal_bytes, journal_block, stripe, .. } = limits;
+        let identity = Identity { cluster, name, zone, id, journal_bytes, journal_block, stripe };
+        assert!(identity.is_sane(), "the journal must be a whole number of blocks");
+        let mut warned = false;
+        while let Err(error) = self.write_empty_files(&identity).await {
+            if !std::mem::replace(&mut warned, true) {
+                tracing::warn!("cannot format the data folder, and will keep trying: {error}");
+            }
+            self.host.sleep(WRITE_RETRY).await;
+        }
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = load(&*self.disk, &identity, &history).await?;
+        Ok((identity, loaded))
+    }
+
+    async fn write_empty_files(&self, identity: &Identity) -> io::Result<()> {
+        let host = &self.host;
+        let disk = &*self.disk;
+        files::synced(host, disk.create(&identity.journal_file()).await?.sync().await).await;
+        HardStateFiles::create(host, disk, identity).await?;
+        replace_small(host, disk, &identity.manifest_file(), &Manifest::default()).await?;
+        replace_small(host, disk, IDENTITY, identity).await.map(drop)
+    }
+
+    async fn assemble(
+        &self,
+        identity: Identity,
+        loaded: Loaded,
+        boot: BootNumber,
+    ) -> Result<Booted, LoadError> {
+        let Loaded {
+            hard_state,
+            hard_state_files,
+            manifest,
+            replayed,
+            segments,
+            headers,
+            durable,
+            floor,
+            ..
+        } = loaded;
+        let history = Arc::new(hard_state.history.clone());
+        let known = Known { epoch: hard_state.epoch, history, durable, floor };
+        let host = self.host.clone();
+        let disk = self.disk.clone();
+        let limits = self.config.limits.clone();
+        let store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);
+        store.metrics.segments.set(segments.len() as i64);
+        store.metrics.torn_tails.inc_by(replayed.torn.into());
+        *store.segments.lock() = Arc::new(segments.into_iter().map(|it| (it.group, it)).collect());
+
+        // What was read may have been only in the kernel's cache, and is about to be reported.
+        replayed.journal.secure_last_frame(&store).await?;
+        hard_state_files.secure(&self.host, hard_state.generation).await?;
+        files::synced(&self.host, self.disk.sync_names().await).await;
+        let interrupted = copy::find_interrupted(&store).await?;
+        store.remove_stray_files(&Vec::from_iter(interrupted.iter().map(|it| it.number))).await?;
+
+        let store = Arc::new(store);
+        let node =
+            StorageNode::new(store, boot, hard_state, hard_state_files, replayed.journal, headers);
+        Ok(Booted { node, interrupted })
+    }
+
+    /// Repeats a call until the metadata store answers it.
+    async fn ask<T, Call>(&self, call: impl Fn() -> Call) -> Result<T, meta::Error>
+    where
+        Call: Future<Output = Result<T, meta::Error>>,
+    {
+        const TRIES_BEFORE_WARNING: u32 = 4;
+        let mut backoff = METADATA_RETRY;
+        for tries in 1.. {
+            match call().await {
+                Err(meta::Error::Unavailable(error)) if tries == TRIES_BEFORE_WARNING => {
+                    tracing::warn!("waiting to start: {error}");
+                }
+                Err(meta::Error::Unavailable(_)) => {}
+                answer => return answer,
+            }
+            self.host.sleep(backoff.pause(self.host.random())).await;
+        }
+        unreachable!("the tries are unbounded")
+    }
+}
+
+fn spawn_tasks(store: &Arc<Store>, queues: &Queues, interrupted: Vec<copy::Interrupted>) {
+    let runtime = &store.host.runtime;
+    let remembered = Arc::<read::Remembered>::default();
+    for _ in 0..store.limits.readers {
+        let reader = read::serve(store.clone(), queues.queries.clone(), remembered.clone());
+        runtime.spawn_dedicated("reader", Priority::Foreground, Box::pin(reader));
+    }
+    // Commits wait for a flush when the journal is full, and for a copy when a group is short.
+    runtime.spawn_dedicated("flusher", Priority::Foreground, Box::pin(flush::run(store.clone())));
+    let copier = copy::run(store.clone(), queues.copy_jobs.clone(), interrupted);
+    runtime.spawn_dedicated("copier", Priority::Foreground, Box::pin(copier));
+    let pins = Arc::<donor::Pins>::default();
+    for _ in 0..runtime.cores().clamp(2, donor::MOST_THREADS) {
+        let donor = donor::run(store.clone(), queues.donations.clone(), pins.clone());
+        runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor));
+    }
+    runtime.spawn_dedicated("merger", Priority::Background, Box::pin(merge::run(store.clone())));
+    runtime.spawn_dedicated("filters", Priority::Background, Box::pin(filters::run(store.clone())));
+    let preloader = preload::run(store.clone());
+    runtime.spawn_dedicated("preloader", Priority::Background, Box::pin(preloader));
+    let trials = copy::trial::run(store.clone(), queues.trial_sources.clone());
+    runtime.spawn_dedicated("trial-copy", Priority::Foreground, Box::pin(trials));
+    runtime.spawn_dedicated("room", Priority::Foreground, Box::pin(room::run(store.clone())));
+    runtime.spawn_dedicated("scrubber", Priority::Background, Box::pin(scrub::run(store.clone())));
+}

@@ -1,0 +1,279 @@
+//! The state of one disk, which all the tasks of one boot share.
+//!
+//! The queues that bring work to the readers, donors and copier are not here, but in
+//! `node::Queues`. Only the journal's task has its queue here, since it alone changes what the node
+//! has promised, and every other task reports to it.
+
+mod event;
+mod install;
+mod ring;
+mod throughput;
+mod unfiltered;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+pub use event::{CopyError, Event};
+pub use install::Additions;
+use install::Installed;
+use ledgerline_host::{BadFrames, Counter, Disk, Host, Instant, Link};
+use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_protocol::message::{Reply, ReplyBody};
+use ledgerline_protocol::{History, View, codec};
+use parking_lot::Mutex;
+pub use ring::Ring;
+use throughput::Throughput;
+use tokio::sync::Notify;
+use unfiltered::Unfiltered;
+pub use unfiltered::UnfilteredLeaf;
+
+use crate::Limits;
+use crate::format::files::Identity;
+use crate::format::manifest::Manifest;
+use crate::layer::{Access, Cache, Destination, Layer, Output, remove_layer_file};
+use crate::metrics::Metrics;
+use crate::queue::Queue;
+use crate::segment::Segment;
+use crate::segment::key_filter::FilterRoom;
+
+/// How soon a write that the disk refused is tried again.
+pub const WRITE_RETRY: Duration = Duration::from_millis(100);
+/// The disk is reported as full until no write has failed for this long.
+const FULL_MEMORY: Duration = Duration::from_secs(1);
+/// The budget for copies, until the epoch's leader gives one.
+const DEFAULT_COPY_BYTES_PER_SECOND: u64 = 32 << 20;
+
+/// Changed only by the journal's task. No segment holds a slice that `history` annuls, so any slice
+/// at or below `durable` is there for good.
+#[derive(Clone)]
+pub struct Known {
+    pub epoch: Epoch,
+    pub history: Arc<History>,
+    pub durable: Lsn,
+    pub floor: Lsn,
+}
+
+impl Known {
+    /// Says whether a flush leaves nothing needed in a frame whose highest slice is `highest`. If
+    /// that is annulled, each of the others is too, or is before the cut.
+    pub fn is_settled(&self, highest: Lsn) -> bool {
+        highest <= self.durable || self.history.is_annulled(highest)
+    }
+}
+
+pub type Segments = Arc<BTreeMap<GroupId, Arc<Segment>>>;
+
+pub struct Store {
+    pub host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub identity: Identity,
+    pub limits: Limits,
+    pub metrics: Metrics,
+    pub bad_frames: BadFrames,
+    pub cache: Cache,
+    pub filter_room: Arc<FilterRoom>,
+    pub unfiltered: Unfiltered,
+    /// The bytes that merges may write for what page reads have cost since the start.
+    pub read_credit: AtomicU64,
+    /// The layers whose records are to be brought into the cache.
+    pub preloads: Queue<Weak<Layer>>,
+
+    pub known: Mutex<Known>,
+    pub segments: Mutex<Segments>,
+    pub ring: Mutex<Ring>,
+    /// Held while the manifest is replaced.
+    installed: tokio::sync::Mutex<Installed>,
+    manifest_generation: AtomicU64,
+    next_file: AtomicU64,
+    last_refusal: Mutex<Option<Instant>>,
+
+    /// This is what the journal's task has yet to handle.
+    pub events: Queue<Event>,
+    /// The budget for copies that no commit waits for.
+    pub copy_bytes_per_second: AtomicU64,
+    pub copied_bytes: AtomicU64,
+    /// How fast the copies that commits waited for have been.
+    pub urgent_copies: Throughput,
+    /// How fast they should be, going by recent trial copies, or zero if there has been none.
+    pub trial_bytes_per_second: AtomicU64,
+    pub short_of_room: AtomicBool,
+    /// The journal or some tail has grown past its share.
+    pub flush_wanted: Notify,
+    pub journal_freed: Notify,
+    /// Layers or segments have come or gone.
+    pub stacks_changed: Notify,
+    stopped: AtomicBool,
+}
+
+impl Store {
+    pub fn new(
+        host: Host,
+        disk: Arc<dyn Disk>,
+        (identity, limits): (Identity, Limits),
+        known: Known,
+        manifest: &Manifest,
+        ring: Ring,
+    ) -> Self {
+        let installed = Installed::of(manifest);
+        let cache = Cache::new(limits.cache_bytes);
+        Self {
+            metrics: Metrics::new(&host.metrics),
+            bad_frames: BadFrames::new(&host),
+            filter_room: FilterRoom::new(cache.room_for_filters()),
+            unfiltered: Unfiltered::default(),
+            cache,
+            read_credit: AtomicU64::new(0),
+            preloads: Queue::default(),
+            host,
+            disk,
+            identity,
+            limits,
+            known: Mutex::new(known),
+            segments: Mutex::default(),
+            ring: Mutex::new(ring),
+            manifest_generation: AtomicU64::new(manifest.generation),
+            next_file: AtomicU64::new(installed.first_unused_file()),
+            installed: installed.into(),
+            last_refusal: Mutex::default(),
+            events: Queue::default(),
+            copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
+            copied_bytes: AtomicU64::new(0),
+            urgent_copies: Throughput::default(),
+            trial_bytes_per_second: AtomicU64::new(0),
+            short_of_room: AtomicBool::new(false),
+            flush_wanted: Notify::new(),
+            journal_freed: Notify::new(),
+            stacks_changed: Notify::new(),
+            stopped: AtomicBool::new(false),
+        }
+    }
+
+    pub fn known(&self) -> Known {
+        self.known.lock().clone()
+    }
+
+    pub fn view(&self) -> View {
+        let known = self.known.lock();
+        known.history.view(known.epoch)
+    }
+
+    pub fn segments(&self) -> Segments {
+        self.segments.lock().clone()
+    }
+
+    pub fn segment(&self, group: GroupId) -> Option<Arc<Segment>> {
+        self.segments.lock().get(&group).cloned()
+    }
+
+    /// Returns the settings with which layers are read on behalf of a client.
+    pub fn page_access(&self) -> Access<'_> {
+        Access {
+            cache: &self.cache,
+            kernel_cache: self.limits.kernel_cache,
+            disk_reads: &self.metrics.page_disk_reads,
+            disk_bytes: &self.metrics.page_disk_bytes,
+        }
+    }
+
+    pub fn background_access(&self) -> Access<'_> {
+        Access {
+            disk_reads: &self.metrics.background_disk_reads,
+            disk_bytes: &self.metrics.background_disk_bytes,
+            ..self.page_access()
+        }
+    }
+
+    /// Drops from the cache what is of layers that are gone, and sizes it for those that are left.
+    pub fn tidy_cache(&self) {
+        let stacks: Vec<_> = self.segments().values().map(|segment| segment.stack()).collect();
+        let layers = || stacks.iter().flat_map(|stack| stack.layers());
+        self.cache.set_held_bytes(layers().map(|layer| layer.info.bytes).sum());
+        self.filter_room.share_out(self.segments().values());
+        self.cache.share_room(self.filter_room.used_bytes());
+        self.cache.keep_only(&layers().map(|layer| layer.id()).collect());
+    }
+
+    /// Sets the gauges of what takes the node's memory.
+    pub fn measure_memory(&self) {
+        let segments = self.segments();
+        let tails = segments.values().map(|segment| segment.contents.lock().tail.memory_bytes());
+        self.metrics.tail_memory_bytes.set(tails.sum::<usize>() as i64);
+        let (index_bytes, record_bytes) = self.cache.used_bytes();
+        self.metrics.cached_index_bytes.set(index_bytes as i64);
+        self.metrics.cached_record_bytes.set(record_bytes as i64);
+        self.metrics.cached_filter_bytes.set(self.filter_room.used_bytes() as i64);
+    }
+
+    pub fn reply(&self, link: &Link, body: ReplyBody) {
+        link.send(self.encode_reply(body));
+    }
+
+    /// Encodes a reply with this node's view. The view is read after the answer was made, so it is
+    /// never older than what the answer holds.
+    pub fn encode_reply(&self, body: ReplyBody) -> bytes::Bytes {
+        codec::encode(&Reply { from: self.identity.id, view: self.view(), body })
+    }
+
+    pub fn manifest_generation(&self) -> u64 {
+        self.manifest_generation.load(SeqCst)
+    }
+
+    /// Begins a layer file with a new number. Its bytes are counted in `written_metric`, and it is
+    /// written without rests for as long as `hurried` says so.
+    pub fn new_output<'s>(
+        &'s self,
+        written_metric: &'s Counter,
+        hurried: impl Fn() -> bool + Send + Sync + 's,
+    ) -> Output<'s> {
+        let Self { host, disk, identity, limits, stopped, .. } = self;
+        let to = Destination { host, disk: &**disk, identity, limits, stopped };
+        Output::new(to, self.next_file.fetch_add(1, SeqCst), written_metric, hurried)
+    }
+
+    pub async fn remove_layer_file(&self, number: u64) {
+        remove_layer_file(&*self.disk, &self.identity, number).await;
+    }
+
+    /// Whatever the cause, a refused write leaves nothing in doubt, so the caller can try again.
+    pub fn write_refused(&self, error: &io::Error) {
+        if !self.disk_full() {
+            tracing::warn!(
+                "the disk refuses writes, and will be tried until it takes them: {error}"
+            );
+        }
+        *self.last_refusal.lock() = Some(self.host.now());
+    }
+
+    pub fn disk_full(&self) -> bool {
+        let last = *self.last_refusal.lock();
+        last.is_some_and(|last| self.host.now().since(last) < FULL_MEMORY)
+    }
+
+    /// Counts the blocks that have been mended in the segment's files, and has it repaired from a
+    /// peer if one of its layers has been marked as damaged.
+    pub fn check_for_damage(&self, segment: &Segment) {
+        let stack = segment.stack();
+        let mended = stack.layers().iter().map(|layer| layer.file.take_mended()).sum();
+        self.metrics.mended_blocks.inc_by(mended);
+        if stack.damaged().is_some() {
+            self.events.offer(Event::Damaged(segment.group), 1, self.limits.queue_bytes).ok();
+        }
+    }
+
+    /// Ends this boot's tasks, except those that wait on `node::Queues`.
+    pub fn stop(&self) {
+        self.stopped.store(true, SeqCst);
+        self.events.close();
+        self.preloads.close();
+        self.unfiltered.leaves.close();
+        self.flush_wanted.notify_one();
+        self.stacks_changed.notify_one();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.load(SeqCst)
+    }
+}

@@ -1,0 +1,57 @@
+//! The leaves from which key filters are to be made in bulk (`background/filters.rs`).
+
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::{GroupId, PageId};
+use parking_lot::Mutex;
+
+use super::Store;
+use crate::queue::Queue;
+
+/// Probes that found no filter are counted over this long.
+const WINDOW: Duration = Duration::from_millis(500);
+/// A walk is worth making while more than one probe in this many finds no filter. Fewer are those that
+/// come here only because another copy is late.
+const PROBES_PER_UNFILTERED: u64 = 8;
+/// The leaves that wait are soon out of date, since each walk makes many filters.
+const MAX_WAITING: usize = 1;
+
+/// A leaf that was read because a probe found no filter for it.
+#[derive(Clone, Copy)]
+pub struct UnfilteredLeaf {
+    pub group: GroupId,
+    pub page: PageId,
+    pub tree: u64,
+}
+
+#[derive(Default)]
+pub struct Unfiltered {
+    pub leaves: Queue<UnfilteredLeaf>,
+    window: Mutex<Window>,
+}
+
+#[derive(Default)]
+struct Window {
+    began: Instant,
+    /// How many probes filters had answered by then.
+    filtered_before: u64,
+    unfiltered: u64,
+}
+
+impl Store {
+    /// Counts the leaf, and queues it if such leaves are coming fast. A few cost the disk little, and are
+    /// more likely the busy leaves of a large tree than a sample of them all.
+    pub fn note_unfiltered(&self, leaf: UnfilteredLeaf) {
+        let (now, filtered) = (self.host.now(), self.metrics.probes_by_filter.get());
+        let window = &mut *self.unfiltered.window.lock();
+        if now.since(window.began) >= WINDOW {
+            *window = Window { began: now, filtered_before: filtered, unfiltered: 0 };
+        }
+        window.unfiltered += 1;
+        let probes = filtered.saturating_sub(window.filtered_before) + window.unfiltered;
+        if window.unfiltered > self.limits.unfiltered_probes.max(probes / PROBES_PER_UNFILTERED) {
+            self.unfiltered.leaves.offer(leaf, 1, MAX_WAITING).ok();
+        }
+    }
+}

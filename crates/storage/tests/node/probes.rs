@@ -1,0 +1,104 @@
+//! Probes, which ask whether a page may hold a key, and the filters that answer them (R14).
+
+use std::time::Duration;
+
+use ledgerline_log::page::KeyHash;
+use ledgerline_log::{Lsn, PageId};
+
+use crate::fleet::{Fleet, simulate};
+use crate::model::{GROUPS, PAGES};
+
+const PROBES_BY_PAGE: &str = r#"storage_probes_total{by="page"}"#;
+
+async fn start_with_keys(fleet: &mut Fleet) {
+    fleet.model.has_keys = true;
+    fleet.machines[0].kill();
+    fleet.limits.cache_bytes = 4 << 20;
+    fleet.start_and_admit(0).await;
+    fleet.churn(1500, &[0]).await;
+}
+
+/// Probes each page for its latest keys, and for one that it lacks. Says how many of those were denied.
+async fn probe_all(fleet: &mut Fleet, at: Lsn) -> u64 {
+    let mut denied = 0;
+    for page in (0..PAGES).map(PageId) {
+        let new_key = KeyHash(fleet.sim.rng().next_u64());
+        denied += u64::from(!fleet.probe(0, (page, new_key), at).await.unwrap());
+        let keys: Vec<_> = fleet.model.page(page, at).key_hashes().take(3).collect();
+        for key in keys {
+            assert_eq!(fleet.probe(0, (page, key), at).await, Ok(true));
+        }
+    }
+    denied
+}
+
+#[test]
+fn a_page_is_read_for_its_first_probe_only_and_its_filter_follows_it_through_flushes() {
+    simulate(1, 1, async |fleet| {
+        fleet.limits.unfiltered_probes = u64::MAX;
+        start_with_keys(fleet).await;
+        for _ in 0..5 {
+            let head = fleet.durable;
+            assert!(probe_all(fleet, head).await > PAGES * 8 / 10);
+            fleet.churn(60, &[0]).await;
+            fleet.until_flushed(0).await;
+        }
+        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), PAGES);
+    });
+}
+
+#[test]
+fn filters_stay_true_for_probes_before_and_after_the_point_that_they_were_made_at() {
+    for seed in 0..4 {
+        simulate(seed, 1, async |fleet| {
+            start_with_keys(fleet).await;
+            let old = fleet.durable;
+            fleet.commit(100, &[0]).await;
+            let (head, page) = (fleet.durable, PageId(fleet.sim.rng().range(0..PAGES)));
+            // The filters of this page's segment are then ahead of the probes that follow.
+            fleet.probe(0, (page, KeyHash(0)), head).await.unwrap();
+            for at in if seed % 2 == 0 { [old, head] } else { [head, old] } {
+                probe_all(fleet, at).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn probes_that_keep_finding_no_filter_have_those_of_later_leaves_made_in_bulk() {
+    for seed in 0..4 {
+        simulate(seed, 1, async |fleet| {
+            start_with_keys(fleet).await;
+            fleet.until_flushed(0).await;
+            // These stay in the tails, which the new filters must take in.
+            fleet.commit(20, &[0]).await;
+            let head = fleet.durable;
+            for page in (0..GROUPS.into()).map(PageId) {
+                fleet.probe(0, (page, KeyHash(0)), head).await.unwrap();
+                fleet.sim.sleep(Duration::from_millis(150)).await;
+            }
+            assert!(probe_all(fleet, head).await > PAGES * 8 / 10);
+            assert!(fleet.metric(0, PROBES_BY_PAGE) < PAGES / 2);
+        });
+    }
+}
+
+#[test]
+fn filters_that_were_made_in_bulk_and_are_never_used_give_their_room_back() {
+    simulate(1, 1, async |fleet| {
+        start_with_keys(fleet).await;
+        fleet.until_flushed(0).await;
+        for _ in 0..20 {
+            let head = fleet.durable;
+            fleet.probe(0, (PageId(1), KeyHash(0)), head).await.unwrap();
+            fleet.sim.sleep(Duration::from_millis(150)).await;
+            fleet.churn(10, &[0]).await;
+            fleet.until_flushed(0).await;
+        }
+        assert!(fleet.metric(0, "storage_filters_made_ahead") > PAGES / u64::from(GROUPS) / 2);
+        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), 1);
+        let head = fleet.durable;
+        fleet.probe(0, (PageId(1 + u64::from(GROUPS)), KeyHash(0)), head).await.unwrap();
+        assert_eq!(fleet.metric(0, PROBES_BY_PAGE), 2);
+    });
+}

@@ -1,0 +1,80 @@
+//! A real PostgreSQL server, whose answers are the right ones.
+
+use std::os::unix::fs::chown;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::client::connect;
+use crate::program::{succeed, until};
+use crate::site::Site;
+
+/// PostgreSQL refuses to run as root, so root runs it as `nobody`.
+const NOBODY: u32 = 65_534;
+/// The first of a site's spare ports that etcd leaves free.
+const SPARE_PORT: u16 = 6;
+
+pub struct Postgres {
+    /// Its one database has the name and the superuser of a Ledgerline cluster's.
+    pub dsn: String,
+    server: Child,
+    _folder: TempDir,
+}
+
+impl Postgres {
+    /// Text sorts by bytes and the time zone is UTC, as in Ledgerline.
+    pub async fn start(site: &Site) -> Self {
+        let folder = TempDir::with_prefix("ledgerline-postgres-").unwrap();
+        if geteuid().is_root() {
+            chown(folder.path(), Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+        let program = |name: &str| {
+            let mut command = Command::new(programs().join(name));
+            if geteuid().is_root() {
+                command.uid(NOBODY).gid(NOBODY);
+            }
+            command.current_dir(folder.path()).args(["-D", "data"]).env("TZ", "UTC");
+            command
+        };
+        let flags = ["--no-sync", "--auth=trust", "--locale=C", "-E", "UTF8", "-U", "ledgerline"];
+        succeed(program("initdb").args(flags)).await;
+        let port = site.spare_port(SPARE_PORT).to_string();
+        let mut server = program("postgres");
+        server.args(["-F", "-k", "", "-h", "127.0.0.1", "-p", &port]).stderr(Stdio::null());
+        server.args(["-c", "jit=off", "-c", "deadlock_timeout=50ms"]);
+        let server = server.spawn().unwrap();
+
+        let address = format!("postgresql://ledgerline@127.0.0.1:{port}");
+        let postgres = Self { dsn: format!("{address}/ledgerline"), server, _folder: folder };
+        let first = format!("{address}/postgres");
+        let client = until("PostgreSQL starts", async || connect(&first).await.ok()).await;
+        client.batch_execute("CREATE DATABASE ledgerline").await.unwrap();
+        client.batch_execute("ALTER ROLE ledgerline NOREPLICATION NOBYPASSRLS").await.unwrap();
+        postgres
+    }
+
+    /// Returns how to connect to it.
+    pub async fn create_database(&self, name: &str) -> String {
+        let client = connect(&self.dsn).await.unwrap();
+        client.batch_execute(&format!("CREATE DATABASE {name}")).await.unwrap();
+        format!("{}/{name}", self.dsn.rsplit_once('/').unwrap().0)
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        if let Some(pid) = self.server.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process(pid, Signal::QUIT).ok();
+        }
+    }
+}
+
+/// Debian keeps the server's programs off the path, in a folder for each version.
+fn programs() -> PathBuf {
+    let versions = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+    let installed = versions.map(|version| version.path().join("bin"));
+    installed.filter(|bin| bin.join("initdb").exists()).min().unwrap_or(Path::new("").into())
+}

@@ -1,0 +1,533 @@
+//! The leader's role: recover, then ship the engine's batches and report them durable.
+//!
+//! This is the commit path between the engine and the network. A batch comes in through
+//! [`Appender`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
+
+mod appender;
+mod fleet_events;
+mod gauges;
+mod stewardship;
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{Instant, Link};
+use ledgerline_log::port::Tails;
+use ledgerline_log::{Lsn, PageId, ReadPoint};
+use ledgerline_meta::{CALL_TIMEOUT, Version};
+use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::feed::{Map, Notice, Probe};
+use ledgerline_protocol::leader::{Action, Leader, TICK};
+use ledgerline_protocol::message::Reply;
+use ledgerline_protocol::retention::{Held, Retention};
+use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
+use ledgerline_protocol::{codec, failover};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use self::appender::{Appender, InFlight, Shortages};
+use self::fleet_events::FleetEvents;
+use self::gauges::Gauges;
+use self::stewardship::Restoration;
+use crate::claim::{Claim, Registrations};
+use crate::links::Links;
+use crate::node::{RoleState, SharedStatus, VolumeNode};
+use crate::publisher::{self, Publisher};
+use crate::replica::Replica;
+use crate::{HandOverError, recorder};
+
+/// Bounds the replies that wait to be read. One that does not fit is as good as lost on the way.
+const MAX_INPUTS: usize = 16384;
+/// The leader takes at most this many further inputs before it acts on their consequences.
+const INPUTS_PER_TURN: usize = 64;
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// A claimant that cannot record its cut for this long lets another try.
+const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
+/// How long a handover waits for the commits under way; the outcome of the rest is unknown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A writer that has heard from neither storage nor the metadata store for this long is about to
+/// have a successor, and nobody will be able to tell it so.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
+const ABSTAIN_AFTER_HANDOVER: Duration = Duration::from_secs(1);
+
+type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
+
+pub enum Input {
+    /// A storage node's reply, with the time at which it was read.
+    Reply(Bytes, Instant),
+    Probe(Link, Probe),
+    Recorded(Version),
+    Registrations(Registrations),
+    /// The metadata store still has this epoch.
+    StoreAnswered,
+    StoreEmptied,
+    /// The emptied store could not be put back, and may be tried again.
+    RestoreRefused,
+    EpochLost,
+    /// The pages in which the engine's cache may be behind the cut.
+    CacheChecked {
+        cut: Tails,
+        changed: Option<Vec<PageId>>,
+    },
+    HandOver {
+        to: Option<String>,
+        done: HandOverReply,
+    },
+    Drained {
+        reader: u64,
+        name: String,
+        done: HandOverReply,
+    },
+}
+
+/// Does the I/O of the [`Leader`] state machine for one epoch: it feeds it batches, replies and the
+/// time, and carries out the actions that it asks for.
+struct LeaderDriver<'a> {
+    node: &'a Arc<VolumeNode>,
+    replica: &'a mut Replica,
+    leader: Leader,
+    /// The version under which the metadata store has [`Leader::state`], for the next
+    /// compare-and-swap.
+    version: Version,
+    /// When the write to the metadata store that is under way began, if there is one.
+    recording_since: Option<Instant>,
+    links: Links,
+    inputs: mpsc::Sender<Input>,
+    batches: mpsc::UnboundedSender<(Batch, InFlight)>,
+    pace: Arc<Mutex<Duration>>,
+    shortages: Arc<Shortages>,
+    /// The sender of the feed, which is present while the engine is the writer.
+    publisher: Option<Publisher>,
+    /// The batches that have been appended and are not yet durable, in log order.
+    in_flight: VecDeque<InFlight>,
+    /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
+    first_reply: Option<Instant>,
+    retention: Retention,
+    lease_end: Instant,
+    /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
+    unconfirmed_for: Duration,
+    handing_over: bool,
+    restoration: Restoration,
+    gauges: Gauges,
+    fleet_events: FleetEvents,
+}
+
+/// Holds the claimed epoch until it is lost or given up.
+pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
+    let Claim { state, version, registrations, handed_over } = claim;
+    let host = &node.host;
+    let config = &node.config;
+    let epoch = state.epoch;
+    // Make the queues by which replies and batches reach the driver.
+    let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
+    let (batches, mut appended) = mpsc::unbounded_channel();
+    let replies = inputs.clone();
+    let clock = host.runtime.clone();
+    let inbox =
+        move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame, clock.now())));
+
+    // Announce the new role, and start watching the metadata store for a successor.
+    tracing::info!("{} claimed epoch {}", config.name, epoch.0);
+    node.shared_status.lock().recorded = Revision::of(&state);
+    *node.role.lock() = RoleState::Leading(inputs.clone());
+    host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
+    // Run the leader until the epoch is over, and then go back to following.
+    let mut driver = LeaderDriver {
+        node,
+        replica,
+        leader: Leader::new(
+            host.now(),
+            state,
+            registrations,
+            config.fan_out,
+            config.repair,
+            handed_over,
+        ),
+        version,
+        recording_since: None,
+        links: Links::new(host.clone(), Arc::new(inbox)),
+        inputs,
+        batches,
+        pace: Arc::default(),
+        shortages: Arc::default(),
+        publisher: None,
+        in_flight: VecDeque::new(),
+        first_reply: None,
+        retention: Retention::new(config.snapshot_log_bytes),
+        lease_end: Instant::default(),
+        unconfirmed_for: Duration::ZERO,
+        handing_over: false,
+        restoration: Restoration::NotNeeded,
+        gauges: Gauges::new(&host.metrics),
+        fleet_events: FleetEvents::default(),
+    };
+    let ControlFlow::Break(why) = driver.run(&mut received, &mut appended).await;
+    driver.step_down();
+    tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
+}
+
+/// Breaks with the reason why the epoch is over.
+type Flow<T = ()> = ControlFlow<&'static str, T>;
+
+impl LeaderDriver<'_> {
+    /// The leader's loop. Each turn carries out the last turn's actions, waits for a batch, an
+    /// input or the tick, and then takes in whatever else is ready, so that one flush serves all of
+    /// it.
+    async fn run(
+        &mut self,
+        inputs: &mut mpsc::Receiver<Input>,
+        appended: &mut mpsc::UnboundedReceiver<(Batch, InFlight)>,
+    ) -> Flow<std::convert::Infallible> {
+        let host = self.node.host.clone();
+        let mut next_tick = host.now() + TICK;
+        let mut next_report = host.now();
+        let mut timer = host.runtime.sleep_until(next_tick);
+        loop {
+            self.act()?;
+            tokio::select! {
+                biased;
+                Some((batch, flight)) = appended.recv() => self.append(batch, flight),
+                Some(input) = inputs.recv() => self.handle(input)?,
+                () = &mut timer => {}
+            }
+            while let Ok((batch, flight)) = appended.try_recv() {
+                self.append(batch, flight);
+            }
+            for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_PER_TURN) {
+                self.handle(input)?;
+            }
+            let wall_micros = host.runtime.wall_micros();
+            let now = host.now();
+            self.leader.flush(now);
+            if now >= next_tick {
+                next_tick = now + TICK;
+                timer = host.runtime.sleep_until(next_tick);
+                self.act()?;
+                self.leader.set_wall_clock(wall_micros);
+                self.tick(now)?;
+            }
+            if now >= next_report {
+                next_report = now + REPORT_EVERY;
+                self.report(now);
+                self.consider_hand_over(now);
+            }
+        }
+    }
+
+    fn append(&mut self, batch: Batch, flight: InFlight) {
+        let now = self.node.host.now();
+        self.gauges.count_batch(&batch);
+        self.in_flight.push_back(flight);
+        self.leader.append(now, batch);
+    }
+
+    /// Takes in one reply from storage, probe from a replica, or result of a background task.
+    fn handle(&mut self, input: Input) -> Flow {
+        let now = self.node.host.now();
+        match input {
+            Input::Reply(frame, read) => {
+                self.first_reply.get_or_insert(read);
+                self.gauges.replies.inc();
+                if let Some(reply) = self.node.bad_frames.check(codec::decode(&frame)) {
+                    for cause in self.leader.handle_reply(now, reply) {
+                        self.node.bad_frames.record::<Reply>(&cause);
+                    }
+                }
+            }
+            Input::Probe(link, probe) if probe.claim != self.leader.state().leader.nonce => {
+                link.send(codec::encode(&Notice::NotLeader));
+            }
+            Input::Probe(link, probe) => match &self.publisher {
+                Some(publisher) => {
+                    publisher.send(publisher::Input::Probe {
+                        link,
+                        probe,
+                        latest_round: self.leader.latest_round(),
+                    });
+                }
+                None => drop(link.send(codec::encode(&Notice::Recovering))),
+            },
+            Input::Recorded(version) => {
+                self.version = version;
+                self.recording_since = None;
+                self.leader.handle_recorded(now);
+                self.node.shared_status.lock().recorded = Revision::of(self.leader.state());
+            }
+            Input::Registrations(registrations) => {
+                self.report_losses(&registrations);
+                self.leader.handle_registrations(registrations);
+            }
+            Input::StoreAnswered => {
+                self.unconfirmed_for = Duration::ZERO;
+                self.restoration = Restoration::NotNeeded;
+            }
+            Input::StoreEmptied => self.handle_emptied_store(),
+            Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
+            Input::EpochLost => return Flow::Break("another node claimed the next"),
+            Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
+            Input::HandOver { to, done } => self.begin_hand_over(to, done),
+            Input::Drained { reader, name, done } => {
+                let publisher = self.publisher.take().expect("only a writer drains");
+                // R11: the lease is given up before the successor is told that it need not wait.
+                self.replica.retire();
+                self.replica.abstains_until = now + ABSTAIN_AFTER_HANDOVER;
+                publisher
+                    .send(publisher::Input::HandOver { reader, epoch: self.leader.state().epoch });
+                let _ = done.send(Ok(name));
+                return Flow::Break("it handed over");
+            }
+        }
+        Flow::Continue(())
+    }
+
+    fn tick(&mut self, now: Instant) -> Flow {
+        if let Some(publisher) = &self.publisher {
+            let (replicas, horizon) =
+                (publisher.subscribers.lock().floor, self.retention.horizon());
+            self.node.points.end_below(horizon);
+            let wanted = self.node.points.floor().map_or(replicas, |own| own.min(replicas));
+            self.leader.set_floor(wanted.min(self.leader.archive_floor()).max(horizon));
+        }
+        self.leader.tick(now);
+        self.watch_for_isolation();
+        if self.leader.has_outgrown_journals(now) {
+            return Flow::Break(
+                "a batch does not fit the storage nodes' journals; raise journal_mb",
+            );
+        }
+        let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
+        // While the store answers, a load that outruns the volume's growth only waits a moment.
+        let cannot_grow = waiting > CALL_TIMEOUT && self.leader.headroom() == 0;
+        self.shortages.of_groups.store(cannot_grow, Relaxed);
+        let state = self.leader.state();
+        let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
+        if !self.leader.is_open() && waiting > limit {
+            return Flow::Break("it cannot reach the metadata store");
+        }
+        Flow::Continue(())
+    }
+
+    /// Reports this writer as cut off once nobody has confirmed its epoch for [`CUT_OFF_AFTER`]. It
+    /// keeps the epoch: if the metadata store is down for everyone, there can be no successor, and
+    /// commits go on as soon as storage answers again.
+    fn watch_for_isolation(&mut self) {
+        self.unconfirmed_for += TICK;
+        let cut_off = self.publisher.is_some() && self.unconfirmed_for >= CUT_OFF_AFTER;
+        let was_cut_off = std::mem::replace(&mut self.node.shared_status.lock().cut_off, cut_off);
+        if cut_off && !was_cut_off {
+            let name = &self.node.config.name;
+            tracing::info!("{name} reaches neither storage nor the metadata store");
+        }
+    }
+
+    /// Carries out all that the state machine asks for. This is where messages are sent, and where
+    /// the engine is told of the new durable point, once for all the batches that reached it.
+    fn act(&mut self) -> Flow {
+        let mut durable = None;
+        let outcome = loop {
+            match self.leader.poll_action() {
+                None => break Flow::Continue(()),
+                Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
+                Some(Action::Send { to, frame }) => {
+                    self.gauges.count_message(frame.len());
+                    self.links.send(&self.leader.state().layout, to, frame);
+                }
+                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
+                Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
+                Some(Action::Record(next)) => {
+                    self.recording_since = Some(self.node.host.now());
+                    self.node.host.spawn(recorder::record(
+                        self.node.clone(),
+                        self.inputs.clone(),
+                        self.version,
+                        next,
+                    ));
+                }
+                Some(Action::Adopted) => {
+                    let state = self.leader.state();
+                    self.links.prune(&state.layout);
+                    *self.pace.lock() = self.leader.pace();
+                    self.node.reader.set_map(Map {
+                        epoch: state.epoch,
+                        history: state.history.clone(),
+                        layout: state.layout.clone(),
+                    });
+                }
+                Some(Action::Open { cut }) => {
+                    let changes = self.replica.changes_until(cut.clone());
+                    let inputs = self.inputs.clone();
+                    self.node.host.spawn(async move {
+                        let _ =
+                            inputs.send(Input::CacheChecked { cut, changed: changes.await }).await;
+                    });
+                }
+            }
+        };
+        // Tell the engine of the last batch that became durable.
+        if let Some(point) = durable {
+            *self.pace.lock() = self.leader.pace();
+            self.replica.compute.durable(point);
+        }
+        self.time_shipping();
+        self.first_reply = None;
+        outcome
+    }
+
+    fn time_shipping(&mut self) {
+        for flight in self.in_flight.iter_mut().rev().take_while(|flight| flight.sent.is_none()) {
+            let sent = *flight.sent.insert(self.node.host.now());
+            self.gauges.shipping.observe(sent.since(flight.appended));
+        }
+    }
+
+    /// Passes a batch that has become durable on to the replicas, and gives its read point.
+    fn handle_durable(&mut self, batch: &Batch) -> ReadPoint {
+        let InFlight { point, appended, sent } =
+            self.in_flight.pop_front().expect("a durable batch was in flight");
+        assert_eq!(point.lsn(), batch.header.lsn);
+        let now = self.node.host.now();
+        self.gauges.waits.observe(now.since(appended));
+        let decided = self.first_reply.unwrap_or(now);
+        self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
+        self.gauges.counting.observe(now.since(decided));
+        self.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
+        if let Some(publisher) = &self.publisher {
+            publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
+        }
+        point
+    }
+
+    fn handle_confirmed(&mut self, round: u64, until: Instant) {
+        self.lease_end = until;
+        self.unconfirmed_for = Duration::ZERO;
+        self.node.shared_status.lock().lease_end = until;
+        self.restore_if_confirmed(round);
+        if let Some(publisher) = &self.publisher {
+            self.replica.compute.leased(until);
+            let stalled_for = self.leader.waited(self.node.host.now());
+            publisher.send(publisher::Input::Confirmed { round, stalled_for });
+        }
+    }
+
+    /// Makes the engine the writer. Its cache is brought to the cut first, or it would overwrite
+    /// the commits that it had not been sent.
+    fn lead(&mut self, now: Instant, cut: Tails, changed: Option<&[PageId]>) {
+        self.replica.skip(cut.clone(), changed);
+        let point = self.replica.promote();
+        assert_eq!(point.lsn(), cut.lsn, "a replica applied a batch that recovery cut (P3)");
+        let state = self.leader.state();
+        tracing::info!(
+            "{} is the writer of epoch {}, from {}",
+            state.leader.name,
+            state.epoch.0,
+            cut.lsn
+        );
+        let appender = Appender {
+            node: self.node.clone(),
+            geometry: state.layout.geometry,
+            tails: Mutex::new(cut),
+            batches: self.batches.clone(),
+            pace: self.pace.clone(),
+            shortages: self.shortages.clone(),
+        };
+        self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
+        self.replica.compute.leased(self.lease_end);
+        self.publisher = Some(Publisher::start(self.node, point));
+        self.report(now);
+    }
+
+    fn begin_hand_over(&mut self, to: Option<String>, done: HandOverReply) {
+        let successor = || {
+            let publisher = self.publisher.as_ref().ok_or(HandOverError::NotWriter)?;
+            if self.handing_over {
+                return Err(HandOverError::UnderWay);
+            }
+            let replicas = publisher.subscribers.lock().replicas.clone();
+            let chosen = replicas
+                .into_iter()
+                .find(|(_, replica)| to.as_ref().is_none_or(|to| *to == replica.name));
+            chosen.ok_or(to.clone().map_or(HandOverError::NoReplica, HandOverError::NotFollowing))
+        };
+        let (reader, replica) = match successor() {
+            Ok(successor) => successor,
+            Err(error) => return drop(done.send(Err(error))),
+        };
+        self.handing_over = true;
+        let host = self.node.host.clone();
+        let inputs = self.inputs.clone();
+        let drained = self.replica.compute.drain();
+        self.node.host.spawn(async move {
+            host.timeout(DRAIN_TIMEOUT, drained).await;
+            let _ = inputs.send(Input::Drained { reader, name: replica.name, done }).await;
+        });
+    }
+
+    fn report(&mut self, now: Instant) {
+        let fleet = self.leader.status(now);
+        self.shortages.of_disk.store(fleet.short_of_room, Relaxed);
+        if fleet.short_of_room {
+            self.leader.handle_shortage(now);
+        }
+        let epoch = self.leader.state().epoch;
+        let replicas = self
+            .publisher
+            .iter()
+            .flat_map(|publisher| publisher.subscribers.lock().replicas.clone());
+        let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
+        self.gauges.report(epoch, &fleet, &replicas);
+        self.retention
+            .handle_disks(fleet.storage.iter().any(|node| node.state == StorageState::DiskFull));
+        let oldest_snapshot = self.oldest_snapshot(now);
+        self.gauges.report_snapshot(oldest_snapshot.as_ref());
+        for event in self.fleet_events.since_last(now, &fleet) {
+            tracing::info!("{event}");
+        }
+        let status = &mut self.node.shared_status.lock().status;
+        status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };
+        status.epoch = epoch;
+        status.fleet = Some(fleet);
+        status.replicas = replicas;
+        status.oldest_snapshot = oldest_snapshot;
+    }
+
+    fn oldest_snapshot(&self, now: Instant) -> Option<OldestSnapshot> {
+        let on_replica = self.publisher.as_ref()?.subscribers.lock().oldest_reader.clone();
+        let own = self.node.points.floor().map(|floor| (floor, self.node.config.name.clone()));
+        let (floor, node) = own.into_iter().chain(on_replica).min()?;
+        let Held { log_bytes, age } = self.retention.held_by(now, floor);
+        Some(OldestSnapshot { node, age, log_bytes, limit_bytes: self.retention.limit_bytes() })
+    }
+
+    /// Reports the losses of commits that the registrations record. That keeps the alarm up even if
+    /// the nodes that raised it have been stopped.
+    fn report_losses(&self, registrations: &Registrations) {
+        let losses: Vec<_> = (registrations.iter())
+            .filter_map(|(name, entry)| Some((name, entry.unacknowledged_loss()?)))
+            .collect();
+        if losses.len() as i64 > self.gauges.loss_reports.get() {
+            for (name, lost) in &losses {
+                tracing::error!("ACKNOWLEDGED COMMITS WERE LOST, says {name}: {lost}");
+            }
+        }
+        self.gauges.loss_reports.set(losses.len() as i64);
+    }
+
+    fn step_down(self) {
+        *self.node.role.lock() = RoleState::Following;
+        if self.publisher.is_some() {
+            self.replica.compute.depose();
+        }
+        self.gauges.clear();
+        let SharedStatus { status, cut_off, .. } = &mut *self.node.shared_status.lock();
+        *cut_off = false;
+        status.role = Role::Replica;
+        status.fleet = None;
+        status.replicas = Vec::new();
+        status.oldest_snapshot = None;
+    }
+}

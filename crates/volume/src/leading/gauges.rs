@@ -1,0 +1,134 @@
+//! The leader's metrics.
+
+use ledgerline_host::{Counter, Gauge, Histogram, Metrics, Stage};
+use ledgerline_log::Epoch;
+use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::layout::COPIES;
+use ledgerline_protocol::status::{ArchiveStatus, FleetStatus, OldestSnapshot, ReplicaStatus};
+
+pub struct Gauges {
+    batches: Counter,
+    log_bytes: Counter,
+    messages: Counter,
+    sent_bytes: Counter,
+    pub replies: Counter,
+    pub waits: Histogram,
+    pub shipping: Histogram,
+    pub quorum: Histogram,
+    pub counting: Histogram,
+    epoch: Gauge,
+    groups_by_copies: Vec<Gauge>,
+    learners: Gauge,
+    blocked_groups: Gauge,
+    replica_lag: Gauge,
+    snapshot_age: Gauge,
+    snapshot_log: Gauge,
+    snapshot_log_limit: Gauge,
+    archive_lag: Gauge,
+    archive_gap: Gauge,
+    archive_bytes: Gauge,
+    pub loss_reports: Gauge,
+}
+
+impl Gauges {
+    pub fn new(metrics: &Metrics) -> Self {
+        let groups = |copies: usize| {
+            metrics.gauge_with(
+                "groups",
+                "Groups by reachable voting segments",
+                &[("copies", &copies.to_string())],
+            )
+        };
+        Self {
+            batches: metrics.counter("log_batches", "Batches shipped"),
+            log_bytes: metrics.counter("log_bytes", "Bytes of log, for one copy"),
+            messages: metrics
+                .counter("shipping_messages", "Messages sent to storage nodes and relays"),
+            sent_bytes: metrics.counter("shipping_bytes", "Bytes sent to storage nodes and relays"),
+            replies: metrics
+                .counter("shipping_replies", "Messages received from storage nodes and relays"),
+            waits: metrics
+                .histogram("batch_durable_seconds", "Waits from shipping a batch to 4 of 6 copies"),
+            shipping: Stage::Shipping.histogram(metrics),
+            quorum: Stage::Quorum.histogram(metrics),
+            counting: Stage::Counting.histogram(metrics),
+            epoch: metrics.gauge("held_epoch", "The epoch that this node holds, or 0"),
+            groups_by_copies: (0..=COPIES).map(groups).collect(),
+            learners: metrics.gauge("repair_learners", "Segments being built"),
+            blocked_groups: metrics
+                .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
+            replica_lag: metrics
+                .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
+            snapshot_age: metrics.gauge(
+                "oldest_snapshot_seconds",
+                "The age of the snapshot that holds back most log",
+            ),
+            snapshot_log: metrics
+                .gauge("oldest_snapshot_log_bytes", "The log that it holds back, for one copy"),
+            snapshot_log_limit: metrics
+                .gauge("snapshot_log_limit_bytes", "A snapshot that holds back more is ended"),
+            archive_lag: metrics.gauge(
+                "archive_lag_milliseconds",
+                "Commits acknowledged within this time may not be in the archive",
+            ),
+            archive_gap: metrics
+                .gauge("archive_open_gap", "1 while the archive's end cannot be restored"),
+            archive_bytes: metrics.gauge("archive_stored_bytes", "About what the archive holds"),
+            loss_reports: metrics.gauge(
+                "loss_reports",
+                "Storage nodes' reports of lost commits, until acknowledged",
+            ),
+        }
+    }
+
+    pub fn count_batch(&self, batch: &Batch) {
+        self.batches.inc();
+        self.log_bytes.inc_by(batch.encoded_len() as u64);
+    }
+
+    pub fn count_message(&self, bytes: usize) {
+        self.messages.inc();
+        self.sent_bytes.inc_by(bytes as u64);
+    }
+
+    pub fn report(&self, epoch: Epoch, fleet: &FleetStatus, replicas: &[ReplicaStatus]) {
+        self.epoch.set(epoch.0.into());
+        for (copies, gauge) in (0..).zip(&self.groups_by_copies) {
+            gauge.set(fleet.copies.iter().filter(|&&count| count == copies).count() as i64);
+        }
+        self.replica_lag
+            .set(replicas.iter().map(|replica| replica.lag.as_millis() as i64).max().unwrap_or(0));
+        self.blocked_groups
+            .set(fleet.blockage.as_ref().map_or(0, |blockage| blockage.groups.len() as i64));
+        self.learners.set(fleet.storage.iter().map(|node| i64::from(node.learners)).sum());
+        self.report_archive(fleet.archive.as_ref());
+    }
+
+    fn report_archive(&self, archive: Option<&ArchiveStatus>) {
+        self.archive_lag.set(archive.map_or(0, |it| it.lag.as_millis() as i64));
+        self.archive_gap.set(archive.is_some_and(|it| it.has_open_gap).into());
+        self.archive_bytes
+            .set(archive.and_then(|it| it.survey).map_or(0, |it| it.stored_bytes as i64));
+    }
+
+    pub fn report_snapshot(&self, oldest: Option<&OldestSnapshot>) {
+        self.snapshot_age.set(oldest.map_or(0, |it| it.age.as_secs() as i64));
+        self.snapshot_log.set(oldest.map_or(0, |it| it.log_bytes as i64));
+        self.snapshot_log_limit.set(oldest.map_or(0, |it| it.limit_bytes as i64));
+    }
+
+    pub fn clear(&self) {
+        self.report_snapshot(None);
+        self.report_archive(None);
+        let own = [
+            &self.epoch,
+            &self.learners,
+            &self.blocked_groups,
+            &self.replica_lag,
+            &self.loss_reports,
+        ];
+        for gauge in own.into_iter().chain(&self.groups_by_copies) {
+            gauge.set(0);
+        }
+    }
+}
