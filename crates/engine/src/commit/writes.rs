@@ -207,18 +207,16 @@ impl Writes {
         keys
     }
 
-    /// The positions of the writes that count, in order of tree and key.
+    /// The position of each key's last write, in order of tree and key.
     pub fn sort(&mut self) -> Vec<u32> {
         self.ordered = FxHashMap::default();
-        let mut superseded = vec![false; self.writes.len()];
-        for write in self.writes.iter().filter(|write| write.older != NONE) {
-            superseded[write.older as usize] = true;
-        }
-        let positions = 0..self.writes.len() as u32;
-        let mut sorted: Vec<u32> = positions.filter(|&at| !superseded[at as usize]).collect();
-        sorted.sort_by(|&left, &right| {
+        let compare = |left: u32, right: u32| {
             self.compare(&self.writes[left as usize], &self.writes[right as usize])
-        });
+        };
+        let mut sorted: Vec<u32> = (0..self.writes.len() as u32).collect();
+        // A key's last write comes first, and so is the one that stays.
+        sorted.sort_by(|&left, &right| compare(left, right).then(right.cmp(&left)));
+        sorted.dedup_by(|left, right| compare(*left, *right).is_eq());
         sorted
     }
 

@@ -176,3 +176,31 @@ async fn a_snapshot_taken_after_a_leaf_was_built_ahead_conflicts_with_its_commit
         assert_eq!(locked.err(), Some(Error::ConcurrentUpdate), "key {key:?}");
     }
 }
+
+/// So few writes have no index, and the large value has them staged.
+#[tokio::test]
+async fn the_last_write_of_a_key_counts_in_a_commit_with_few_writes_and_a_large_value() {
+    let values: [Option<&[u8]>; 4] = [None, Some(b"short"), Some(&[1; 50]), Some(&[2; 100])];
+    let pairs = values.into_iter().flat_map(|first| values.map(|last| [first, last]));
+    // An even key is there already, and an odd one is new.
+    for (pair, key) in pairs.flat_map(|pair| [(pair, key(300)), (pair, key(301))]) {
+        let volume = MemoryVolume::new();
+        let writer = volume.writer();
+        let (tree, mut model) = even_keys(&writer, 500, 100).await;
+        let documents = tree_with(&writer, &[]).await;
+        writer.connect(0).position().await.unwrap();
+
+        let mut transaction = begin(&writer);
+        transaction.put(documents, b"large", &vec![7; 3 << 20]).await.unwrap();
+        for value in pair {
+            transaction.write_unlocked(tree, &key, value).await.unwrap();
+            match value {
+                Some(value) => model.insert(key.clone(), value.to_vec()),
+                None => model.remove(&key),
+            };
+        }
+        commit(transaction).await;
+        let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+        assert!(rows.into_iter().eq(model), "{pair:?} written to {key:?}");
+    }
+}
