@@ -110,6 +110,7 @@ impl Round {
         for graft in &large.grafts {
             let ends = [write(graft.rows.start - 1), write(graft.rows.end)];
             let tree = ends[0].tree;
+            assert_eq!(ends[1].tree, tree, "a graft lies in one tree");
             let is_spoiled = spoiled.grafts.iter().any(|it| std::ptr::eq(it.graft, graft));
             if self.lane_of(writes, ends[0]) == lane && !is_spoiled {
                 taken.push(graft.rows.clone());

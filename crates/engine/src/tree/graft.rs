@@ -46,9 +46,10 @@ impl Graft {
     /// The long runs among `count` sorted rows, going by where their keys were found to be absent.
     pub fn find<'r>(count: usize, row: impl Fn(usize) -> Row<'r>) -> Vec<Self> {
         let gap = |at| {
-            let Row { key, value, hint, .. } = row(at);
+            let Row { tree, key, value, hint } = row(at);
             let plain = value.is_some_and(|value| !External::is_needed(key, value));
-            hint.searched_leaf().filter(|_| plain).zip(hint.place().err())
+            // The page alone does not tell the tree: it may have been freed and used again since.
+            Some((tree, hint.searched_leaf().filter(|_| plain)?, hint.place().err()?))
         };
         let (mut grafts, mut start) = (Vec::new(), 0);
         while start < count {

@@ -294,3 +294,33 @@ async fn large_batches_that_divide_one_deep_tree_among_the_lanes_lose_nothing() 
         }
     }
 }
+
+/// The row for the queue and those for the new tree were all found absent at one slot of one page.
+#[tokio::test]
+async fn a_load_stays_in_its_tree_when_its_root_was_a_leaf_that_the_transaction_wrote_to() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let queue = tree_with(&writer, &[]).await;
+    let write_jobs = async |value: Option<&[u8]>| {
+        let mut transaction = begin(&writer);
+        for job in 1..=200u32 {
+            transaction.write_unlocked(queue, &job.to_be_bytes(), value).await.unwrap();
+        }
+        commit(transaction).await;
+    };
+    write_jobs(Some(&[0; 100])).await;
+
+    let mut loader = begin(&writer);
+    assert_eq!(loader.insert(queue, &[0; 4], b"urgent").await.unwrap(), None);
+    write_jobs(None).await;
+    let loaded = loader.create_tree().await.unwrap();
+    let rows: Rows = (1..=2_100u32).map(|row| (row.to_be_bytes().to_vec(), vec![1])).collect();
+    for (key, value) in &rows {
+        assert_eq!(loader.insert(loaded, key, value).await.unwrap(), None);
+    }
+    commit(loader).await;
+
+    let mut reader = begin(&volume.replica());
+    assert_eq!(all_rows(&mut reader, queue).await, Ok(vec![(vec![0; 4], b"urgent".to_vec())]));
+    assert!(all_rows(&mut reader, loaded).await == Ok(rows));
+}
