@@ -1,7 +1,7 @@
 //! Sharing cells out when they no longer fit one page.
 
-use ledgerline_log::Page;
 use ledgerline_log::page::{CAPACITY, Cell};
+use ledgerline_log::{Malformed, Page};
 
 use super::merge::{Merger, Open, Place};
 use super::parents::{Fate, Lift, replace_with};
@@ -13,6 +13,11 @@ use crate::{Key, Result};
 
 /// How full ascending inserts leave a page. The rest is for stragglers and for values that grow.
 pub(super) const FILL_BYTES: usize = CAPACITY * 9 / 10;
+/// The fewest children of an inner page that comes out of a split. It then takes two splits on one
+/// level to cause one on the next, so a tree's depth is within the logarithm of the writes to it.
+const MIN_CHILDREN: usize = 2;
+/// Keeps a level, and the one above it, within a byte. By the rule above no tree comes near it.
+const MAX_LEVEL: u8 = u8::MAX - 1;
 /// Shorter separators are left whole, as whole words compare fastest.
 const SHORT_KEY_BYTES: usize = 16;
 
@@ -128,12 +133,18 @@ impl Merger<'_> {
         let share = if run_end.is_none() { FILL_BYTES.min(total / 2) } else { FILL_BYTES };
 
         let (mut kept, mut bytes) = (Edited::new(page, edits), 0);
+        // An inner page that overflows has at least four cells, which is enough for both sides.
+        let (fewest, most) = match page.level() {
+            0 => (1, usize::MAX),
+            _ => (MIN_CHILDREN, kept.clone().count() - MIN_CHILDREN),
+        };
         let mut staying = Vec::with_capacity(page.len());
-        while run_end.is_none_or(|end| kept.edits_done < end) {
+        while staying.len() < most {
             let mut longer = kept.clone();
             let Some(cell) = longer.next() else { break };
             bytes += cell.size();
-            if bytes > share && !staying.is_empty() {
+            let is_past_run = run_end.is_some_and(|end| kept.edits_done >= end);
+            if (bytes > share || is_past_run) && staying.len() >= fewest {
                 break;
             }
             kept = longer;
@@ -161,6 +172,9 @@ impl Merger<'_> {
         let mut children =
             self.pack(tree, level, None, Edited::new(page, edits), summaries).await?;
         loop {
+            if level >= MAX_LEVEL {
+                return Err(Malformed("depth of a tree").into());
+            }
             level += 1;
             let cells: Vec<_> =
                 children.iter().map(|(key, value)| inner_cell(key, value)).collect();
@@ -181,11 +195,12 @@ impl Merger<'_> {
         tree: TreeId,
         level: u8,
         mut last_key: Option<&'c [u8]>,
-        cells: impl Iterator<Item = Cell<'c>>,
+        cells: impl Iterator<Item = Cell<'c>> + Clone,
         summaries: Summaries<'_>,
     ) -> Result<Vec<Child>> {
         let (mut children, mut filling, mut cells) = (Vec::new(), Vec::new(), cells.peekable());
-        while let Some(first) = cells.next() {
+        let mut left_over = None;
+        while let Some(first) = left_over.take().or_else(|| cells.next()) {
             let mut bytes = first.size();
             filling.clear();
             filling.push(first);
@@ -196,6 +211,13 @@ impl Merger<'_> {
             {
                 bytes += cell.size();
                 filling.push(cell);
+            }
+            if level > 0 && cells.clone().take(MIN_CHILDREN).count() == 1 {
+                // The last cell must not have a page to itself. Any three cells fit one.
+                match filling.len() > MIN_CHILDREN {
+                    true => left_over = filling.pop(),
+                    false => filling.extend(cells.next()),
+                }
             }
             let id = self.allocate(1).await?;
             self.plan.fresh.format(id, tree.0, level, &filling);

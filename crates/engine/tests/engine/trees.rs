@@ -324,3 +324,37 @@ async fn a_load_stays_in_its_tree_when_its_root_was_a_leaf_that_the_transaction_
     assert_eq!(all_rows(&mut reader, queue).await, Ok(vec![(vec![0; 4], b"urgent".to_vec())]));
     assert!(all_rows(&mut reader, loaded).await == Ok(rows));
 }
+
+/// Three such keys fill a page. A tree whose inner pages have two children or more has fewer of those
+/// than leaves, and no more leaves than rows.
+#[tokio::test]
+async fn long_keys_in_any_order_take_pages_in_proportion_to_their_number() {
+    const STEPS: usize = 600;
+    let key = |letter: &str, length, number: usize| format!("{}{number:05}", letter.repeat(length));
+    let orders: [&dyn Fn(usize) -> [String; 2]; 5] = [
+        &|step| [key("a", 2670, step), key("b", 2600, 99_999 - step)],
+        &|step| [key("a", 2600, step), key("b", 2670, 99_999 - step)],
+        &|step| [key("a", 2690, step), key("a", 2690, 99_999 - step)],
+        &|step| [key("a", 2690, 2 * step + 1), key("a", 2690, 2 * step)],
+        &|step| [key("a", 2690, 99_999 - 2 * step), key("a", 2690, 99_998 - 2 * step)],
+    ];
+    for (order, keys_of) in orders.into_iter().enumerate() {
+        let volume = MemoryVolume::new();
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        for step in 0..STEPS {
+            let mut transaction = begin(&writer);
+            for key in keys_of(step) {
+                transaction.put(tree, key.as_bytes(), b"").await.unwrap();
+            }
+            commit(transaction).await;
+            let (rows, pages) = (2 * (step + 1), volume.pages());
+            assert!(pages < 2 * rows + 16, "{pages} pages for {rows} rows in order {order}");
+        }
+        let mut reader = begin(&volume.replica());
+        let snapshot = reader.statement().unwrap();
+        let stretch = reader.check_pages(&snapshot, tree, &[], usize::MAX).await.unwrap();
+        assert!(stretch.end.is_none() && stretch.bad_page.is_none(), "{stretch:?}");
+        assert_eq!(all_rows(&mut reader, tree).await.unwrap().len(), 2 * STEPS);
+    }
+}
