@@ -30,6 +30,10 @@ pub struct VolumeState {
     pub history: History,
     pub layout: Layout,
     pub marks: BTreeMap<NodeId, Mark>,
+    /// A copy of the value under [`CLUSTER_KEY`], so that whoever has the volume's value can put that
+    /// one back. A volume that was made without it gains it with the next claim.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub cluster: Option<u64>,
 }
 
 decode_only_if_sound!(VolumeState);

@@ -145,7 +145,8 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
     }
     let (holder, history) = (Claimant::default(), longest.history.clone());
-    let state = VolumeState { epoch, holder, history, layout, marks: BTreeMap::new() };
+    let cluster = Some(longest.cluster);
+    let state = VolumeState { epoch, holder, history, layout, marks: BTreeMap::new(), cluster };
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 

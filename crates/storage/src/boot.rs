@@ -200,8 +200,8 @@ impl Process {
     /// The cluster's id, which the first empty node draws.
     async fn cluster(&self, identity: Option<&Identity>) -> Result<u64, StartError> {
         loop {
-            let stored = self.ask(|| meta::read::<u64>(&*self.meta, CLUSTER_KEY)).await?;
-            match (stored.map(|it| it.value), identity.map(|it| it.cluster)) {
+            let stored = self.ask(|| meta::cluster_id(&*self.meta)).await?;
+            match (stored, identity.map(|it| it.cluster)) {
                 (Some(cluster), None) => return Ok(cluster),
                 (stored, Some(ours)) => {
                     return stored.filter(|it| *it == ours).ok_or(StartError::OtherCluster);

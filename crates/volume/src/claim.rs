@@ -63,7 +63,8 @@ pub async fn claim(
         nonce: node.host.random(),
     };
     // A new cluster has its id before any registration. A store that is being put back gets it last.
-    let is_new = suspected.is_none() && store.get(CLUSTER_KEY).await?.is_some();
+    let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
+    let is_new = suspected.is_none() && cluster.is_some();
     let registrations = read_registrations(store).await?;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
@@ -85,6 +86,7 @@ pub async fn claim(
                 let mut state = VolumeState {
                     epoch: current.value.epoch.next(),
                     holder: holder.clone(),
+                    cluster: current.value.cluster.or(cluster),
                     ..current.value
                 };
                 // Only then, or claims on an old copy of the metadata would catch up with the disks.
@@ -96,7 +98,14 @@ pub async fn claim(
             None if is_new => {
                 let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
                 let (history, marks) = (History::default(), BTreeMap::new());
-                VolumeState { epoch: Epoch(1), holder: holder.clone(), history, layout, marks }
+                VolumeState {
+                    epoch: Epoch(1),
+                    holder: holder.clone(),
+                    history,
+                    layout,
+                    marks,
+                    cluster,
+                }
             }
             _ => return Ok(None),
         };

@@ -160,7 +160,11 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         move |_: &Link, frame: Bytes| drop(replies.try_send(Input::Reply(frame, clock.now())));
 
     tracing::info!("{} claimed epoch {}", config.name, epoch.0);
-    node.bulletin.lock().recorded = Revision::of(&state);
+    {
+        let mut bulletin = node.bulletin.lock();
+        bulletin.recorded = Revision::of(&state);
+        bulletin.cluster = bulletin.cluster.or(state.cluster);
+    }
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
     let mut holding = Holding {

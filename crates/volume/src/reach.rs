@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT};
 use ledgerline_protocol::message::Ask;
-use ledgerline_protocol::metadata::{CLUSTER_KEY, DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 
 use crate::Config;
 use crate::node::Node;
@@ -77,7 +77,7 @@ async fn check_store(node: &Node) -> Result<(), meta::Error> {
     let register = |stored| (stored != Some(entry.clone())).then(|| entry.clone());
     meta::update(&*node.meta, &format!("{DATABASE_PREFIX}{name}"), register).await?;
 
-    let stored = meta::read::<u64>(&*node.meta, CLUSTER_KEY).await?.map(|it| it.value);
+    let stored = meta::cluster_id(&*node.meta).await?;
     let mut bulletin = node.bulletin.lock();
     bulletin.cluster = bulletin.cluster.or(stored);
     bulletin.status.metadata_lost = stored != bulletin.cluster;

@@ -52,7 +52,7 @@ async fn write_missing(
     registrations: &Registrations,
 ) -> Result<(), Error> {
     let store = &*node.meta;
-    let cluster = node.bulletin.lock().cluster.ok_or(Error::UnknownCluster)?;
+    let cluster = state.cluster.or(node.bulletin.lock().cluster).ok_or(Error::UnknownCluster)?;
     if meta::read::<u64>(store, CLUSTER_KEY).await?.is_some_and(|it| it.value != cluster) {
         return Err(Error::OtherCluster);
     }
@@ -62,7 +62,8 @@ async fn write_missing(
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
     let _: Put = meta::write_if(store, VOLUME_KEY, None, state).await.map_err(unavailable)?;
-    // Last, since no storage node starts, and no new volume is made, without it.
+    // Last, since no storage node starts, and no new volume is made, without it. Should we die
+    // first, any node finishes this (`meta::cluster_id`).
     let _: Put = meta::write_if(store, CLUSTER_KEY, None, &cluster).await.map_err(unavailable)?;
     Ok(())
 }

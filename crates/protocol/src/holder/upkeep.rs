@@ -158,6 +158,7 @@ impl Holder {
             history,
             layout,
             marks,
+            cluster: self.state.cluster,
         };
         if next != self.state {
             self.actions.push_back(Action::Record(Box::new(next.clone())));

@@ -220,7 +220,7 @@ fn a_hole_below_what_every_peer_has_folded_is_filled_by_a_copy() {
     });
 }
 
-async fn witnesses(stage: &Stage) -> Vec<Witness> {
+pub async fn witnesses(stage: &Stage) -> Vec<Witness> {
     let mut witnesses = Vec::new();
     for node in stage.of_kind(Kind::Storage) {
         let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();

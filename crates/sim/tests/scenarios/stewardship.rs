@@ -2,12 +2,17 @@
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_meta as meta;
-use ledgerline_protocol::metadata::CLUSTER_KEY;
+use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
 use ledgerline_protocol::status::Reason;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::plan::Plan;
+use ledgerline_sim::referee::metadata::Unsure;
+use ledgerline_volume::admin;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, six_nodes, spare_nodes};
+use crate::recovery::witnesses;
+use crate::stage::{
+    MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes, spare_nodes,
+};
 
 fn cut_between(stage: &Stage, node: &Node, others: &[Node]) {
     for other in others {
@@ -112,6 +117,62 @@ fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and
         stage.restart(&stage.storage_in(2));
         stage.heal_and_audit().await;
     });
+}
+
+#[test]
+fn a_writer_that_has_only_just_made_the_volume_puts_an_emptied_store_back() {
+    play_from_the_start(6, six_nodes, async |stage| {
+        // The database nodes first look at the store before it has the cluster's id.
+        stage.power_off(&stage.of_kind(Kind::Storage));
+        stage.wait(50 * MILLISECOND).await;
+        stage.restart(&stage.of_kind(Kind::Storage));
+        stage.await_writer().await;
+        empty_the_store(stage);
+        stage.until("the store is put back", || stage.recorded().is_some()).await;
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
+    let registrations = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| format!("storage/{name}"));
+    let keys = registrations.into_iter().chain([VOLUME_KEY, CLUSTER_KEY].map(String::from));
+    for (fatal, disk_is_replaced) in keys.flat_map(|key| [(key.clone(), false), (key, true)]) {
+        play_times(1, six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let (fatal, (reach, mut reached)) = (fatal.clone(), tokio::sync::mpsc::channel(1));
+            *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+                (key == fatal).then(|| {
+                    _ = reach.try_send(());
+                    Unsure::ArrivesAfter(3600 * SECOND)
+                })
+            }));
+            empty_the_store(stage);
+            reached.recv().await;
+            // No node that has read the cluster's id is left to remember it.
+            stage.power_off(&stage.of_kind(Kind::Database));
+            *stage.write_fault.lock() = None;
+
+            if stage.recorded().is_none() {
+                stage.restart(&stage.of_kind(Kind::Database));
+                stage.always("no new volume", 5 * SECOND, || stage.recorded().is_none()).await;
+                stage.power_off(&stage.of_kind(Kind::Database));
+                stage.power_off(&stage.of_kind(Kind::Storage));
+                let witnesses = witnesses(stage).await;
+                admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
+            }
+            if disk_is_replaced {
+                stage.wipe(&stage.nodes("a1"));
+                stage.restart(&stage.nodes("a1"));
+                stage.wait(SECOND).await;
+            }
+            stage.heal_and_audit().await;
+            stage.restart(&stage.of_kind(Kind::Storage));
+            stage.commit().await;
+            assert!(stage.last_cut() >= acknowledged);
+        });
+    }
 }
 
 #[test]

@@ -98,6 +98,7 @@ impl Writer {
         let geometry = Geometry { stripe_groups: GROUPS as u32, group_pages: 1 << 30 };
         let (nodes, groups, next_segment) = (BTreeMap::new(), Vec::new(), SegmentId(0));
         let volume = VolumeState {
+            cluster: None,
             epoch: EPOCH,
             holder: Default::default(),
             history: history.clone(),

@@ -141,7 +141,14 @@ impl Holder {
             next_segment: SegmentId(0),
         };
         let (epoch, history, marks) = (self.epoch, self.history.clone(), self.marks.clone());
-        let state = VolumeState { epoch, holder: Default::default(), history, layout, marks };
+        let state = VolumeState {
+            epoch,
+            holder: Default::default(),
+            history,
+            layout,
+            marks,
+            cluster: None,
+        };
         while ledgerline_meta::update(&*self.meta, VOLUME_KEY, |_| Some(state.clone()))
             .await
             .is_err()
