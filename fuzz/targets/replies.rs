@@ -84,7 +84,7 @@ impl Writer {
             (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         let (now, holder, marks) = Default::default();
-        let state = VolumeState { epoch: EPOCH, holder, history, layout, marks };
+        let state = VolumeState { epoch: EPOCH, holder, history, layout, marks, cluster: None };
         let policy = RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() };
         Self { now, holder: Holder::new(now, state, fleet, fan_out, policy, true), open: None }
     }
