@@ -2,6 +2,7 @@
 //! and a disk. Product code reaches these only through a [`Host`], so that the simulator can run
 //! the shipped code from a seed.
 
+mod ask;
 mod backoff;
 mod bad_frames;
 mod disk;

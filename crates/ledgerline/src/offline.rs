@@ -75,7 +75,9 @@ pub async fn rebuild_metadata(
     let absent =
         observer.cluster.with_role(Role::Storage).filter(|node| !has_testified(&node.name));
     admin::check_absent(absent.filter_map(|node| node.zone.as_deref()))?;
-    let state = admin::rebuild_metadata(&*observer.meta, &witnesses, &lost).await?;
+    let storage = observer.cluster.with_role(Role::Storage);
+    let addresses = storage.map(|it| (it.name.clone(), it.advertised().to_string())).collect();
+    let state = admin::rebuild_metadata(&*observer.meta, &witnesses, &lost, &addresses).await?;
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
     if !lost.is_empty() {

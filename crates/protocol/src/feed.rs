@@ -46,6 +46,8 @@ pub enum Call {
         claim: u64,
         batches: Vec<Shipment>,
     },
+    /// Answered by [`Notice::Identity`].
+    Identify,
 }
 
 impl Message for Call {
@@ -116,6 +118,11 @@ pub enum Notice {
     /// This node has claimed an epoch, or is about to, and has not opened.
     Recovering,
     NotHolder,
+    Identity {
+        name: String,
+        /// The value of [`crate::metadata::CLUSTER_KEY`], once the node has read it.
+        cluster: Option<u64>,
+    },
 }
 
 impl Message for Notice {

@@ -20,6 +20,8 @@ use crate::{Layout, NodeId, SegmentId, placement};
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
 /// resumes this far above the highest seen, so that none is used twice.
 const GAP: u32 = 10_000;
+/// Nothing can listen here.
+const NOWHERE: &str = "127.0.0.1:0";
 
 /// One disk's account.
 #[derive(Clone, Debug)]
@@ -44,6 +46,20 @@ pub struct Rebuilt {
     pub cluster: u64,
     pub state: VolumeState,
     pub registrations: BTreeMap<String, Registration>,
+}
+
+impl Rebuilt {
+    /// Puts each node at the address that is configured for its name, or else nowhere until it
+    /// registers. The disks may be copies, and the addresses on them those of nodes that still run.
+    pub fn relocate(&mut self, configured: &BTreeMap<String, String>) {
+        let address = |name: &String| configured.get(name).map_or(NOWHERE, |it| it).to_owned();
+        for (name, entry) in &mut self.registrations {
+            entry.address = address(name);
+        }
+        for node in self.state.layout.nodes.values_mut() {
+            node.address = address(&node.name);
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -52,11 +52,13 @@ impl Repair {
         &mut self,
         now: Instant,
         next: &mut Layout,
+        roster: &Roster,
         registrations: &BTreeMap<String, Registration>,
     ) {
         let zones: BTreeSet<String> = next.nodes.values().map(|node| node.zone.clone()).collect();
         for (name, entry) in registrations.iter().filter(|(_, entry)| zones.contains(&entry.zone)) {
             match next.nodes.get_mut(&entry.id) {
+                Some(_) if roster.outlives(now, entry.id, entry.boot) => {}
                 Some(node) => node.address.clone_from(&entry.address),
                 None => {
                     tracing::info!(node = name, zone = entry.zone, "a new disk joins the fleet");
@@ -92,10 +94,13 @@ impl Repair {
 
     /// Adds newcomers to `next` where they are needed, and withdraws those that no longer are.
     pub fn plan(&self, now: Instant, next: &mut Layout, roster: &Roster, changes: &Changes) {
-        let usable = |node| self.is_usable(now, roster, node);
+        let usurpers = roster.usurpers(now, next);
+        let usable = |node| self.is_usable(now, roster, node) && !usurpers.contains(&node);
         let mut placer = Placer::new(next, usable);
         // Where commits are waiting, a slow or draining node is better than none.
-        let last_resort = Placer::new(next, |node| roster.condition(now, node) == Condition::Up);
+        let last_resort = Placer::new(next, |node| {
+            roster.condition(now, node) == Condition::Up && !usurpers.contains(&node)
+        });
         let settled = now.since(self.last_arrival) > ARRIVALS_SETTLE;
         let overloaded = if settled { placer.overloaded() } else { Vec::new() };
         let mut moves = next.groups.iter().flatten().filter(|seat| seat.newcomer.is_some()).count();
@@ -110,7 +115,7 @@ impl Repair {
                 let Seat { voter, newcomer } = next.groups[group][index];
                 if let Some(new) = newcomer {
                     let lost = match roster.condition(now, new.node) {
-                        Condition::Up => false,
+                        Condition::Up => usurpers.contains(&new.node),
                         Condition::Away(time) => time > URGENT_GRACE,
                         Condition::Gone => true,
                     };

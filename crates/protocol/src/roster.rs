@@ -1,7 +1,7 @@
 //! What the epoch's holder knows of each storage node: whether it answers, and whether its disk can
 //! be believed (R9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -31,7 +31,9 @@ pub struct Contact {
     pub slow_since: Option<Instant>,
     pub full_since: Option<Instant>,
     pub draining: bool,
-    /// For good.
+    /// As in the layout.
+    pub address: String,
+    /// For good if it is registered. Our own verdict is on whatever answered at `address`.
     pub condemned: bool,
     /// Another disk has started under this node's name. This one may yet be put back.
     pub superseded: bool,
@@ -75,8 +77,13 @@ impl Roster {
 
     pub fn set_layout(&mut self, layout: &Layout) {
         self.contacts.retain(|node, _| layout.nodes.contains_key(node));
-        for &node in layout.nodes.keys() {
-            self.contacts.entry(node).or_default();
+        for (&id, node) in &layout.nodes {
+            let contact = self.contacts.entry(id).or_default();
+            if contact.address != node.address {
+                // What failed its check may have been a copy. This one is held against the mark anew.
+                contact.condemned = false;
+                contact.address.clone_from(&node.address);
+            }
         }
     }
 
@@ -177,6 +184,29 @@ impl Roster {
         self.get(node).is_some_and(|contact| {
             !contact.condemned && contact.heard.is_some_and(|heard| now.since(heard) < UP_WITHIN)
         })
+    }
+
+    /// Whether a boot before `boot` still answers, so that the disk has been copied, not moved (R14).
+    pub fn outlives(&self, now: Instant, node: NodeId, boot: u64) -> bool {
+        self.get(node).is_some_and(|contact| {
+            let silence = contact.heard.map(|heard| now.since(heard.max(self.attentive_since)));
+            !contact.condemned
+                && contact.mark.boot < boot
+                && silence.is_some_and(|it| it < UP_WITHIN)
+        })
+    }
+
+    /// The disks that have taken the name of one which still answers at another address (R14).
+    pub fn usurpers(&self, now: Instant, layout: &Layout) -> BTreeSet<NodeId> {
+        let is_superseded = |id| self.get(id).is_some_and(|contact| contact.superseded);
+        let owners =
+            layout.nodes.iter().filter(|&(&id, _)| is_superseded(id) && self.answers(now, id));
+        let usurpers = owners.flat_map(|(_, owner)| {
+            layout.nodes.iter().filter(move |&(&id, node)| {
+                node.name == owner.name && node.address != owner.address && !is_superseded(id)
+            })
+        });
+        usurpers.map(|(&id, _)| id).collect()
     }
 
     pub fn has_just_answered(&self, now: Instant, node: NodeId) -> bool {

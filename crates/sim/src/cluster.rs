@@ -50,6 +50,8 @@ struct NodeParts {
 struct NodeState {
     /// Raised to have the node come back at another address.
     port: u32,
+    /// The name that it runs under, if that is not its machine's.
+    alias: Option<String>,
     database: Option<Database>,
 }
 
@@ -289,7 +291,7 @@ impl World {
 
     fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
         let config = ledgerline_storage::Config {
-            name: node.name().to_owned(),
+            name: node.configured_name(),
             zone: ZONES[node.zone()].to_owned(),
             listen: node.address(),
             advertise: node.address(),
@@ -308,7 +310,7 @@ impl World {
     fn boot_database(self: &Arc<Self>, node: &Node, process: &Process) {
         let Plan { groups, group_bytes, fan_out, repair, .. } = self.plan;
         let config = ledgerline_volume::Config {
-            name: node.name().to_owned(),
+            name: node.configured_name(),
             zone: ZONES[node.zone()].to_owned(),
             listen: node.address(),
             advertise: node.address(),
@@ -365,6 +367,15 @@ impl Node {
     /// Takes effect at the next start.
     pub fn change_address(&self) {
         self.0.state.lock().port += 1;
+    }
+
+    /// Has it run under the name of `other` from its next start.
+    pub fn impersonate(&self, other: &Node) {
+        self.0.state.lock().alias = Some(other.name().to_owned());
+    }
+
+    fn configured_name(&self) -> String {
+        self.0.state.lock().alias.clone().unwrap_or_else(|| self.name().to_owned())
     }
 
     pub fn database(&self) -> Option<Database> {

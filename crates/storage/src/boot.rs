@@ -1,7 +1,7 @@
 //! Starting: judge the disk against the metadata store (R9), register, and only then listen.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_host::{Backoff, Disk, Host, Priority};
@@ -17,6 +17,7 @@ use crate::background::{flush, merge, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
+use crate::namesake::Whereabouts;
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
@@ -34,6 +35,11 @@ pub enum StartError {
     OtherNode { name: String, zone: String },
     #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
     OtherCluster,
+    #[error(
+        "{name} is already running at {address}, so this is a copy of it; see \"Copying a \
+         cluster\" in the operations guide"
+    )]
+    Namesake { name: String, address: String },
     #[error("{0}; see OldMetadata in the runbook")]
     OldMetadata(OldMetadata),
     #[error(transparent)]
@@ -56,6 +62,8 @@ struct Process {
     disk: Arc<dyn Disk>,
     meta: Arc<dyn meta::Store>,
     config: Config,
+    /// The disk that this process started on, if it was last known at another address.
+    moved: OnceLock<NodeId>,
 }
 
 /// Starts a node, which then runs for the life of the process. Resolves once it listens, however
@@ -67,7 +75,7 @@ pub async fn start(
     config: Config,
 ) -> Result<(), StartError> {
     let (ready, outcome) = oneshot::channel();
-    let process = Process { host: host.clone(), disk, meta, config };
+    let process = Process { host: host.clone(), disk, meta, config, moved: OnceLock::new() };
     host.runtime.spawn_dedicated("journal", Priority::Foreground, Box::pin(process.run(ready)));
     match outcome.await {
         Ok(outcome) => outcome,
@@ -116,6 +124,13 @@ impl Process {
         let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
         let volume = volume.map(|it| it.value);
 
+        let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
+        known.refuse_namesake(host, cluster).await?;
+        let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
+        if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
+            self.moved.get_or_init(|| id);
+        }
+
         let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
         let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
         let known_loss = registered.as_ref().and_then(|it| it.lost_commits);
@@ -155,15 +170,17 @@ impl Process {
         // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
         // is registered only once it exists, or a new volume could be laid out on one that never will.
         if let Some((id, ref reason)) = condemned {
-            if accused != Some(id) && !was_condemned(id) {
-                second_opinion::wait(host, &*self.meta, id, reason).await;
+            // A disk that has moved may be a copy, and the verdict would fall on the original too.
+            let may_sentence = self.moved.get() != Some(&id);
+            if accused == Some(id) && may_sentence {
+                self.sentence(&key, id).await?;
             }
-            let sentence = |entry: Option<Registration>| {
-                let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
-                entry.condemned.push(id);
-                Some(entry)
-            };
-            self.ask(|| meta::update(&*self.meta, &key, sentence)).await?;
+            second_opinion::wait(host, &*self.meta, id, reason).await;
+            // That may have taken hours, and have ended because the original's cluster started.
+            known.refuse_namesake(host, cluster).await?;
+            if may_sentence {
+                self.sentence(&key, id).await?;
+            }
         }
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
@@ -181,6 +198,16 @@ impl Process {
             store.metrics.condemned.inc();
         }
         Ok((store, node))
+    }
+
+    /// Records that the disk is condemned for good.
+    async fn sentence(&self, key: &str, id: NodeId) -> Result<(), meta::Error> {
+        let sentence = |entry: Option<Registration>| {
+            let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
+            entry.condemned.push(id);
+            Some(entry)
+        };
+        self.ask(|| meta::update(&*self.meta, key, sentence)).await.map(drop)
     }
 
     /// `None` if there is none that can be read.

@@ -16,6 +16,7 @@ mod layer;
 mod listing;
 mod load;
 mod metrics;
+mod namesake;
 mod node;
 mod orders;
 mod peer;

@@ -1,4 +1,4 @@
-//! Before a node condemns its own disk, it makes sure that the volume can do without it.
+//! Before a node gives its disk up, on whosever word, it makes sure that the volume can do without it.
 //!
 //! The verdict is for good, and is right for one bad disk. But if many disks fail their check at
 //! once, the fault is more likely in the check: a wrong build, say. With fewer than three other
@@ -41,6 +41,10 @@ pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &s
         if let (Ok(volume), Ok(registrations)) = (volume, registrations) {
             fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
             let groups = volume.map(|it| it.value.layout.groups).unwrap_or_default();
+            // One that is condemned may still answer, but is about to go too.
+            for id in registrations.iter().flat_map(|(_, entry)| &entry.value.condemned) {
+                sound.lock().remove(id);
+            }
             let wanted = unheard_voters(&groups, disk, &sound.lock());
             if wanted.is_empty() {
                 return;

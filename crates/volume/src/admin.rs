@@ -1,5 +1,7 @@
 //! Operators' commands. Each changes only the metadata store; the epoch's holder does the rest.
 
+use std::collections::BTreeMap;
+
 use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
@@ -78,13 +80,16 @@ pub async fn remove(store: &dyn Store, name: &str) -> Result<(), Error> {
 }
 
 /// Fills an empty metadata store from every storage node's account of itself. The whole cluster
-/// must be stopped. Can be run again if it is interrupted.
+/// must be stopped. Can be run again if it is interrupted. `addresses` are the configured ones, by name.
 pub async fn rebuild_metadata(
     store: &dyn Store,
     witnesses: &[Witness],
     lost: &[LostNode],
+    addresses: &BTreeMap<String, String>,
 ) -> Result<VolumeState, Error> {
-    let Rebuilt { cluster, state, registrations } = rebuild::rebuild(witnesses, lost)?;
+    let mut rebuilt = rebuild::rebuild(witnesses, lost)?;
+    rebuilt.relocate(addresses);
+    let Rebuilt { cluster, state, registrations } = rebuilt;
     for (name, entry) in registrations {
         meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |old| {
             old.is_none().then(|| entry.clone())

@@ -206,7 +206,7 @@ impl Follower<'_> {
                 (self.failed_claims, self.next_claim) = (0, now);
                 suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
             }
-            Notice::Skip(_) | Notice::Fresh { .. } => {}
+            Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => self.adopt_map(*map).await,
             Notice::TakeOver { epoch } => self.claim(Some(epoch), true),
             Notice::Recovering => suspicion.into_iter().for_each(|it| it.handle_alive(now, false)),

@@ -11,6 +11,7 @@ mod following;
 mod holding;
 mod links;
 mod listing;
+mod namesake;
 mod node;
 mod pacing;
 mod points;
@@ -102,6 +103,7 @@ impl Volume {
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
         let roles = async move {
+            namesake::refuse(&node).await;
             let mut replica = Replica::new(node.clone(), compute);
             loop {
                 let claim = following::follow(&node, &mut replica).await;

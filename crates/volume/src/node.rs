@@ -48,6 +48,8 @@ pub struct Bulletin {
     pub copies_reached: usize,
     /// The cluster's id, as first read from the metadata store.
     pub cluster: Option<u64>,
+    /// No other process was found under this node's name, so it may register.
+    pub owns_name: bool,
 }
 
 pub struct Node {
@@ -88,6 +90,10 @@ impl Node {
                 if let Some(inbox) = inbox {
                     inbox.receive_from_neighbour(claim, batches, frame.len());
                 }
+            }
+            Ok(Call::Identify) => {
+                let (name, cluster) = (node.config.name.clone(), node.bulletin.lock().cluster);
+                link.send(codec::encode(&Notice::Identity { name, cluster }));
             }
             Err(cause) => node.bad_frames.record::<Call>(&cause),
         };

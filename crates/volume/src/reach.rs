@@ -71,10 +71,11 @@ pub async fn watch_store(node: Arc<Node>) {
     }
 }
 
-async fn check_store(node: &Node) -> Result<(), meta::Error> {
+pub async fn check_store(node: &Node) -> Result<(), meta::Error> {
     let Config { name, zone, advertise, sql_address, http_address, .. } = node.config.clone();
     let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
-    let register = |stored| (stored != Some(entry.clone())).then(|| entry.clone());
+    let owns_name = node.bulletin.lock().owns_name;
+    let register = |stored| (owns_name && stored != Some(entry.clone())).then(|| entry.clone());
     meta::update(&*node.meta, &format!("{DATABASE_PREFIX}{name}"), register).await?;
 
     let stored = meta::cluster_id(&*node.meta).await?;

@@ -100,7 +100,7 @@ impl Holder {
 
     fn next_layout(&mut self, now: Instant) -> Layout {
         let mut next = self.state.layout.clone();
-        self.repair.enrol(now, &mut next, &self.registrations);
+        self.repair.enrol(now, &mut next, &self.roster, &self.registrations);
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
             let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
@@ -113,10 +113,11 @@ impl Holder {
             }
             self.repair.plan(now, &mut next, &self.roster, &self.changes);
         }
+        let usurpers = self.roster.usurpers(now, &next);
         if self.is_open()
             && self.headroom() < wanted_headroom(next.geometry)
             && placement::add_stripe(&mut next, |node| {
-                self.repair.is_usable(now, &self.roster, node)
+                self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
             })
         {
             tracing::info!(groups = next.groups.len(), "the volume gains groups");

@@ -176,3 +176,14 @@ fn a_rolled_back_disk_is_condemned_for_good_and_an_old_boot_is_not_heard() {
     assert_eq!(roster.check(at(3), node, Boot { number: 3, position: 24 }, 99), Verdict::Condemned);
     assert_eq!(roster.check(at(4), node, Boot { number: 4, position: 99 }, 99), Verdict::Condemned);
 }
+
+#[test]
+fn the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address() {
+    let (Script { mut roster, mut layout, .. }, node) = (Script::new(), NodeId(0));
+    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
+    for (number, position, verdict) in [(2, 19, Verdict::Condemned), (3, 20, Verdict::Sound)] {
+        layout.nodes.get_mut(&node).unwrap().address = format!("elsewhere-{number}");
+        roster.set_layout(&layout);
+        assert_eq!(roster.check(at(1), node, Boot { number, position }, position), verdict);
+    }
+}

@@ -9,6 +9,7 @@ mod disks;
 mod failover;
 mod feed;
 mod membership;
+mod namesakes;
 mod overload;
 mod planted;
 mod recovery;

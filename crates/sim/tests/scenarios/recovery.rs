@@ -250,9 +250,32 @@ fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
         let witnesses = witnesses(stage).await;
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
-        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
+        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &Default::default())
+            .await
+            .unwrap();
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
+    });
+}
+
+#[test]
+fn rebuilt_metadata_leads_nobody_to_the_addresses_on_the_disks() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+
+        let witnesses = witnesses(stage).await;
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        let configured = [("a1".to_owned(), "a1:7".to_owned())].into();
+        let rebuilt = admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &configured);
+        for node in rebuilt.await.unwrap().layout.nodes.values() {
+            assert_ne!(node.address, stage.named(&node.name).address());
+            assert_eq!(node.address == "a1:7", node.name == "a1");
+        }
+        stage.heal_and_audit().await;
     });
 }
 
@@ -289,7 +312,9 @@ fn lost_metadata_is_rebuilt_without_the_disks_of_a_zone_and_a_node() {
 
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
-        admin::rebuild_metadata(&*stage.bystander, &left, &lost).await.unwrap();
+        admin::rebuild_metadata(&*stage.bystander, &left, &lost, &Default::default())
+            .await
+            .unwrap();
         let is_left = |node: &Node| lost.iter().all(|it| it.name != node.name());
         stage.restart(&Vec::from_iter(stage.all().into_iter().filter(is_left)));
         let reason = || stage.blockage().map(|blockage| blockage.reason);
@@ -339,7 +364,9 @@ fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_th
 
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;
-        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
+        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &Default::default())
+            .await
+            .unwrap();
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
     });

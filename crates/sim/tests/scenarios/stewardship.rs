@@ -160,7 +160,9 @@ fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
                 stage.power_off(&stage.of_kind(Kind::Database));
                 stage.power_off(&stage.of_kind(Kind::Storage));
                 let witnesses = witnesses(stage).await;
-                admin::rebuild_metadata(&*stage.bystander, &witnesses, &[]).await.unwrap();
+                admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &Default::default())
+                    .await
+                    .unwrap();
             }
             if disk_is_replaced {
                 stage.wipe(&stage.nodes("a1"));

@@ -1,0 +1,139 @@
+//! A second process under a node's name, on a copy of its disk or on an empty one (R14).
+
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
+use ledgerline_sim::cluster::{Kind, Node};
+
+use crate::stage::{SECOND, Stage, play, six_nodes, spare_nodes};
+
+/// Another machine, with what `original` has now. It is not started.
+fn copy_of(stage: &Stage, original: &Node) -> Node {
+    let copy = stage.add(original.kind(), original.zone());
+    copy.kill();
+    copy.impersonate(original);
+    copy.drive().restore(&original.drive().image());
+    copy
+}
+
+fn set_cut(stage: &Stage, one: &Node, other: &Node) {
+    stage.sim.net().cut(one.id(), other.id());
+    stage.sim.net().cut(other.id(), one.id());
+}
+
+/// Whether some group has a voter or a newcomer at the node's address.
+fn is_seated(stage: &Stage, node: &Node) -> bool {
+    let layout = &stage.recorded().unwrap().layout;
+    let mut segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
+    segments.any(|segment| layout.nodes[&segment.node].address == node.address())
+}
+
+#[test]
+fn a_node_does_not_start_beside_a_running_one_of_its_name() {
+    for (name, empty) in [("a1", false), ("a1", true), ("db1", true), ("db2", true)] {
+        play(six_nodes, async |stage| {
+            let original = stage.named(name);
+            let copy = copy_of(stage, &original);
+            if empty {
+                copy.drive().wipe();
+            }
+            stage.longest_commit(2 * SECOND).await;
+            let files = copy.drive().files();
+            stage.boot(&copy);
+            stage.until("the copy stops", || copy.halted().is_some()).await;
+            assert!(copy.halted().unwrap().contains(&original.address()));
+            assert_eq!(copy.drive().files(), files);
+            stage.commit().await;
+            assert_eq!(stage.counter("storage_condemned"), 0);
+        });
+    }
+}
+
+#[test]
+fn an_old_copy_that_cannot_reach_the_original_does_not_condemn_it() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        let (disk, copy) = (stage.disk_of(&original), copy_of(stage, &original));
+        stage.longest_commit(2 * SECOND).await;
+        set_cut(stage, &copy, &original);
+        stage.boot(&copy);
+        stage.longest_commit(15 * SECOND).await;
+        copy.kill();
+        stage.boot(&original);
+        stage.longest_commit(5 * SECOND).await;
+        let kept = ledgerline_storage::inspect(&*original.start().disk(), false).await.unwrap();
+        assert_eq!(kept.id, disk);
+    });
+}
+
+#[test]
+fn a_fresh_copy_is_not_followed_while_the_original_answers_the_writer() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        let copy = copy_of(stage, &original);
+        set_cut(stage, &copy, &original);
+        stage.boot(&copy);
+        stage.always("the original is seated", 15 * SECOND, || is_seated(stage, &original)).await;
+
+        // It may also have been a move, from a machine that was slow to die.
+        original.power_off();
+        stage.until("the copy is followed", || is_seated(stage, &copy)).await;
+    });
+}
+
+#[test]
+fn a_new_disk_gets_no_segment_while_the_last_of_its_name_answers_elsewhere() {
+    play(
+        |plan| plan.groups = 8,
+        async |stage| {
+            let original = stage.named("a1");
+            let twin = copy_of(stage, &original);
+            twin.drive().wipe();
+            set_cut(stage, &twin, &original);
+            stage.boot(&twin);
+            stage.always("the twin has nothing", 15 * SECOND, || !is_seated(stage, &twin)).await;
+
+            original.power_off();
+            stage.until("it replaces the original", || is_seated(stage, &twin)).await;
+        },
+    );
+}
+
+#[test]
+fn a_disk_is_not_given_up_on_anybodys_word_until_three_other_copies_answer() {
+    play(six_nodes, async |stage| {
+        let (node, others) = (stage.named("a1"), stage.nodes("a2 b1 b2"));
+        let disk = stage.disk_of(&node);
+        stage.power_off(&others);
+        let condemn = |entry: Option<Registration>| {
+            Some(Registration { condemned: vec![disk], ..entry.unwrap() })
+        };
+        let key = format!("{STORAGE_PREFIX}a1");
+        ledgerline_meta::update(&*stage.bystander, &key, condemn).await.unwrap();
+        let spared = || stage.counter("storage_condemned") == 0;
+        stage.always("the writer's word is not enough", 10 * SECOND, spared).await;
+        stage.boot(&node);
+        stage.always("nor is the record", 10 * SECOND, spared).await;
+        stage.heal_and_audit().await;
+        assert_ne!(stage.disk_of(&node), disk);
+    });
+}
+
+#[test]
+fn nodes_move_although_their_old_addresses_never_answer() {
+    play(spare_nodes, async |stage| {
+        let old = stage.voters(0)[0].clone();
+        stage.commit().await;
+        old.power_off();
+        let new = copy_of(stage, &old);
+        set_cut(stage, &new, &old);
+        stage.boot(&new);
+        stage.until("the disk is followed", || is_seated(stage, &new)).await;
+
+        let old = stage.replicas()[0].clone();
+        old.power_off();
+        let new = copy_of(stage, &old);
+        set_cut(stage, &new, &old);
+        stage.boot(&new);
+        stage.until("the replica serves", || stage.serves(&new)).await;
+        assert_eq!((new.kind(), stage.counter("storage_condemned")), (Kind::Database, 0));
+    });
+}

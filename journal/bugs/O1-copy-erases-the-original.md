@@ -1,0 +1,45 @@
+# O1, O1b, O1c, O2: a copy of a cluster erased or took over the original
+
+## How it showed
+- **O1.** An old copy of a cluster's folder was started on other ports, with the same etcd. All nine of the original's
+  storage nodes deleted their files, and the volume never opened again.
+- **O1c.** With a fresh copy, the writer followed the disks to their new addresses. The original said HEALTHY while
+  every commit went to the copy.
+- **O2.** A second cluster with the same names and etcd prefix, and empty folders, was given half of the first one's
+  segments. When it was deleted, half of the groups had no copy.
+- **O1b.** A copy with a store of its own, from `rebuild-metadata`, fenced the original's nodes with an epoch 10,000 higher.
+
+## Cause
+Nothing noticed that a name or a disk's id was alive elsewhere. A start at a new address was always taken for a move. An old
+copy condemned its id, which was the original's too, and a node that was told so by the writer or by the record gave its
+disk up without asking whether other copies stood. The rebuild took the nodes' addresses from the disks.
+
+## Fix
+This is the new rule R14 of the design.
+
+A storage or database node that starts at another address than the metadata has for its name asks there first, and stops
+if a process of that name and cluster answers. It has then written nothing.
+
+The original may be paused or cut off just then, which looks like a dead machine. So the rest does not rely on that answer:
+
+- A disk that has moved and fails its check starts afresh without condemning its id. The id is only superseded, as by an
+  empty disk, and is held against its mark if it returns. The holder's own verdict likewise lapses when the id changes address.
+- Every condemned disk waits for three other copies of each of its groups, and copies that are condemned themselves do not
+  count. Before, only a disk that had failed its own check waited.
+- The holder does not follow an id to a new address while an earlier boot answers at the old one.
+- A new disk gets no segments while the last disk of its name answers at another address.
+
+`rebuild-metadata` takes addresses from the configuration. A node that is not listed there has none until it registers.
+
+One case remains, since it cannot be told from a move. If the original is silent to both the copy and the writer, or the
+writer changes while a copy that could not reach the original is registered, the copy takes the original's place. The
+original's files are kept. Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
+
+## Cost
+A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later. Database
+nodes have one more question and answer, which older builds drop. A copy with the original's keys no longer starts beside
+it, even with a store of its own; the operations guide says how to make one that does.
+
+## Test
+`crates/sim/tests/scenarios/namesakes.rs`; `rebuilt_metadata_leads_nobody_to_the_addresses_on_the_disks` in `recovery.rs` beside it;
+and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` in the protocol's rules.
