@@ -137,6 +137,17 @@ impl Writes {
         Some(write)
     }
 
+    /// The key's oldest write with a stamp of at least `since`.
+    #[inline]
+    pub fn find_first(&self, row: RowKey<'_>, since: u32) -> Option<&Write> {
+        let is_since = |write: &&Write| write.stamp >= since;
+        if self.writes.len() <= UNINDEXED_WRITES {
+            return self.writes.iter().filter(is_since).find(|write| self.is_of(write, row));
+        }
+        let older = |write: &&Write| self.writes.get(write.older as usize);
+        std::iter::successors(self.find(row, u32::MAX), older).take_while(is_since).last()
+    }
+
     #[inline]
     pub fn push(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) {
         if self.writes.capacity() == 0 {

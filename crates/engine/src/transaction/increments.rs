@@ -121,6 +121,14 @@ impl Pending {
         !self.is_empty() && self.find(row).is_some_and(|it| self.steps[it.last_step].stamp >= stamp)
     }
 
+    /// The stamp of the row's first increment with this stamp or a later one.
+    #[inline]
+    pub fn first_since(&self, row: RowKey<'_>, stamp: u32) -> Option<u32> {
+        let newest = self.find(row).map(|it| it.last_step);
+        let steps = std::iter::successors(newest, |&at| self.steps[at].previous);
+        steps.map(|at| self.steps[at].stamp).take_while(|&it| it >= stamp).last()
+    }
+
     fn find(&self, row: RowKey<'_>) -> Option<&Row> {
         let found = &self.rows[*self.by_hash.get(&row.hash)?];
         (found.tree == row.tree && found.key[..] == *row.key).then_some(found)

@@ -237,6 +237,24 @@ impl Transaction {
         }
     }
 
+    /// The stamp of the first such write or increment.
+    #[inline]
+    pub fn first_write_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Option<u32> {
+        if self.writes.stamp() <= snapshot.stamp {
+            return None;
+        }
+        let row = RowKey::new(tree, key);
+        // A row that has a buffered write takes no more increments.
+        (self.increments.first_since(row, snapshot.stamp))
+            .or_else(|| self.writes.find_first(row, snapshot.stamp).map(|write| write.stamp))
+    }
+
+    /// The stamp that its next write or increment will have. Stamps only rise.
+    #[inline]
+    pub fn next_stamp(&self) -> u32 {
+        self.writes.stamp()
+    }
+
     /// Inserts and returns `None`, or returns the value that is already there, unlocked. Waits for
     /// other writers of the key. Above READ COMMITTED, fails if the snapshot has a row there that
     /// was deleted since.

@@ -45,8 +45,12 @@ impl Writer<'_> {
 
         let (format, basis) = (&plan.format, basis.as_deref());
         let request = ledgerline_engine::Increments { tree, key, format, columns: &columns, basis };
+        let first = run.cx.txn.next_stamp();
         match run.cx.txn.increment(run.state.snapshot(), request).await.sql()? {
-            Incremented::Reserved => self.wrote(run, false).await.map(|()| true),
+            Incremented::Reserved => {
+                run.note_own_writes(first);
+                self.wrote(run, false).await.map(|()| true)
+            }
             Incremented::OutOfBounds => {
                 Box::pin(self.fail_at_once(run, change)).await.map(|()| false)
             }

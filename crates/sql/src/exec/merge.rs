@@ -77,6 +77,7 @@ impl Writer<'_> {
             Followed::Locked(value) => value,
             Followed::Gone => return Ok(false),
             Followed::Rewritten => {
+                target.may_change(run, &writing.key)?;
                 return Err(error!(
                     CARDINALITY_VIOLATION,
                     "MERGE command cannot affect row a second time"

@@ -17,6 +17,7 @@ macro_rules! eval {
 pub(crate) use eval;
 
 mod aggregate;
+mod authorship;
 mod cte;
 mod evaluate;
 mod expand;
@@ -41,6 +42,7 @@ mod write_parts;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use authorship::Author;
 use futures::future::BoxFuture;
 use ledgerline_engine::Snapshot;
 use ledgerline_value::{Result, Value};
@@ -83,6 +85,7 @@ pub struct RunState {
     /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
+    own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.

@@ -24,7 +24,7 @@ impl WritePlan {
         let mut exprs = (assignments.iter().chain(&target.generated).map(|(_, expr)| expr))
             .chain(target.checks.iter().map(|(_, condition)| condition))
             .chain(&change.recheck);
-        let is_plain = !self.meets_own_writes
+        let is_plain = target.before_row.is_empty()
             && self.returning.is_none()
             && change.increments.is_none()
             && !target.moves_rows
@@ -69,7 +69,9 @@ impl Writer<'_> {
             }
             target.prepare_at_once(run, new)?;
             let value = writing.encode(layout, new);
+            let stamp = run.cx.txn.next_stamp();
             run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
+            run.note_own_writes(stamp);
             self.count += 1;
         }
         Ok(source.at - first)

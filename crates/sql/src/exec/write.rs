@@ -9,14 +9,13 @@ use std::cell::RefCell;
 
 use ledgerline_engine::{Blob, Followed, Isolation, Wait};
 use ledgerline_value::{Result, Value, error};
-use rustc_hash::FxHashSet;
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::catalog::{ColumnId, ReferentialAction};
 use crate::expr::{Expr, identical};
 use crate::logical::{Assignments, ConflictUpdate};
 use crate::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
-use crate::table::{AfterQueue, Conflict, Target, Writing, changed_by_trigger};
+use crate::table::{AfterQueue, Conflict, Target, Writing};
 use crate::{EngineResult, Rows, engine_error};
 
 /// The buffers that a statement needs.
@@ -157,15 +156,6 @@ impl WritePlan {
         })
     }
 
-    /// Whether another write of the statement has changed the row. It may have run just now, for a
-    /// subquery in this one's condition or assignments. The first write to a row is the one that counts.
-    #[inline]
-    fn was_overtaken(&self, run: &Run<'_>, key: &[u8]) -> bool {
-        self.meets_own_writes
-            && !self.calls_out
-            && run.cx.txn.wrote_since(run.snapshot(), self.target.layout.tree, key)
-    }
-
     fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
@@ -296,11 +286,6 @@ impl<'a> Writer<'a> {
         if !key.encode(run, &mut writing.key).await? {
             return Ok(());
         }
-        if self.plan.meets_own_writes
-            && run.cx.txn.wrote_since(run.snapshot(), layout.tree, &writing.key)
-        {
-            return Ok(());
-        }
         old.resize_with(layout.width, Value::default);
         if let Some(increments) = &change.increments
             && Box::pin(self.increment(run, change, increments)).await?
@@ -318,6 +303,12 @@ impl<'a> Writer<'a> {
             }
         }
         let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &writing.key);
+        if txn.wrote_since(snapshot, layout.tree, key) {
+            if seen.is_some() || txn.get(snapshot, layout.tree, key).await.sql()?.is_some() {
+                target.may_change(run, key)?;
+            }
+            return Ok(());
+        }
         let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
         let mut value = locked.await.sql()?;
         if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
@@ -342,7 +333,6 @@ impl<'a> Writer<'a> {
     ) -> Result<()> {
         let target = &self.plan.target;
         let layout = &target.layout;
-        let mut found = FxHashSet::default();
         let sweepable = self.plan.sweepable(change).filter(|_| !self.pauses);
         while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
             if let Some(assignments) = sweepable {
@@ -358,7 +348,6 @@ impl<'a> Writer<'a> {
             run.cx.breathe().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { continue };
-            let is_first = self.plan.calls_out && found.insert(key.clone());
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
             if let Some(increments) = &change.increments {
@@ -373,9 +362,12 @@ impl<'a> Writer<'a> {
             let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
             let value = match newest.await.sql()? {
                 Followed::Locked(value) => value,
-                Followed::Rewritten if is_first => return Err(changed_by_trigger(target.event)),
                 // A join may find a row twice, and only the first finding counts.
-                Followed::Rewritten | Followed::Gone => continue,
+                Followed::Rewritten => {
+                    target.may_change(run, &writing.key)?;
+                    continue;
+                }
+                Followed::Gone => continue,
             };
             old.resize(layout.width, Value::Null);
             layout.decode(&writing.key, &value, old)?;
@@ -399,10 +391,9 @@ impl<'a> Writer<'a> {
 
     pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
         let Scratch { writing, old, .. } = self.scratch;
-        if self.plan.was_overtaken(run, &writing.key) {
-            return Ok(());
-        }
-        if target.delete(run, writing, &old[..target.layout.width]).await? {
+        if target.may_change(run, &writing.key)?
+            && target.delete(run, writing, &old[..target.layout.width]).await?
+        {
             self.wrote(run, false).await?;
         }
         Ok(())
@@ -419,13 +410,13 @@ impl<'a> Writer<'a> {
         for (id, expr) in assignments {
             new[*id] = eval!(run, expr, old)?;
         }
-        if self.plan.was_overtaken(run, &writing.key)
+        // An assignment may have run a function, or another part of the statement, that wrote the
+        // row. So may a trigger or a check.
+        if !target.may_change(run, &writing.key)?
             || !target.prepare(run, Some(&old[..width]), new).await?
+            || !target.may_change(run, &writing.key)?
         {
             return Ok(());
-        }
-        if self.plan.meets_own_writes {
-            target.confirm_untouched(run, writing)?;
         }
         target.update(run, writing, &old[..width], new).await?;
         if self.plan.returning.is_some() {

@@ -19,10 +19,6 @@ pub struct WritePlan {
     pub returning: Option<Vec<Expr>>,
     /// Whether `returning` reads `xmax`, which then follows the table's columns.
     pub returns_xmax: bool,
-    /// Whether a function, a trigger or another part of the statement may write the same rows.
-    pub meets_own_writes: bool,
-    /// Whether only a function or a trigger may, which is an error.
-    pub calls_out: bool,
 }
 
 impl WritePlan {
@@ -106,8 +102,6 @@ impl Planner<'_> {
     pub fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
         let Write { table, target, action, returning, xmax } = write;
         let mut layout = table.columns.clone();
-        let mut meets_own_writes =
-            company.other_writes || company.routines || !target.before_row.is_empty();
         let action = match action {
             Action::Insert { source, rows, on_conflict } => {
                 let source = match source.is_unit() {
@@ -123,10 +117,11 @@ impl Planner<'_> {
                     let both = [&layout[..], &update.excluded].concat();
                     self.lower_assignments(&mut update.assignments, &both)?;
                     update.condition = self.lower_condition(update.condition.as_slice(), &both)?;
-                    meets_own_writes |= !update.target.before_row.is_empty();
                 }
                 let is_plain_load =
-                    !company.other_mentions && arbiters.is_empty() && !meets_own_writes;
+                    !(company.other_mentions || company.other_writes || company.routines)
+                        && arbiters.is_empty()
+                        && target.before_row.is_empty();
                 WriteAction::Insert(Box::new(Insert {
                     source,
                     rows,
@@ -164,20 +159,12 @@ impl Planner<'_> {
                 WriteAction::Change(Box::new(change))
             }
             Action::Merge(merge) => {
-                meets_own_writes |= merge.targets.iter().any(|it| !it.before_row.is_empty());
                 WriteAction::Merge(Box::new(self.plan_merge(&table, *merge, &mut layout)?))
             }
         };
         layout.extend(xmax);
         let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
-        Ok(WritePlan {
-            target,
-            action,
-            returning,
-            returns_xmax: xmax.is_some(),
-            meets_own_writes,
-            calls_out: meets_own_writes && !company.other_writes,
-        })
+        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some() })
     }
 
     fn plan_merge(

@@ -24,5 +24,4 @@ pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use layout::{Decoder, Layout};
 pub use target::Target;
-pub use violation::changed_by_trigger;
 pub use write::{Conflict, Writing};

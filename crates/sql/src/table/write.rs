@@ -9,7 +9,7 @@ use super::foreign_key::{self, Obligation};
 use super::long_key::refuse_if_compressible;
 use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Layout, Target, violation};
-use crate::exec::{Run, eval};
+use crate::exec::{Author, Run, eval};
 use crate::expr::identical;
 use crate::{Context, EngineResult, routine};
 
@@ -137,6 +137,7 @@ impl Target {
                 return Ok(Some(conflict));
             }
         }
+        let first = run.cx.txn.next_stamp();
         if let Some(value) = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()? {
             if !arbiters.contains(&tree) {
                 return Err(violation::duplicate_row(run.cx, &self.relation, row));
@@ -147,6 +148,7 @@ impl Target {
             let key = writing.key.clone();
             return Ok(Some(Box::new(Conflict { row_key: key.clone(), tree, key, value })));
         }
+        run.note_own_writes(first);
         if self.has_dependents() {
             Box::pin(self.propagate(run, writing, None, Some(row), arbiters)).await?;
         }
@@ -164,10 +166,12 @@ impl Target {
         let Writing { key: row_key, new_entry: key, .. } = writing;
         for index in self.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
             let entry = index.entry(run, row, row_key, key).await?;
+            let first = run.cx.txn.next_stamp();
             if let Some(value) = index.add(run, entry, key, row_key).await? {
                 let (row_key, key) = (value.to_vec(), key.clone());
                 return Ok(Some(Box::new(Conflict { row_key, tree: index.tree, key, value })));
             }
+            run.note_own_writes(first);
         }
         Ok(None)
     }
@@ -181,7 +185,7 @@ impl Target {
         new: &[Value],
     ) -> Result<()> {
         run.cx.txn.check_room().sql()?;
-        let tree = self.layout.tree;
+        let (tree, first) = (self.layout.tree, run.cx.txn.next_stamp());
         self.layout.encode_value(new, &mut writing.value);
         writing.moved_key.clear();
         if self.moves_rows && self.layout.key.iter().any(|&id| old[id] != new[id]) {
@@ -190,6 +194,7 @@ impl Target {
         } else {
             run.cx.txn.put(tree, &writing.key, &writing.value).await.sql()?;
         }
+        run.note_own_writes(first);
         if self.has_dependents() {
             Box::pin(self.propagate(run, writing, Some(old), Some(new), &[])).await?;
         }
@@ -216,22 +221,28 @@ impl Target {
             if !Box::pin(self.fire_before(run, Some(old), None)).await? {
                 return Ok(false);
             }
-            self.confirm_untouched(run, writing)?;
+            if !self.may_change(run, &writing.key)? {
+                return Ok(false);
+            }
         }
+        let first = run.cx.txn.next_stamp();
         run.cx.txn.delete(self.layout.tree, &writing.key).await.sql()?;
+        run.note_own_writes(first);
         if self.has_dependents() {
             Box::pin(self.propagate(run, writing, Some(old), None, &[])).await?;
         }
         Ok(true)
     }
 
-    /// Fails if a function or trigger wrote the row that the statement is about to change. Going
-    /// on would lose that write, and leave the indexes with entries for it.
-    pub fn confirm_untouched(&self, run: &Run<'_>, writing: &Writing) -> Result<()> {
-        if run.cx.txn.wrote_since(run.snapshot(), self.layout.tree, &writing.key) {
-            return Err(violation::changed_by_trigger(self.event));
+    /// False if the statement has already changed this row of its snapshot. Fails if a function or
+    /// a trigger has: going on would lose that write, and leave the indexes with entries for it.
+    #[inline]
+    pub fn may_change(&self, run: &Run<'_>, key: &[u8]) -> Result<bool> {
+        match run.first_author(self.layout.tree, key) {
+            None => Ok(true),
+            Some(Author::Statement) => Ok(false),
+            Some(Author::Nested) => Err(violation::changed_by_trigger(self.event)),
         }
-        Ok(())
     }
 
     #[inline]
@@ -262,6 +273,7 @@ impl Target {
             if was == is && old_entry == new_entry && !moved {
                 continue;
             }
+            let first = run.cx.txn.next_stamp();
             // A change of a unique column conflicts with `FOR KEY SHARE`, as one of the primary key
             // does. A row that has moved is already locked so.
             if index.is_candidate_key && old.is_some() && new.is_some() && !moved {
@@ -276,6 +288,7 @@ impl Target {
                     .await
                     .sql()?;
                 run.cx.txn.put(index.tree, new_entry, new_key).await.sql()?;
+                run.note_own_writes(first);
                 continue;
             }
             index.remove(run, was, old_entry, old_key).await?;
@@ -283,6 +296,7 @@ impl Target {
                 let key = index.values(run, new.unwrap_or_default()).await?;
                 return Err(violation::duplicate(run.cx, &self.relation, &index.name, &key));
             }
+            run.note_own_writes(first);
         }
 
         let changed = |columns: &[usize]| match (old, new) {
