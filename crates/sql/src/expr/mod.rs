@@ -290,6 +290,7 @@ impl Expr {
             Kind::Subquery(query) if query.volatile && !query.params.is_empty() => {
                 Volatility::Volatile
             }
+            Kind::Subplan(plan) if plan.volatile && !plan.params.is_empty() => Volatility::Volatile,
             Kind::Subquery(_) | Kind::Subplan(_) => Volatility::Stable,
             _ => Volatility::Immutable,
         }

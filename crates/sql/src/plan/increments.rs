@@ -165,7 +165,8 @@ fn collect_terms(value: &Expr, column: ColumnId, terms: &mut Vec<Term>) -> Optio
         rest = unwidened(inner);
     }
     terms.reverse();
-    Some(())
+    // `SET balance = balance` is written to take the row's lock.
+    (!terms.is_empty()).then_some(())
 }
 
 /// Gives a check's bounds to the sums that they limit. `None` if it is more than bounds.

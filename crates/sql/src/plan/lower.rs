@@ -93,6 +93,7 @@ impl Planner<'_> {
         let node = self.plan_branch(&query.body)?;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
-        Ok(self.subplans.entry(id).or_insert(Arc::new(Subplan { id, node, test, params })).clone())
+        let subplan = Subplan { id, node, test, params, volatile: query.volatile };
+        Ok(self.subplans.entry(id).or_insert(Arc::new(subplan)).clone())
     }
 }

@@ -227,4 +227,5 @@ pub struct Subplan {
     pub node: Node,
     pub test: SubqueryTest,
     pub params: Vec<ColId>,
+    pub volatile: bool,
 }
