@@ -46,7 +46,7 @@ pub enum Call {
         claim: u64,
         batches: Vec<Shipment>,
     },
-    /// Answered by [`Notice::Identity`].
+    /// Answered by [`Notice::Identity`], once the node has found its name free.
     Identify,
 }
 

@@ -92,8 +92,13 @@ impl Node {
                 }
             }
             Ok(Call::Identify) => {
-                let (name, cluster) = (node.config.name.clone(), node.bulletin.lock().cluster);
-                link.send(codec::encode(&Notice::Identity { name, cluster }));
+                let Bulletin { cluster, owns_name, .. } = *node.bulletin.lock();
+                // Until then the asker may be this very process, if its old address still leads here.
+                let answer = match owns_name {
+                    true => Notice::Identity { name: node.config.name.clone(), cluster },
+                    false => Notice::NotHolder,
+                };
+                link.send(codec::encode(&answer));
             }
             Err(cause) => node.bad_frames.record::<Call>(&cause),
         };
