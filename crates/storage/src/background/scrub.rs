@@ -13,7 +13,7 @@ use ledgerline_host::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_small, replace_small, synced};
-use crate::layer::{Layer, LayerFile, ReadFrom, Unsound};
+use crate::layer::{Layer, LayerFile, ReadFrom, Stripe, Unsound};
 use crate::store::Store;
 
 /// Shorter rests are added up, since each costs a wake-up.
@@ -106,7 +106,6 @@ impl Scrubber {
 
     async fn scrub_file(&mut self, file: &LayerFile) {
         let store = self.store.clone();
-        let mut layers_verified = false;
         while self.place.stripe < file.stripes() && !store.is_stopped() {
             let stripe = file.stripe(self.place.stripe);
             let outcome = file.check(stripe, ReadFrom::Medium).await;
@@ -114,21 +113,13 @@ impl Scrubber {
                 return;
             }
             match outcome {
-                Ok(()) => {}
+                Ok(data) => _ = self.check_layers(file, stripe, &data).await,
                 Err(Unsound::Unmendable(ranges)) => {
                     let mut layers = self.layers_in(file);
                     layers.retain(|layer| ranges.iter().any(|range| layer.overlaps(range)));
                     layers.iter().for_each(|layer| layer.mark_damaged());
                 }
-                Err(Unsound::NoRecord) => {
-                    if !std::mem::replace(&mut layers_verified, true) {
-                        self.verify_layers(file).await;
-                    }
-                    // After an error the next pass tries again.
-                    if file.restore_record(&*store.disk, &store.identity, stripe).await.is_ok() {
-                        synced(&store.host, store.disk.sync_names().await).await;
-                    }
-                }
+                Err(Unsound::NoRecord) => self.restore_record(file, stripe).await,
             }
             store.segments().values().for_each(|segment| store.check_for_damage(segment));
             self.place.stripe += 1;
@@ -136,10 +127,30 @@ impl Scrubber {
         }
     }
 
-    /// Without a parity record, only the layers' own checksums can show that a stripe is sound.
-    async fn verify_layers(&self, file: &LayerFile) {
+    /// Whether all that the layers have in the stripe passes their own checksums. Those that fail
+    /// are marked as damaged.
+    async fn check_layers(&self, file: &LayerFile, stripe: Stripe, data: &[u8]) -> bool {
+        let range = stripe.offset()..stripe.offset() + data.len() as u64;
+        let mut are_sound = true;
         for layer in self.layers_in(file) {
-            layer.verify(self.store.limits.step_bytes, |_| async {}).await.ok();
+            if layer.overlaps(&range) {
+                are_sound &= layer.check_bytes(range.start, data).await.is_ok();
+            }
+        }
+        are_sound
+    }
+
+    /// A record vouches for its stripe from then on, so a stripe with a bad block gets none.
+    async fn restore_record(&self, file: &LayerFile, stripe: Stripe) {
+        let Store { host, disk, identity, .. } = &*self.store;
+        // The cache may have sound bytes where the medium has not. The next pass then mends that.
+        let (data, unreadable) = file.read_stripe(stripe, ReadFrom::Cache).await;
+        // After an error the next pass tries again.
+        if self.check_layers(file, stripe, &data).await
+            && unreadable.is_empty()
+            && file.restore_record(&**disk, identity, stripe, &data).await.is_ok()
+        {
+            synced(host, disk.sync_names().await).await;
         }
     }
 

@@ -11,6 +11,7 @@
 //! Each image is compressed by itself, so that a merge can move it without opening it.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use ledgerline_log::{Lsn, Malformed, Page, PageId, varint};
 
@@ -45,6 +46,10 @@ pub struct Extent {
 impl Extent {
     pub fn end(self) -> u64 {
         self.offset + u64::from(self.length)
+    }
+
+    pub fn overlaps(self, bytes: &Range<u64>) -> bool {
+        self.offset < bytes.end && bytes.start < self.end()
     }
 }
 

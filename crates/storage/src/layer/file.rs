@@ -138,8 +138,8 @@ impl LayerFile {
         Ok(sound)
     }
 
-    /// Checks a whole stripe and its record, and mends what it can of either.
-    pub async fn check(&self, stripe: Stripe, from: ReadFrom) -> Result<(), Unsound> {
+    /// Checks a whole stripe and its record, and mends what it can of either. Gives the stripe's bytes.
+    pub async fn check(&self, stripe: Stripe, from: ReadFrom) -> Result<Vec<u8>, Unsound> {
         let record = self.read_record(stripe, stripe.record_bytes(), from).await?;
         let checksums = stripe.checksums(&record).ok_or(Unsound::NoRecord)?;
         let (mut data, unreadable) = self.read_stripe(stripe, from).await;
@@ -169,11 +169,11 @@ impl LayerFile {
         if expected != record && self.write_record(stripe, &expected).await.is_ok() {
             self.mended.fetch_add(1, Relaxed);
         }
-        Ok(())
+        Ok(data)
     }
 
     /// Also gives the extents that the disk would not read.
-    async fn read_stripe(&self, stripe: Stripe, from: ReadFrom) -> (Vec<u8>, Vec<usize>) {
+    pub async fn read_stripe(&self, stripe: Stripe, from: ReadFrom) -> (Vec<u8>, Vec<usize>) {
         let (mut data, mut unreadable) = (vec![0; stripe.length], Vec::new());
         if read(&*self.handle, from, stripe.offset(), &mut data).await.is_err() {
             for (index, extent) in data.chunks_mut(stripe.extent_bytes()).enumerate() {
@@ -203,21 +203,19 @@ impl LayerFile {
         overwrite(&*parity, stripe.record_offset(), record).await
     }
 
-    /// Makes a stripe's record anew. The caller has just checked the layers in it by other means.
+    /// Makes a stripe's record anew. The caller has checked `data` against the layers' checksums.
     pub async fn restore_record(
         &self,
         disk: &dyn Disk,
         identity: &Identity,
         stripe: Stripe,
+        data: &[u8],
     ) -> io::Result<()> {
         if self.parity.lock().is_none() {
             let created = disk.create(&identity.parity_file(self.number)).await?;
             *self.parity.lock() = Some(created);
         }
-        // The cache has the bytes that the caller checked, whatever the medium has.
-        let mut data = vec![0; stripe.length];
-        self.handle.read_at(stripe.offset(), &mut data).await?;
-        self.write_record(stripe, &stripe.encode(&data)).await
+        self.write_record(stripe, &stripe.encode(data)).await
     }
 }
 

@@ -10,6 +10,8 @@
 //! run         | distance from the last page, has_base, starts a block | block's length? | start? |
 //! ```
 
+use std::ops::Range;
+
 use ledgerline_log::{Lsn, Malformed, PageId, varint};
 
 use super::block::{Extent, MAX_BLOCK_BYTES, Salt};
@@ -76,6 +78,16 @@ impl Directory {
             offset = extent.end();
         }
         Ok(Self { salt, images, pages: pages.into() })
+    }
+
+    /// The index pages that have any of these bytes of the layer, or name a block that has.
+    pub fn concerning(&self, bytes: Range<u64>) -> impl Iterator<Item = &IndexPlace> {
+        let index_start = self.pages.first().map(|first| first.extent.offset);
+        let ends = self.pages.iter().skip(1).map(|next| next.first_block).chain(index_start);
+        self.pages.iter().zip(ends).filter_map(move |(place, end)| {
+            let names_some = place.first_block < bytes.end && bytes.start < end;
+            (names_some || place.extent.overlaps(&bytes)).then_some(place)
+        })
     }
 
     /// The one index page that may name `page`.

@@ -9,6 +9,7 @@ mod access;
 pub mod block;
 mod builder;
 mod cache;
+mod check;
 mod cursor;
 mod delta;
 mod file;
@@ -35,7 +36,7 @@ use index::{Directory, IndexPage};
 use ledgerline_log::{Lsn, Malformed, Page};
 use ledgerline_protocol::codec::is_default;
 pub use output::Output;
-pub use parity::StripeShape;
+pub use parity::{Stripe, StripeShape};
 use serde::{Deserialize, Serialize};
 
 /// Says nothing of where the layer lies, so it means the same to a peer that copies it.

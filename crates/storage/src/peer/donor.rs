@@ -7,7 +7,6 @@ use std::time::Duration;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::{GroupId, Lsn};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::{CopyStep, Offered, PeerAnswer, answer};
 use crate::layer::{Layer, Unsound};
@@ -36,16 +35,10 @@ pub struct Pins(Mutex<BTreeMap<u64, Pin>>);
 
 struct Pin {
     group: GroupId,
-    layers: Vec<Arc<Pinned>>,
+    layers: Vec<Arc<Layer>>,
     used: Instant,
     /// False while the copy has only asked for an offer.
     was_read: bool,
-}
-
-struct Pinned {
-    layer: Arc<Layer>,
-    /// Whether the layer's own checksums hold. It is found out only if the parity file is damaged.
-    verified: OnceCell<bool>,
 }
 
 pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
@@ -66,8 +59,8 @@ pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
             }
             CopyStep::Read { pin, file, offset, length } => match pins.find(now, pin, file, offset)
             {
-                Some((group, pinned)) => {
-                    let bytes = read(&store, group, &pinned, offset, length).await;
+                Some((group, layer)) => {
+                    let bytes = read(&store, group, &layer, offset, length).await;
                     bytes.map(|bytes| PeerAnswer::Chunk { call, bytes: bytes.into() })
                 }
                 None => None,
@@ -99,7 +92,7 @@ impl Pins {
         let serving = pins.iter().filter(|&(&other, pin)| other != number && reading(pin)).count();
         let pin = pins.get_mut(&number)?;
         pin.used = now;
-        let sound = pin.layers.iter().map(|it| &it.layer).take_while(|layer| !layer.is_damaged());
+        let sound = pin.layers.iter().take_while(|layer| !layer.is_damaged());
         let describe =
             |it: &Arc<Layer>| Offered { info: it.info, file: it.file.number, offset: it.offset };
         Some((sound.map(describe).collect(), serving as u32))
@@ -112,12 +105,12 @@ impl Pins {
         number: u64,
         file: u64,
         offset: u64,
-    ) -> Option<(GroupId, Arc<Pinned>)> {
+    ) -> Option<(GroupId, Arc<Layer>)> {
         let mut pins = self.0.lock();
         let pin = pins.get_mut(&number)?;
         (pin.used, pin.was_read) = (now, true);
         let byte = offset..offset.checked_add(1)?;
-        let holds = |it: &&Arc<Pinned>| it.layer.file.number == file && it.layer.overlaps(&byte);
+        let holds = |it: &&Arc<Layer>| it.file.number == file && it.overlaps(&byte);
         Some((pin.group, pin.layers.iter().find(holds)?.clone()))
     }
 
@@ -128,39 +121,35 @@ impl Pins {
     }
 }
 
-fn choose(store: &Store, group: GroupId, (after, until): (Lsn, Lsn)) -> Option<Vec<Arc<Pinned>>> {
+fn choose(store: &Store, group: GroupId, (after, until): (Lsn, Lsn)) -> Option<Vec<Arc<Layer>>> {
     let stack = store.segment(group)?.stack();
     let wanted = stack.layers().iter().filter(|it| it.info.upto > after && it.info.after < until);
-    let pin =
-        |layer: &Arc<Layer>| Arc::new(Pinned { layer: layer.clone(), verified: OnceCell::new() });
-    let sound: Vec<_> = wanted.take_while(|layer| !layer.is_damaged()).map(pin).collect();
+    let sound: Vec<_> = wanted.take_while(|layer| !layer.is_damaged()).cloned().collect();
     (!sound.is_empty()).then_some(sound)
 }
 
-/// Gives only bytes that have just been checked, since the copy does not check them again.
+/// Gives only bytes that have just been checked. The copy would find a bad block too, but would
+/// then ask this node again, which must learn that it has one.
 async fn read(
     store: &Store,
     group: GroupId,
-    pinned: &Pinned,
+    layer: &Layer,
     offset: u64,
     length: u32,
 ) -> Option<Vec<u8>> {
-    let layer = &*pinned.layer;
     let end = offset.checked_add(length.into())?;
     if length > MAX_CHUNK_BYTES || end > layer.offset + layer.info.bytes {
         return None;
     }
     let mut bytes = Vec::new();
-    let sound = match layer.file.read_checked(offset..end, &mut bytes).await {
+    let was_read = match layer.file.read_checked(offset..end, &mut bytes).await {
         Ok(()) => true,
         Err(Unsound::Unmendable(_)) => false,
         Err(Unsound::NoRecord) => {
-            let verify = async || layer.verify(store.limits.step_bytes, |_| async {}).await.is_ok();
-            *pinned.verified.get_or_init(verify).await
-                && layer.read(offset - layer.offset, length as usize, &mut bytes).await.is_ok()
+            layer.read(offset - layer.offset, length as usize, &mut bytes).await.is_ok()
         }
     };
-    if !sound {
+    if !was_read || layer.check_bytes(offset, &bytes).await.is_err() {
         layer.mark_damaged();
         store.check_for_damage(&*store.segment(group)?);
         return None;

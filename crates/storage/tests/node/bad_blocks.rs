@@ -35,6 +35,38 @@ async fn until_scrubbed(fleet: &Fleet) {
     fleet.until("a whole pass of the scrubber", || {}, done).await;
 }
 
+/// Writes parity files that vouch for whatever the node's layer files now hold.
+pub async fn forge_parity(fleet: &Fleet, node: usize) {
+    let (disk, shape) = (fleet.machines[node].process().unwrap().disk(), fleet.limits.stripe);
+    let row_bytes = (shape.extent_bytes * shape.columns) as usize;
+    let image = fleet.machines[node].drive().image();
+    for name in fleet.files(node, "layers") {
+        let file: u64 = name.rsplit('-').next().unwrap().parse().unwrap();
+        let (layers, mut parity) = (image.read(&name).unwrap(), Vec::new());
+        for (number, stripe) in (0..).zip(layers.chunks(shape.stripe_bytes() as usize)) {
+            let extents = stripe.chunks(shape.extent_bytes as usize);
+            let sums: Vec<_> = extents.flat_map(|it| crc32c::crc32c(it).to_le_bytes()).collect();
+            let place = [file, number, stripe.len() as u64].map(u64::to_le_bytes);
+            let own = crc32c::crc32c(&[place.as_flattened(), &sums].concat());
+            let mut xor = vec![0; stripe.len().min(row_bytes)];
+            for (at, byte) in stripe.iter().enumerate() {
+                xor[at % row_bytes] ^= byte;
+            }
+            parity.extend([&sums[..], &own.to_le_bytes(), &xor].concat());
+        }
+        let file = disk.open(&name.replace("layers", "parity")).await.unwrap();
+        file.write_at(0, &parity).await.unwrap();
+        file.sync().await.unwrap();
+    }
+}
+
+async fn remove_parity(fleet: &Fleet) {
+    let disk = fleet.machines[0].process().unwrap().disk();
+    for name in fleet.files(0, "parity") {
+        disk.remove(&name).await.unwrap();
+    }
+}
+
 #[test]
 fn the_scrubber_mends_any_flipped_bit_with_no_peer_to_ask() {
     for seed in 0..8 {
@@ -139,5 +171,63 @@ fn a_node_that_keeps_restarting_still_scrubs_all_that_it_holds() {
             fleet.machines[0].power_off();
         }
         assert!(starts > 1, "the pass was never interrupted");
+    });
+}
+
+#[test]
+fn damage_without_parity_is_found_again_after_every_restart() {
+    simulate(4, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        remove_parity(fleet).await;
+        spoil(fleet, "layers", u64::MAX, 1000);
+        for start in 0..3 {
+            fleet.machines[0].kill();
+            fleet.start(0).await;
+            until_scrubbed(fleet).await;
+            assert!(fleet.metric(0, "storage_bad_layers") > 0, "at start {start}");
+        }
+    });
+}
+
+#[test]
+fn a_block_that_goes_bad_while_parity_is_being_made_again_is_found() {
+    simulate(5, 1, async |fleet| {
+        fleet.churn(3000, &[0]).await;
+        fill(fleet, &[0]).await;
+        remove_parity(fleet).await;
+        fleet.machines[0].kill();
+        // At this least rate the period alone sets the pace, so there is time between stripes.
+        fleet.limits.least_scrub_bytes_per_second = 1;
+        fleet.start(0).await;
+        let drive = fleet.machines[0].drive();
+        let layers = drive.files().into_iter().filter(|(name, _)| name.contains("layers"));
+        let (name, size) = layers.max_by_key(|&(_, size)| size).unwrap();
+        assert!(size > 3 * fleet.limits.stripe.stripe_bytes());
+        let parity = name.replace("layers", "parity");
+        fleet.until("new parity", || {}, || fleet.files(0, &parity).pop()).await;
+        (size / 2..size).step_by(500).for_each(|offset| drive.flip_bit(&name, offset, 3));
+        while fleet.metric(0, "storage_scrub_passes") < 2 {
+            fleet.sim.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(fleet.metric(0, "storage_bad_layers") > 0);
+    });
+}
+
+#[test]
+fn the_scrubber_finds_a_bad_block_that_parity_vouches_for() {
+    simulate(6, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        let sound = contents(fleet, "parity");
+        forge_parity(fleet, 0).await;
+        assert!(contents(fleet, "parity") == sound, "the forgery is not of the real format");
+        // A second process of the machine has the disk to itself.
+        fleet.machines[0].kill();
+        fleet.machines[0].start();
+        spoil(fleet, "layers", u64::MAX, 1000);
+        forge_parity(fleet, 0).await;
+        fleet.machines[0].kill();
+        fleet.start(0).await;
+        until_scrubbed(fleet).await;
+        assert!(fleet.metric(0, "storage_bad_layers") > 0);
     });
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_storage::inspect;
 
+use crate::bad_blocks::forge_parity;
 use crate::fleet::{Fleet, simulate};
 
 const NEWCOMER: usize = 0;
@@ -139,4 +140,29 @@ fn a_source_never_passes_on_a_bad_block() {
             assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
         });
     }
+}
+
+#[test]
+fn a_copy_refuses_bad_blocks_that_its_source_takes_for_sound() {
+    simulate(4, 3, async |fleet| {
+        // The source's scrubber makes one pass, before there is anything to find.
+        fleet.limits.scrub_pause = 3600 * SECOND;
+        fleet.machines[1].kill();
+        fleet.start_and_admit(1).await;
+        fill(fleet, &[1, 2]).await;
+        let drive = fleet.machines[1].drive();
+        for name in fleet.files(1, "layers") {
+            drive.flip_bit(&name, 10, 1);
+        }
+        forge_parity(fleet, 1).await;
+        fleet.copy_budget = u64::MAX;
+        fleet.machines[2].pause();
+        while fleet.fresh_ack(NEWCOMER).await.health.copied_bytes == 0 {
+            fleet.catch_up(NEWCOMER, fleet.durable, false);
+        }
+        fleet.sim.sleep(3 * SECOND).await;
+        fleet.machines[2].resume();
+        finish(fleet).await;
+        assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+    });
 }

@@ -116,8 +116,7 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// Appends the rest of the plan's bytes. The source has checked each chunk against its file's
-    /// checksums, and the link checks each message, so nothing has to be read back.
+    /// Appends the rest of the plan's bytes.
     async fn fetch(&mut self, source: &Peer, pinned: bool) -> Result<(), Stop> {
         let (copier, segment) = (self.copier, &*self.job.segment);
         let store = &*copier.store;
@@ -169,7 +168,8 @@ impl Transfer<'_> {
         }
     }
 
-    /// Ends the file after the plan's first `whole` layers.
+    /// Ends the file after the plan's first `whole` layers, and reads them back. Otherwise one disk's
+    /// bad block could be handed on until every copy had it.
     async fn finish(&mut self, whole: usize) -> Result<Vec<Arc<Layer>>, CopyError> {
         self.plan.layers.truncate(whole);
         if !self.copier.is_of_use(self.job, &self.plan.layers) {
@@ -183,7 +183,10 @@ impl Transfer<'_> {
         let (mut layers, mut offset) = (Vec::new(), 0);
         for offered in &self.plan.layers {
             let layer = Layer::load(file.clone(), offset, offered.info).await;
-            if layer.is_damaged() {
+            let step_bytes = self.copier.store.limits.step_bytes;
+            if layer.is_damaged() || layer.verify(step_bytes, |_| async {}).await.is_err() {
+                let group = self.job.segment.group.0;
+                tracing::warn!("a layer of group {group} that a peer gave has a bad block");
                 return Err(CopyError::Failed);
             }
             layers.push(Arc::new(layer));
