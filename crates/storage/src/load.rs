@@ -124,7 +124,12 @@ async fn load_stack(
                 slot.insert(LayerFile::open(disk, identity, number).await?).clone()
             }
         };
-        layers.push(Arc::new(Layer::open(file, offset, info)));
+        let layer = Layer::open(file, offset, info);
+        // The scrubber reads only as much as the file has.
+        if offset.saturating_add(info.bytes) > layer.file.bytes {
+            layer.mark_damaged();
+        }
+        layers.push(Arc::new(layer));
     }
     Stack::default().with(&layers).ok_or(LoadError::Damaged("the manifest has a gap".into()))
 }

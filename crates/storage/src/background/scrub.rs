@@ -45,6 +45,8 @@ struct Scrubber {
 }
 
 pub async fn run(store: Arc<Store>) {
+    // The start may have found files that are cut short.
+    store.segments().values().for_each(|segment| store.check_for_damage(segment));
     let place = read_small(&*store.disk, &store.identity.scrub_file()).await.unwrap_or_default();
     let now = store.host.now();
     let mut scrubber = Scrubber { store, place, saved: now, due: now, journal_checked: now };

@@ -231,3 +231,28 @@ fn the_scrubber_finds_a_bad_block_that_parity_vouches_for() {
         assert!(fleet.metric(0, "storage_bad_layers") > 0);
     });
 }
+
+#[test]
+fn layer_files_that_have_been_cut_short_are_repaired_by_a_peer() {
+    for stripes in [0, 1] {
+        simulate(7, 2, async |fleet| {
+            fill(fleet, &[0, 1]).await;
+            fleet.machines[0].kill();
+            let disk = fleet.machines[0].start().disk();
+            for name in fleet.files(0, "layers") {
+                let file = disk.open(&name).await.unwrap();
+                let kept =
+                    file.size().await.unwrap().min(stripes * fleet.limits.stripe.stripe_bytes());
+                file.truncate(kept).await.unwrap();
+            }
+            fleet.machines[0].kill();
+            fleet.start_and_admit(0).await;
+            until_scrubbed(fleet).await;
+            assert!(fleet.metric(0, "storage_bad_layers") > 0);
+            let repaired = || (fleet.metric(0, "storage_holes") == 0).then_some(());
+            fleet.until("a repair", || {}, repaired).await;
+            let disk = fleet.machines[0].process().unwrap().disk();
+            assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
+        });
+    }
+}
