@@ -104,7 +104,7 @@ impl Process {
             spawn_tasks(&store);
             let ending = node.run().await;
             door.lead_to(None);
-            store.stop();
+            store.stop().await;
             (store, node) = match self.boot(Some((store.identity.id, ending))).await {
                 Ok(booted) => booted,
                 Err(error) => return self.host.runtime.halt(&error.to_string()),
@@ -415,21 +415,20 @@ impl Process {
 }
 
 fn spawn_tasks(store: &Arc<Store>) {
-    let runtime = &store.host.runtime;
     let remembered = Arc::<read::Remembered>::default();
     for _ in 0..store.limits.readers {
         let reader = read::serve(store.clone(), remembered.clone());
-        runtime.spawn_dedicated("reader", Priority::Foreground, Box::pin(reader));
+        store.spawn("reader", Priority::Foreground, reader);
     }
     // Commits wait for a flush when the journal is full, and for a copy when a group is short.
-    runtime.spawn_dedicated("flusher", Priority::Foreground, Box::pin(flush::run(store.clone())));
-    runtime.spawn_dedicated("copier", Priority::Foreground, Box::pin(copy::run(store.clone())));
+    store.spawn("flusher", Priority::Foreground, flush::run(store.clone()));
+    store.spawn("copier", Priority::Foreground, copy::run(store.clone()));
     let pins = Arc::<donor::Pins>::default();
-    for _ in 0..runtime.cores().clamp(2, donor::MOST_THREADS) {
+    for _ in 0..store.host.runtime.cores().clamp(2, donor::MOST_THREADS) {
         let donor = donor::run(store.clone(), pins.clone());
-        runtime.spawn_dedicated("donor", Priority::Foreground, Box::pin(donor));
+        store.spawn("donor", Priority::Foreground, donor);
     }
-    runtime.spawn_dedicated("merger", Priority::Background, Box::pin(merge::run(store.clone())));
-    runtime.spawn_dedicated("room", Priority::Foreground, Box::pin(room::run(store.clone())));
-    runtime.spawn_dedicated("scrubber", Priority::Background, Box::pin(scrub::run(store.clone())));
+    store.spawn("merger", Priority::Background, merge::run(store.clone()));
+    store.spawn("room", Priority::Foreground, room::run(store.clone()));
+    store.spawn("scrubber", Priority::Background, scrub::run(store.clone()));
 }

@@ -30,6 +30,7 @@ mod segment;
 mod stack;
 mod store;
 mod tail;
+mod tasks;
 mod throughput;
 
 pub use boot::{StartError, start};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use ledgerline_host::{BadFrames, Disk, Host, Instant, Link};
+use ledgerline_host::{BadFrames, Disk, Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Answer, Reply};
 use ledgerline_protocol::{History, View, codec};
@@ -25,6 +25,7 @@ use crate::queue::Queue;
 use crate::read::Query;
 use crate::segment::Segment;
 use crate::stack::Stack;
+use crate::tasks::Tasks;
 use crate::throughput::Throughput;
 
 /// How soon a write that the disk refused is tried again.
@@ -96,6 +97,7 @@ pub struct Store {
     /// Layers or segments have come or gone.
     pub stacks_changed: Notify,
     stopped: AtomicBool,
+    tasks: Tasks,
 }
 
 /// What the manifest on disk says.
@@ -145,6 +147,7 @@ impl Store {
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),
             stopped: AtomicBool::new(false),
+            tasks: Tasks::default(),
         }
     }
 
@@ -336,8 +339,18 @@ impl Store {
         }
     }
 
-    /// Ends this boot's tasks.
-    pub fn stop(&self) {
+    /// Starts a task that does not outlive this boot.
+    pub fn spawn(
+        &self,
+        name: &str,
+        priority: Priority,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.tasks.spawn(&self.host, (name, priority), task);
+    }
+
+    /// Ends this boot's tasks. Once it resolves, none of them touches the disk again.
+    pub async fn stop(&self) {
         self.stopped.store(true, SeqCst);
         self.events.close();
         self.queries.close();
@@ -345,6 +358,7 @@ impl Store {
         self.copy_jobs.close();
         self.flush_wanted.notify_one();
         self.stacks_changed.notify_one();
+        self.tasks.end().await;
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -57,8 +57,7 @@ struct Lane {
 impl Lane {
     fn spawn(store: &Arc<Store>, class: Class) -> Arc<Self> {
         let lane = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
-        let task = Box::pin(lane.clone().run(store.clone()));
-        store.host.runtime.spawn_dedicated("long-merger", Priority::Background, task);
+        store.spawn("long-merger", Priority::Background, lane.clone().run(store.clone()));
         lane
     }
 

@@ -95,7 +95,7 @@ impl<'s> Output<'s> {
     /// that [`Self::take_over`] will find after a loss of power.
     pub fn make_resumable(&mut self) {
         self.resumable = true;
-        self.behind = Some(WriteBehind::start(&self.store.host));
+        self.behind = Some(WriteBehind::start(self.store));
     }
 
     fn is_ahead(&self) -> bool {

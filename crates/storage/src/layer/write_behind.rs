@@ -4,8 +4,10 @@
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_host::{File, Host, Priority};
+use ledgerline_host::{File, Priority};
 use tokio::sync::{mpsc, oneshot};
+
+use crate::store::Store;
 
 /// Bounds the memory of writes that are waiting, each of which is a step or two.
 const MAX_WAITING_WRITES: usize = 8;
@@ -19,9 +21,9 @@ enum Job {
 }
 
 impl WriteBehind {
-    pub fn start(host: &Host) -> Self {
+    pub fn start(store: &Store) -> Self {
         let (jobs, waiting) = mpsc::channel(MAX_WAITING_WRITES);
-        host.runtime.spawn_dedicated("copy-writer", Priority::Foreground, Box::pin(run(waiting)));
+        store.spawn("copy-writer", Priority::Foreground, run(waiting));
         Self(jobs)
     }
 

@@ -103,8 +103,7 @@ pub async fn run(store: Arc<Store>) {
             let fills_hole =
                 |it: &Interrupted| it.plan.segment == job.segment.id && job.damaged.is_none();
             let earlier = interrupted.iter().position(fills_hole).map(|at| interrupted.remove(at));
-            let copy = copier.clone().copy(job, earlier);
-            store.host.runtime.spawn_dedicated("copy", Priority::Foreground, Box::pin(copy));
+            store.spawn("copy", Priority::Foreground, copier.clone().copy(job, earlier));
         }
         copier.finished.close();
     };
