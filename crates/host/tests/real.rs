@@ -197,3 +197,35 @@ async fn a_folder_has_one_owner_and_old_handles_stay_readable() {
     assert_eq!(folder.list().await.unwrap(), ["journal"]);
     assert!(Folder::read_only(&path).unwrap().remove("journal").await.is_err());
 }
+
+#[tokio::test]
+async fn a_folder_stays_the_one_that_was_locked_whatever_its_path_comes_to_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, moved) = (dir.path().join("data"), dir.path().join("moved"));
+    let folder = Folder::lock(&path).unwrap();
+    for name in ["journal", "old"] {
+        folder.create(name).await.unwrap();
+    }
+    assert!(!folder.is_displaced());
+    std::fs::rename(&path, &moved).unwrap();
+    assert!(folder.is_displaced());
+    std::fs::create_dir(&path).unwrap();
+    assert!(folder.is_displaced());
+    let strangers = ["draft", "journal", "manifest", "old", "other"];
+    for name in strangers {
+        std::fs::write(path.join(name), "stranger").unwrap();
+    }
+
+    assert_eq!(folder.list().await.unwrap(), ["journal", "old"]);
+    folder.create("draft").await.unwrap();
+    folder.rename("draft", "manifest").await.unwrap();
+    folder.remove("old").await.unwrap();
+    assert!(folder.open("other").await.is_err());
+    let journal = folder.open_uncached("journal").await.unwrap();
+    journal.write_at(0, &[1; 4096]).await.unwrap();
+    assert_eq!(folder.list().await.unwrap(), ["journal", "manifest"]);
+    assert_eq!(std::fs::read(moved.join("journal")).unwrap(), [1; 4096]);
+    for name in strangers {
+        assert_eq!(std::fs::read(path.join(name)).unwrap(), b"stranger");
+    }
+}

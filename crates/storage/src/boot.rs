@@ -13,7 +13,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use tokio::sync::oneshot;
 
-use crate::background::{flush, merge, room, scrub};
+use crate::background::{flush, merge, predecessors, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
@@ -101,7 +101,7 @@ impl Process {
         };
         ready.send(Ok(())).ok();
         loop {
-            spawn_tasks(&store);
+            spawn_tasks(&store, &self.meta);
             let ending = node.run().await;
             door.lead_to(None);
             store.stop().await;
@@ -414,7 +414,7 @@ impl Process {
     }
 }
 
-fn spawn_tasks(store: &Arc<Store>) {
+fn spawn_tasks(store: &Arc<Store>, meta: &Arc<dyn meta::Store>) {
     let remembered = Arc::<read::Remembered>::default();
     for _ in 0..store.limits.readers {
         let reader = read::serve(store.clone(), remembered.clone());
@@ -429,6 +429,7 @@ fn spawn_tasks(store: &Arc<Store>) {
         store.spawn("donor", Priority::Foreground, donor);
     }
     store.spawn("merger", Priority::Background, merge::run(store.clone()));
+    store.spawn("sweeper", Priority::Background, predecessors::run(store.clone(), meta.clone()));
     store.spawn("room", Priority::Foreground, room::run(store.clone()));
     store.spawn("scrubber", Priority::Background, scrub::run(store.clone()));
 }

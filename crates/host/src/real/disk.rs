@@ -1,15 +1,19 @@
 //! A folder on a real disk. Every call blocks its thread.
+//!
+//! A path can come to name another folder, by a mount, a rename or a link. So files are reached only
+//! through the handle that was locked.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags};
+use rustix::io::Errno;
 
 use super::random_reads;
 use super::uncached::{self, Uncached};
@@ -31,7 +35,7 @@ impl Folder {
         create_durably(path).map_err(described)?;
         let handle = fs::File::open(path).map_err(described)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), handle, writable: true }),
+            Ok(()) => Ok(Self { path: std::path::absolute(path)?, handle, writable: true }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("data folder {} is in use by another process", path.display()),
@@ -45,11 +49,32 @@ impl Folder {
         Ok(Self { path: path.to_owned(), handle: fs::File::open(path)?, writable: false })
     }
 
-    fn for_change(&self, name: &str) -> io::Result<PathBuf> {
+    /// Whether the path by which the folder was opened now names another, or nothing. The next
+    /// process would then not find what this one writes.
+    pub fn is_displaced(&self) -> bool {
+        match (fs::metadata(&self.path), self.handle.metadata()) {
+            (Ok(named), Ok(held)) => (named.dev(), named.ino()) != (held.dev(), held.ino()),
+            (Err(error), _) => {
+                matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+            }
+            (Ok(_), Err(_)) => false,
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn for_change(&self) -> io::Result<&fs::File> {
         if !self.writable {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
-        Ok(self.path.join(name))
+        Ok(&self.handle)
+    }
+
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+        Ok(rustix::fs::openat(&self.handle, name, flags, mode)?.into())
     }
 }
 
@@ -64,48 +89,67 @@ fn create_durably(path: &Path) -> io::Result<()> {
 impl Disk for Folder {
     fn create<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
         Box::pin(async move {
-            let path = self.for_change(name)?;
             // Unlinked rather than truncated, so that handles on the old file stay readable.
-            match fs::remove_file(&path) {
+            match self.remove(name).await {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
-            let mut options = OpenOptions::new();
-            let file = options.read(true).write(true).create_new(true).mode(0o600).open(path)?;
+            let file = self.open_file(name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)?;
             Ok(Arc::new(file) as Arc<dyn File>)
         })
     }
 
     fn open<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
         Box::pin(async move {
-            let path = self.path.join(name);
-            let file = OpenOptions::new().read(true).write(self.writable).open(path)?;
-            Ok(Arc::new(file) as Arc<dyn File>)
+            let access = if self.writable { OFlags::RDWR } else { OFlags::RDONLY };
+            Ok(Arc::new(self.open_file(name, access)?) as Arc<dyn File>)
         })
     }
 
     fn open_uncached<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
         Box::pin(async move {
             let cached = self.open(name).await?;
-            Ok(if self.writable { Uncached::over(cached, &self.path.join(name)) } else { cached })
+            // The file system may have no direct writes.
+            let direct =
+                self.writable.then(|| self.open_file(name, OFlags::WRONLY | OFlags::DIRECT));
+            Ok(match direct {
+                Some(Ok(direct)) => Uncached::over(cached, direct),
+                _ => cached,
+            })
         })
     }
 
     fn rename<'a>(&'a self, from: &'a str, to: &'a str) -> BoxFuture<'a, io::Result<()>> {
-        Box::pin(async move { fs::rename(self.for_change(from)?, self.path.join(to)) })
+        Box::pin(async move {
+            let folder = self.for_change()?;
+            Ok(rustix::fs::renameat(folder, from, folder, to)?)
+        })
     }
 
     fn remove<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<()>> {
-        Box::pin(async move { fs::remove_file(self.for_change(name)?) })
+        Box::pin(
+            async move { Ok(rustix::fs::unlinkat(self.for_change()?, name, AtFlags::empty())?) },
+        )
     }
 
     fn list(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
         Box::pin(async move {
             let mut names = Vec::new();
-            for entry in fs::read_dir(&self.path)? {
+            for entry in Dir::read_from(&self.handle)? {
                 let entry = entry?;
-                if !entry.file_type()?.is_dir() {
-                    names.extend(entry.file_name().into_string().ok());
+                let Ok(name) = entry.file_name().to_str() else { continue };
+                let kind = match entry.file_type() {
+                    // Some file systems do not say in their listings.
+                    FileType::Unknown => {
+                        match rustix::fs::statat(&self.handle, name, AtFlags::SYMLINK_NOFOLLOW) {
+                            Err(Errno::NOENT) => continue,
+                            status => FileType::from_raw_mode(status?.st_mode),
+                        }
+                    }
+                    kind => kind,
+                };
+                if kind != FileType::Directory {
+                    names.push(name.to_owned());
                 }
             }
             names.sort_unstable();

@@ -8,7 +8,6 @@ use std::io;
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -57,12 +56,9 @@ pub(super) struct Uncached {
 }
 
 impl Uncached {
-    /// Just `cached`, if the file system has no direct writes.
-    pub fn over(cached: Arc<dyn File>, path: &Path) -> Arc<dyn File> {
-        match OpenOptions::new().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
-            Ok(direct) => Arc::new(Self { cached, direct, buffer: Mutex::default() }),
-            Err(_) => cached,
-        }
+    /// Both are the same file, and `direct` has been opened for direct writes.
+    pub fn over(cached: Arc<dyn File>, direct: fs::File) -> Arc<dyn File> {
+        Arc::new(Self { cached, direct, buffer: Mutex::default() })
     }
 
     fn write_direct(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -103,6 +103,10 @@ async fn start(
 ) -> anyhow::Result<()> {
     // Whatever can fail at once does so before the node tells the metadata store that it exists.
     let folder = node.data.as_deref().map(Folder::lock).transpose()?.map(Arc::new);
+    if let Some(folder) = &folder {
+        let watch = Box::pin(halt_if_displaced(host.clone(), folder.clone()));
+        host.runtime.spawn_dedicated("folder", ledgerline_host::Priority::Foreground, watch);
+    }
     drop(real::bind(&node.listen.to_string())?);
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;
@@ -139,6 +143,19 @@ async fn start(
     }
     tracing::info!(listen = %node.listen, version = %env!("CARGO_PKG_VERSION"), "started");
     Ok(())
+}
+
+/// What a node acknowledges from a folder that its path no longer names, its next start would lack.
+async fn halt_if_displaced(host: Host, folder: Arc<Folder>) {
+    const LOOK_EVERY: std::time::Duration = std::time::Duration::from_millis(200);
+    while !folder.is_displaced() {
+        host.sleep(LOOK_EVERY).await;
+    }
+    host.runtime.halt(&format!(
+        "{} is no longer the data folder that this process locked: it has been moved, removed or \
+         mounted over",
+        folder.path().display()
+    ));
 }
 
 fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_storage::Config {

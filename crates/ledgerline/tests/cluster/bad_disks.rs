@@ -186,3 +186,22 @@ async fn a_node_that_stays_slow_is_drained_and_used_again_once_it_is_quick() {
     cluster.until_status("it is used again", |it| it.node(VICTIM).segments > Some(0)).await;
     load.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_stops_when_its_path_comes_to_name_another_folder() {
+    let cluster = Cluster::up(SIX_NODES).await;
+    let load = cluster.pay("").await;
+    let path = cluster.data(VICTIM);
+    let aside = path.with_extension("aside");
+    std::fs::rename(&path, &aside).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    cluster.until_gone(VICTIM).await;
+    assert!(cluster.log(VICTIM).contains("no longer the data folder"));
+
+    // This fails unless the other folder is still empty.
+    std::fs::rename(&aside, &path).unwrap();
+    cluster.start(&[VICTIM]).await;
+    cluster.until_healthy().await;
+    assert_eq!(victims(&cluster, "storage_condemned_total").await, 0.0);
+    commits_can_rest_on_the_victim(&cluster, load).await;
+}

@@ -17,11 +17,11 @@ use parking_lot::Mutex;
 use super::finish_file;
 use super::fold::{Folder, PageInput};
 use super::plan::{Merge, Planner};
+use crate::Limits;
 use crate::layer::{Cursor, Draft, Output};
 use crate::queue::Queue;
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
-use crate::{Limits, files};
 
 /// The merges of one task.
 #[derive(Clone, Copy)]
@@ -75,13 +75,9 @@ impl Lane {
 
 pub async fn run(store: Arc<Store>) {
     let lanes = LONGER.map(|class| Lane::spawn(&store, class));
-    let mut predecessors_removed = false;
     let mut installed_ids = segment_ids(&store);
     while !store.is_stopped() {
         let ids = segment_ids(&store);
-        if !predecessors_removed && !ids.is_empty() {
-            predecessors_removed = remove_other_disks(&store).await.is_ok();
-        }
         store.tidy_cache();
         let removed = !installed_ids.is_subset(&ids);
         let outcome = match removed {
@@ -111,18 +107,6 @@ pub async fn run(store: Arc<Store>) {
 
 fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
     store.segments().values().map(|segment| segment.id).collect()
-}
-
-/// A condemned disk's files are kept for an operator until its successor has work of its own.
-async fn remove_other_disks(store: &Store) -> io::Result<()> {
-    for name in store.disk.list().await? {
-        let foreign = files::owner(&name).is_some_and(|owner| owner != store.identity.id);
-        // Once this disk is condemned in its turn, the other files are its successor's.
-        if foreign && !store.is_stopped() {
-            store.disk.remove(&name).await?;
-        }
-    }
-    Ok(())
 }
 
 /// Gives work to idle lanes, and fills one file with short merges. False if there were none.

@@ -5,6 +5,7 @@ pub mod flush;
 mod fold;
 pub mod merge;
 mod plan;
+pub mod predecessors;
 pub mod room;
 pub mod scrub;
 

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::SegmentId;
+use ledgerline_protocol::layout::{Node, Seat, Segment};
 use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_simhost::FailedSync;
 use ledgerline_storage::{Limits, StartError, inspect};
 
 use crate::fleet::{Fleet, META, serve_metadata, simulate, start_as};
+use crate::holder::node_name;
 
 /// Starts node 0, and says whether it gave its disk up.
 async fn condemned_at_start(fleet: &mut Fleet) -> bool {
@@ -118,6 +122,56 @@ fn a_condemned_node_carries_on_empty_and_keeps_the_old_files_until_it_has_a_segm
         fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
         let head = fleet.durable;
         fleet.check_pages(0, head).await;
+    });
+}
+
+#[test]
+fn the_files_of_a_disk_that_was_never_condemned_are_left_alone() {
+    simulate(14, 1, async |fleet| {
+        let disk = fleet.machines[0].process().unwrap().disk();
+        disk.create("0123456789abcdef-journal").await.unwrap();
+        fleet.machines[0].kill();
+        fleet.start_and_admit(0).await;
+        fleet.churn(100, &[0]).await;
+        fleet.sim.sleep(Duration::from_secs(30)).await;
+        assert_eq!(fleet.files(0, "0123456789abcdef").len(), 1);
+    });
+}
+
+#[test]
+fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
+    simulate(15, 6, async |fleet| {
+        fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
+        let seats = std::array::from_fn(|node| Seat {
+            voter: Segment { id: SegmentId(node as u32), node: fleet.id(node) },
+            newcomer: None,
+        });
+        let describe = |node: usize| Node {
+            name: node_name(node),
+            zone: "a".into(),
+            address: fleet.nodes[node].registration.address.clone(),
+            lane: 0,
+        };
+        let seat_all = |state: Option<VolumeState>| {
+            let mut state = state?;
+            state.layout.groups = vec![seats];
+            state.layout.next_segment = SegmentId(6);
+            state.layout.nodes = (0..6).map(|it| (fleet.id(it), describe(it))).collect();
+            Some(state)
+        };
+        ledgerline_meta::update(&*fleet.meta, VOLUME_KEY, seat_all).await.unwrap();
+        let old = fleet.id(0);
+        fleet.send(0, Ask::Condemn { boot: 1 });
+        while fleet.registration(0).await.id == old {}
+        fleet.meet_again(0).await;
+
+        fleet.machines[3..].iter().for_each(|machine| machine.kill());
+        fleet.assign(0).await;
+        fleet.sim.sleep(Duration::from_secs(30)).await;
+        let prefix = format!("{:016x}", old.0);
+        assert_eq!(fleet.files(0, &format!("{prefix}-journal")).len(), 1);
+        fleet.start(3).await;
+        fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
     });
 }
 
