@@ -4,8 +4,7 @@
 use ledgerline_log::{GroupId, Lsn, PageId};
 use ledgerline_protocol::message::ListChanges;
 
-use crate::changes::Changes;
-use crate::layer::{BadBlock, Cursor, Layer};
+use crate::layer::{BadBlock, Cursor, Layer, PageInput};
 use crate::segment::Segment;
 use crate::store::Store;
 use crate::tail;
@@ -77,12 +76,13 @@ async fn list_part(
 ) -> Result<(), BadBlock> {
     let mut cursor =
         Cursor::open(layer, store.background_access(), store.limits.step_bytes).await?;
-    let (mut images, mut changes) = (Vec::new(), Changes::default());
+    let mut input = PageInput::default();
     while let Some(page) = cursor.page() {
-        changes.clear();
-        cursor.take(page, &mut images, &mut changes).await?;
+        input.clear();
+        cursor.take(page, &mut input, store.limits.step_bytes).await?;
+        let PageInput { images, changes } = &input;
         // An image bears the LSN of the last record that was folded into it.
-        let folded_in = images.drain(..).any(|image| after < image.lsn && image.lsn <= upto);
+        let folded_in = images.iter().any(|image| after < image.lsn && image.lsn <= upto);
         if folded_in || changes.count_upto(after) < changes.count_upto(upto) {
             pages.push(page);
         }

@@ -14,6 +14,9 @@ use crate::changes::{Changes, Version};
 use crate::layer::block::{self, Items};
 use crate::layer::{Access, BadBlock, Delta, Key, Layer, Run};
 
+/// Bounds the memory of a read. Only a page with a long history above the floor needs more runs.
+const RUNS_AT_ONCE: usize = 64;
+
 /// A block is bad, or a record does not fit its page.
 #[derive(Clone, Copy, Debug)]
 pub struct Unreadable;
@@ -74,19 +77,32 @@ pub async fn rebuild<'a>(
     let delta = access.cache.delta(wanted.page);
     let mut sources =
         locate(access, layers, delta.as_deref(), wanted.page, (after, wanted.lsn)).await?;
-    let mut unread: Vec<_> = sources.iter_mut().filter(|source| !source.was_cached).collect();
-    match &mut unread[..] {
-        [] => {}
-        [only] => only.fetch(access).await?,
-        _ => _ = try_join_all(unread.into_iter().map(|source| source.fetch(access))).await?,
-    }
     let is_news = |after| delta.is_none_or(|old| after != old.after || old.upto() < end);
     let new_delta = complete_after(&sources)
-        .filter(|&after| known.is_none() && after <= end && is_news(after))
+        .filter(|_| known.is_none() && sources.len() <= RUNS_AT_ONCE)
+        .filter(|&after| after <= end && is_news(after))
         .map(|after| (after, end));
-    let mut changes = Changes::default();
-    let (version, applied) = assemble(&sources, wanted, known, &mut changes)?;
+    let (mut version, mut applied, mut changes) = (known, 0, Changes::default());
+    for some in sources.chunks_mut(RUNS_AT_ONCE) {
+        fetch(access, some).await?;
+        changes.clear();
+        let (later, bytes) = assemble(some, wanted, version, &mut changes)?;
+        (version, applied) = (Some(later), applied + bytes);
+        for source in some {
+            source.contents = Contents::Unread;
+        }
+    }
+    let version = version.unwrap_or_else(Version::unwritten);
     Ok(Rebuilt { version, applied, sources, changes, new_delta })
+}
+
+async fn fetch(access: Access<'_>, sources: &mut [Source<'_>]) -> Result<(), BadBlock> {
+    let mut unread: Vec<_> = sources.iter_mut().filter(|source| !source.was_cached).collect();
+    match &mut unread[..] {
+        [] => Ok(()),
+        [only] => only.fetch(access).await,
+        _ => try_join_all(unread.into_iter().map(|source| source.fetch(access))).await.map(drop),
+    }
 }
 
 /// Where the first source's layer ends, if the others have every record after that. A run with a
@@ -107,7 +123,7 @@ async fn locate<'a>(
     let (mut sources, mut runs) = (Vec::new(), Vec::new());
     let overlaps = |layer: &&Arc<Layer>| layer.info.upto > after && layer.info.after < upto;
     'layers: for layer in layers.iter().rev().filter(overlaps) {
-        layer.find_runs(access, page, &mut runs).await?;
+        layer.find_runs(access, Key { page, lsn: upto }, &mut runs).await?;
         // Nothing in the run that comes next is later than this.
         let mut end = layer.info.upto;
         while let Some(run) = runs.pop() {

@@ -8,8 +8,8 @@ use ledgerline_log::{Lsn, PageId};
 use rustc_hash::FxHashMap;
 
 use super::finish_file;
-use super::fold::{Folder, PageInput};
-use crate::layer::{Draft, Flushed, Output};
+use super::fold::Folder;
+use crate::layer::{Draft, Flushed, Output, PageInput};
 use crate::segment::Segment;
 use crate::stack::Stack;
 use crate::store::{Store, WRITE_RETRY};

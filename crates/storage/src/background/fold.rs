@@ -3,6 +3,8 @@
 //! Making an image costs as much as moving some hundreds of records, so a page is folded only once
 //! it has enough of them. That also bounds how many a read has to apply.
 
+mod history;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use ledgerline_log::page::{frees_page, starts_afresh};
 use ledgerline_log::{Lsn, PageId};
 
 use crate::changes::{Changes, Version};
-use crate::layer::{Builder, Draft, Key, Layer, Output, SealedImage};
+use crate::layer::{Builder, Draft, Key, Layer, Output, PageInput, SealedImage};
 use crate::rebuild::rebuild;
 use crate::stack::Stack;
 use crate::store::Store;
@@ -25,13 +27,10 @@ const EXTRA_IMAGE_FACTOR: usize = 2;
 const READS_AT_ONCE: usize = 16;
 /// Bounds the pages that wait for those reads, since a layer must be written in order.
 const MAX_WAITING_PAGES: usize = 512;
-
-/// All that the inputs of a flush or a merge have for one page.
-#[derive(Default)]
-pub struct PageInput {
-    pub images: Vec<SealedImage>,
-    pub changes: Changes,
-}
+/// Bounds their memory, in multiples of [`crate::Limits::step_bytes`].
+const MAX_WAITING_STEPS: usize = 32;
+/// An input that has held more than this is not kept for its allocations.
+const MAX_SPARE_BYTES: usize = 16 << 10;
 
 /// What becomes of one page. Images and records are named by their places in its [`PageInput`].
 struct Verdict {
@@ -54,7 +53,8 @@ struct Verdict {
 pub struct Folder<'a, 's> {
     store: &'a Store,
     builder: Builder<'a, 's>,
-    /// The layers before those that the new one replaces.
+    /// All of the segment's layers, and those before the ones that the new layer replaces.
+    layers: &'a [Arc<Layer>],
     below: &'a [Arc<Layer>],
     /// No reader needs a state before this. The inputs are all complete and durable (R4).
     horizon: Lsn,
@@ -67,6 +67,7 @@ pub struct Folder<'a, 's> {
     /// Pages that are not yet written, of which the first needs a read, and how many do.
     waiting: Vec<(Verdict, PageInput)>,
     waiting_reads: usize,
+    waiting_bytes: usize,
     /// Kept only for their allocations.
     spare: Vec<PageInput>,
 }
@@ -84,6 +85,7 @@ impl<'a, 's> Folder<'a, 's> {
         Self {
             store,
             builder: Builder::new(output, store.host.random()),
+            layers: stack.layers(),
             below,
             // A peer that we copied from may have been told a higher floor.
             horizon: store.known().floor.max(stack.folded()),
@@ -93,11 +95,12 @@ impl<'a, 's> Folder<'a, 's> {
             freed_pages: 0,
             waiting: Vec::new(),
             waiting_reads: 0,
+            waiting_bytes: 0,
             spare: Vec::new(),
         }
     }
 
-    /// Takes the next page, and leaves `input` empty.
+    /// Takes all that there is for the next page, and leaves `input` empty.
     pub async fn add(&mut self, page: PageId, input: &mut PageInput) -> io::Result<()> {
         let verdict = self.judge(page, input);
         if self.waiting.is_empty() && verdict.reads_below.is_none() {
@@ -105,9 +108,13 @@ impl<'a, 's> Folder<'a, 's> {
             return self.builder.spill().await;
         }
         self.waiting_reads += usize::from(verdict.reads_below.is_some());
+        self.waiting_bytes += input.bytes();
         let input = std::mem::replace(input, self.spare.pop().unwrap_or_default());
         self.waiting.push((verdict, input));
-        if self.waiting_reads == READS_AT_ONCE || self.waiting.len() == MAX_WAITING_PAGES {
+        if self.waiting_reads == READS_AT_ONCE
+            || self.waiting.len() == MAX_WAITING_PAGES
+            || self.waiting_bytes >= MAX_WAITING_STEPS * self.store.limits.step_bytes
+        {
             Box::pin(self.write_waiting()).await?;
         }
         Ok(())
@@ -155,11 +162,12 @@ impl<'a, 's> Folder<'a, 's> {
             Some(async move { Some(rebuild(access, below, wanted, None).await.ok()?.version) })
         });
         let mut versions = join_all(reads.collect::<Vec<_>>()).await.into_iter();
-        self.waiting_reads = 0;
+        (self.waiting_reads, self.waiting_bytes) = (0, 0);
         for (verdict, mut input) in std::mem::take(&mut self.waiting) {
             let below = verdict.reads_below.and_then(|_| versions.next()?);
+            let is_small = input.bytes() <= MAX_SPARE_BYTES;
             self.write(&verdict, &mut input, below);
-            self.spare.push(input);
+            self.spare.extend(is_small.then_some(input));
             self.builder.spill().await?;
         }
         Ok(())
@@ -201,8 +209,7 @@ impl<'a, 's> Folder<'a, 's> {
             kept = covered;
         }
         self.add_records(page, changes, kept..changes.len());
-        input.images.clear();
-        input.changes.clear();
+        input.clear();
     }
 
     fn seal(&mut self, version: &Version) -> SealedImage {

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_host::Priority;
-use ledgerline_log::Lsn;
+use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::SegmentId;
 use parking_lot::Mutex;
 
 use super::finish_file;
-use super::fold::{Folder, PageInput};
+use super::fold::Folder;
 use super::plan::{Merge, Planner};
 use crate::Limits;
-use crate::layer::{Cursor, Draft, Output};
+use crate::layer::{BadBlock, Cursor, Draft, Output, PageInput};
 use crate::queue::Queue;
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
@@ -187,19 +187,43 @@ async fn write_layer(
         cursors.push(cursor);
     }
     let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
+    let is_needless = || store.is_stopped() || !is_held();
     let mut folder = Folder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
-    let mut input = PageInput::default();
+    let (mut input, most_bytes) = (PageInput::default(), store.limits.step_bytes);
     for count in 1.. {
         let Some(page) = cursors.iter().filter_map(Cursor::page).min() else { break };
-        if count % PAGES_PER_LOOK == 0 && (store.is_stopped() || !is_held()) {
+        if count % PAGES_PER_LOOK == 0 && is_needless() {
             return Ok(None);
         }
-        for cursor in cursors.iter_mut().filter(|cursor| cursor.page() == Some(page)) {
-            if cursor.take(page, &mut input.images, &mut input.changes).await.is_err() {
+        let Ok(()) = take(&mut cursors, page, &mut input, most_bytes).await else {
+            return Ok(None);
+        };
+        if input.bytes() < most_bytes {
+            folder.add(page, &mut input).await?;
+            continue;
+        }
+        let mut history = folder.begin_history(page).await?;
+        while !input.is_empty() {
+            folder.add_to_history(&mut history, &mut input).await?;
+            if is_needless() || take(&mut cursors, page, &mut input, most_bytes).await.is_err() {
                 return Ok(None);
             }
         }
-        folder.add(page, &mut input).await?;
+        folder.end_history(history);
     }
     folder.finish(merge.inputs()[0].info.after, merge.stack.upto()).await.map(Some)
+}
+
+/// Takes what comes next for `page`, oldest layer first. That is all of it, if it is less than
+/// `most_bytes`.
+async fn take(
+    cursors: &mut [Cursor<'_>],
+    page: PageId,
+    input: &mut PageInput,
+    most_bytes: usize,
+) -> Result<(), BadBlock> {
+    for cursor in cursors.iter_mut().filter(|cursor| cursor.page() == Some(page)) {
+        cursor.take(page, input, most_bytes).await?;
+    }
+    Ok(())
 }

@@ -8,7 +8,7 @@ use ledgerline_log::PageId;
 
 use super::block::{self, Extent};
 use super::index::{Directory, IndexPage, IndexPlace, Run};
-use super::{BadBlock, Cache, Layer};
+use super::{BadBlock, Cache, Key, Layer};
 
 /// Bounds what a peer's description of a layer can make us allocate.
 const MAX_DIRECTORY_BYTES: u32 = 16 << 20;
@@ -23,15 +23,17 @@ pub struct Access<'a> {
 }
 
 impl Layer {
-    /// Adds the page's runs to `out`, oldest first.
+    /// Fills `out` with the page's runs, oldest first, from the last with a base that is wholly at
+    /// or before `wanted`, to the first that is wholly after it.
     pub async fn find_runs(
         &self,
         access: Access<'_>,
-        page: PageId,
+        wanted: Key,
         out: &mut Vec<Run>,
     ) -> Result<(), BadBlock> {
+        out.clear();
         let directory = self.directory(access).await?;
-        let Some(place) = directory.find(page) else { return Ok(()) };
+        let Some(place) = directory.find(wanted.page) else { return Ok(()) };
         let key = (self.id(), place.extent.offset);
         let index = match access.cache.index.get(key) {
             Some(index) => index,
@@ -42,7 +44,16 @@ impl Layer {
                 index
             }
         };
-        out.extend(index.runs_of(page));
+        for run in index.runs_of(wanted.page) {
+            if run.start > wanted.lsn {
+                out.push(run);
+                break;
+            }
+            if out.last().is_some_and(|previous| previous.has_base) {
+                out.drain(..out.len() - 1);
+            }
+            out.push(run);
+        }
         Ok(())
     }
 

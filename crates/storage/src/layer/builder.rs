@@ -128,7 +128,7 @@ impl<'o, 's> Builder<'o, 's> {
         self.records.clear();
     }
 
-    /// Lets the file catch up; to be called between pages.
+    /// Lets the file catch up.
     pub async fn spill(&mut self) -> io::Result<()> {
         self.output.spill().await
     }

@@ -11,6 +11,29 @@ use super::index::{Directory, IndexPlace};
 use super::{Access, BadBlock, Key, Layer, SealedImage};
 use crate::changes::Changes;
 
+/// Some or all of what layers or slices have for one page.
+#[derive(Default)]
+pub struct PageInput {
+    pub images: Vec<SealedImage>,
+    pub changes: Changes,
+}
+
+impl PageInput {
+    /// Of the records. A layer has no more than two images of a page, unless it has far more records.
+    pub fn bytes(&self) -> usize {
+        self.changes.stored_bytes(0..self.changes.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.images.is_empty() && self.changes.len() == 0
+    }
+
+    pub fn clear(&mut self) {
+        self.images.clear();
+        self.changes.clear();
+    }
+}
+
 /// Goes through a layer a page at a time.
 pub struct Cursor<'a> {
     layer: &'a Layer,
@@ -65,19 +88,20 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Adds what the layer has for `page`, which must be no later than [`Self::page`].
+    /// Adds what the layer has for `page`, which must be no later than [`Self::page`]. It stops
+    /// early, between two blocks, once `input` has `most_bytes`. The page is then still the next.
     pub async fn take(
         &mut self,
         page: PageId,
-        images: &mut Vec<SealedImage>,
-        changes: &mut Changes,
+        input: &mut PageInput,
+        most_bytes: usize,
     ) -> Result<(), BadBlock> {
-        while self.page() == Some(page) {
+        while self.page() == Some(page) && input.bytes() < most_bytes {
             while let Some((_, image)) = self.images.pop_front_if(|(it, _)| *it == page) {
-                images.push(image);
+                input.images.push(image);
             }
             while let Some((key, place)) = self.records.pop_front_if(|(key, _)| key.page == page) {
-                changes.push(key.lsn, &self.plain[place]);
+                input.changes.push(key.lsn, &self.plain[place]);
             }
             if self.page().is_none() {
                 self.refill().await?;

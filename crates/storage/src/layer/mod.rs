@@ -28,7 +28,7 @@ pub use block::Key;
 pub use builder::{Builder, Draft};
 use bytes::Bytes;
 pub use cache::Cache;
-pub use cursor::Cursor;
+pub use cursor::{Cursor, PageInput};
 pub use delta::{Delta, Flushed};
 pub use file::{LayerFile, ReadFrom, Unsound};
 pub use index::Run;

@@ -10,6 +10,8 @@ mod freed_pages;
 mod fuzz;
 mod holder;
 mod holes;
+mod hot_pages;
+mod largest_allocation;
 mod model;
 mod pages;
 mod reads;

@@ -96,6 +96,18 @@ impl Model {
         self.push(changes)
     }
 
+    /// Replaces one of three wide cells of the hot page, which must have had no other changes.
+    pub fn rewrite_hot_page(&mut self) -> Shipment {
+        let mut change = Vec::new();
+        if self.batches.is_empty() {
+            Change(&mut change).format(1, 0);
+        }
+        let value: Vec<_> = (0..200).flat_map(|_| self.rng.next_u64().to_le_bytes()).collect();
+        Change(&mut change).put(&[self.rng.below(3) as u8], &value);
+        self.pages.entry(HOT_PAGE).or_insert_with(Page::zeroed).apply(self.next, &change).unwrap();
+        self.push(BTreeMap::from([(HOT_PAGE, change)]))
+    }
+
     /// Empties the pages, as the writer does those of a dropped table.
     pub fn free(&mut self, pages: impl Iterator<Item = PageId>) -> Shipment {
         let mut change = Vec::new();
