@@ -118,7 +118,8 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
         lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
     let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
     stacks.sort_by_key(|(_, stack)| std::cmp::Reverse(stack.layers().len()));
-    let planner = Planner::new(&stacks, store.known().floor, store.identity.id.0, limits);
+    let (floor, is_short) = (store.known().floor, store.short_of_room.load(Relaxed));
+    let planner = Planner::new(&stacks, floor, store.identity.id.0, limits, is_short);
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {

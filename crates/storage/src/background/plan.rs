@@ -19,6 +19,10 @@ const FOLD_SHARE_FOR_READS: usize = 8;
 
 /// A segment is rewritten once the pages that it has freed take about this fraction of it.
 const FREED_SHARE: u64 = 4;
+/// Layers are rewritten once the records that the floor now lets go take this fraction of them, or
+/// the second if the disk is short of room.
+const BACKLOG_SHARE: u64 = 4;
+const BACKLOG_SHARE_WHEN_SHORT: u64 = 32;
 /// About what a full page takes in a layer.
 const STORED_PAGE_BYTES: u64 = PAGE_SIZE as u64 / 2;
 
@@ -46,6 +50,7 @@ pub struct Planner<'a> {
     salt: u64,
     /// The number of a file that should be emptied.
     wasteful: Option<u64>,
+    is_short_of_room: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -54,9 +59,10 @@ impl<'a> Planner<'a> {
         floor: Lsn,
         salt: u64,
         limits: &'a Limits,
+        is_short_of_room: bool,
     ) -> Self {
         let layers = stacks.iter().flat_map(|(_, stack)| stack.layers());
-        Self { limits, floor, salt, wasteful: most_wasteful_file(layers, limits) }
+        Self { limits, floor, salt, wasteful: most_wasteful_file(layers, limits), is_short_of_room }
     }
 
     /// What is worth merging in one segment now. The inputs are sound, end after `claimed_upto`,
@@ -88,16 +94,27 @@ impl<'a> Planner<'a> {
             _ => by_depth_above(&sizes, depth, lowest),
         };
         let for_file = layers.iter().position(|layer| Some(layer.file.number) == self.wasteful);
-        let for_floor = (lowest..layers.len()).find(|&at| {
-            let info = &layers[at].info;
-            info.upto <= self.floor && info.backlog > bytes_from(at).max(limits.merge_bytes / 8)
-        });
+        let for_floor = (lowest..layers.len()).find(|&at| self.is_worth_folding(&layers[at..]));
         let for_reads = by_reads(&sizes[lowest..], &debts[lowest..]).map(|from| lowest + from);
         let for_space = frees_enough(&stack, self.floor).then_some(0);
         let reasons = [for_shape, for_file, for_floor, for_reads, for_space];
         let from = reasons.into_iter().flatten().filter(|&from| from >= lowest).min()?;
         let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
         Some(Merge { segment, stack, from, fold_bytes: limits.fold_bytes / share })
+    }
+
+    /// Whether the first of `layers` has records that a snapshot kept and no longer needs, and all
+    /// of them have enough of those. No write may ever come to cause the merge by its size.
+    fn is_worth_folding(&self, layers: &[Arc<Layer>]) -> bool {
+        let gain_in =
+            |it: &Arc<Layer>| if it.info.upto <= self.floor { it.info.backlog } else { 0 };
+        let gain = layers.iter().map(gain_in).fold(0, u64::saturating_add);
+        let bytes: u64 = layers.iter().map(|layer| layer.info.bytes).sum();
+        let enough = match self.is_short_of_room {
+            true => bytes / BACKLOG_SHARE_WHEN_SHORT,
+            false => (bytes / BACKLOG_SHARE).max(self.limits.merge_bytes / 8),
+        };
+        gain_in(&layers[0]) > 0 && gain > enough
     }
 }
 

@@ -56,3 +56,16 @@ fn a_read_anywhere_in_a_long_history_takes_little_of_it() {
         }
     });
 }
+
+#[test]
+fn a_history_that_does_not_compress_is_folded_away_when_its_snapshot_ends() {
+    simulate(3, 1, async |fleet| {
+        rewrite(fleet).await;
+        fleet.floor = fleet.durable;
+        fleet.fresh_ack(0).await;
+        let shrunk = || (fleet.metric(0, "storage_layer_file_bytes") < 100_000).then_some(());
+        fleet.until("the disk is given back", || {}, shrunk).await;
+        let head = fleet.durable;
+        assert_eq!(fleet.read(0, HOT_PAGE, head).await, Ok(()));
+    });
+}
