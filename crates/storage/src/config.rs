@@ -93,6 +93,9 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The largest journal that a disk may be formatted with.
+    pub const MAX_JOURNAL_BYTES: u64 = 1 << 31;
+
     /// So small that a few hundred batches flush, merge, fold and force copies: for tests.
     pub fn tiny() -> Self {
         Self {

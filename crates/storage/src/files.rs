@@ -11,6 +11,7 @@ use ledgerline_protocol::{NodeId, SegmentId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
 use crate::journal::Place;
 use crate::layer::{LayerInfo, StripeShape};
 
@@ -63,7 +64,7 @@ pub struct StoredLayer {
 impl Identity {
     pub fn is_sane(&self) -> bool {
         (64..=1 << 16).contains(&self.journal_block)
-            && (self.journal_block..=1 << 31).contains(&self.journal_bytes)
+            && (self.journal_block..=Limits::MAX_JOURNAL_BYTES).contains(&self.journal_bytes)
             && self.journal_bytes.is_multiple_of(self.journal_block)
             && self.stripe.is_sane()
     }

@@ -8,7 +8,9 @@ use anyhow::{Context, anyhow};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{Address, Cluster, MAX_GROUPS, MAX_REPLICAS, MIN_CACHE_MB, Node, Role, nearest};
+use super::{
+    Address, Cluster, MAX_GROUPS, MAX_JOURNAL_MB, MAX_REPLICAS, MIN_CACHE_MB, Node, Role, nearest,
+};
 
 /// Where in the text each key is.
 #[derive(Deserialize)]
@@ -85,6 +87,9 @@ impl Cluster {
         }
         if self.cache_mb.is_some_and(|megabytes| megabytes < MIN_CACHE_MB) {
             return at("cache_mb", format!("cache_mb must be at least {MIN_CACHE_MB}"));
+        }
+        if self.journal_mb.is_some_and(|megabytes| megabytes > MAX_JOURNAL_MB) {
+            return at("journal_mb", format!("journal_mb must be at most {MAX_JOURNAL_MB}"));
         }
         let sizes = [("group_mb", self.group_mb), ("journal_mb", self.journal_mb)];
         for (key, value) in sizes.into_iter().chain([("threads", self.threads.map(u64::from))]) {
@@ -253,6 +258,7 @@ mod tests {
         for (good, bad, fix) in [
             ("cache_mb =", "cach_mb =", "did you mean `cache_mb`?"),
             ("groups = 400", "groups = 0", "from 1 to"),
+            ("groups = 400", "journal_mb = 2049", "at most 2048"),
             ("\"storage\"", "\"storge\"", "did you mean `storage`?"),
             ("192.0.2.61:7400", "192.0.2.61", "write host:port"),
             ("192.0.2.62:7400", "192.0.2.61:7400", "already store-a1's address"),

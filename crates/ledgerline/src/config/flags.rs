@@ -84,7 +84,7 @@ pub struct StorageFlags {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// The journal's size, fixed when the folder is first used
-    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=super::MAX_JOURNAL_MB))]
     journal_mb: Option<u64>,
     #[command(flatten)]
     tuning: StorageTuning,

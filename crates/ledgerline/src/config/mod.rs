@@ -16,6 +16,7 @@ pub use flags::{DbFlags, Locate, MetaFlags, StorageFlags, StorageTuning, Tuning}
 pub const LOCAL_FILE: &str = "cluster.toml";
 pub const DEFAULT_GROUPS: u32 = 400;
 pub const MAX_GROUPS: u32 = 10_000;
+pub const MAX_JOURNAL_MB: u64 = ledgerline_storage::Limits::MAX_JOURNAL_BYTES >> 20;
 pub const DEFAULT_GROUP_MB: u64 = 10_240;
 pub const DEFAULT_CACHE_MB: u32 = 2048;
 pub const MIN_CACHE_MB: u32 = 1;

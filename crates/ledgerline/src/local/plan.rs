@@ -36,7 +36,7 @@ pub struct Shape {
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
     /// Each storage node's journal [default: 256]
-    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=crate::config::MAX_JOURNAL_MB))]
     journal_mb: Option<u64>,
     #[command(flatten)]
     tuning: Tuning,
