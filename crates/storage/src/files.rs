@@ -50,6 +50,9 @@ pub struct Manifest {
     pub replay_from: Place,
     /// A journal that ends before this position has lost frames.
     pub position: u64,
+    /// Orders older than this generation may lack some of these segments.
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub orders: u64,
     pub segments: Vec<(SegmentId, Vec<StoredLayer>)>,
 }
 

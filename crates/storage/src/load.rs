@@ -41,6 +41,9 @@ pub async fn load(
 ) -> Result<Loaded, LoadError> {
     let (orders_files, mut orders) = OrdersFiles::open(disk, identity).await?;
     let manifest: Manifest = read_small(disk, &identity.manifest_file()).await?;
+    if manifest.orders > orders.generation {
+        return Err(LoadError::Damaged("the manifest is newer than the orders beside it".into()));
+    }
     let own_history = orders.history.clone();
     if history.cuts().starts_with(own_history.cuts()) {
         orders.history = history.clone();

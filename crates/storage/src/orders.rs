@@ -4,8 +4,8 @@
 //! waits for no other file, and works on a full disk.
 //!
 //! A bad file may be a torn write or damage, and either way the other is used. Nothing is lost by
-//! that: epoch and history are read from the metadata store at start, and a journal frame that rests
-//! on the lost generation shows the damage.
+//! that: epoch and history are read from the metadata store at start, and a journal frame or a
+//! manifest that rests on the lost generation shows the damage.
 
 use std::io;
 use std::sync::Arc;

@@ -74,6 +74,8 @@ pub struct Store {
     /// Held while the manifest is replaced.
     installed: tokio::sync::Mutex<Installed>,
     manifest_generation: AtomicU64,
+    /// Raised once the orders are on disk, and before `segments` follows them.
+    pub orders_generation: AtomicU64,
     next_file: AtomicU64,
     last_refusal: Mutex<Option<Instant>>,
 
@@ -129,6 +131,7 @@ impl Store {
             segments: Mutex::default(),
             ring: Mutex::new(ring),
             manifest_generation: AtomicU64::new(manifest.generation),
+            orders_generation: AtomicU64::new(manifest.orders),
             next_file: AtomicU64::new(files.last().map_or(1, |last| last + 1)),
             installed: Installed { replay_from: manifest.replay_from, files }.into(),
             last_refusal: Mutex::default(),
@@ -261,13 +264,17 @@ impl Store {
         };
         let Known { durable, floor, .. } = self.known();
         let position = self.ring.lock().position();
+        // In this order, so that the orders are no older than the segments.
+        let segments = self.segments().values().map(stored).collect();
+        let orders = self.orders_generation.load(SeqCst);
         let manifest = Manifest {
             generation: self.manifest_generation() + 1,
             durable,
             floor,
             replay_from: replay_from.unwrap_or(installed.replay_from),
             position,
-            segments: self.segments().values().map(stored).collect(),
+            orders,
+            segments,
         };
         let name = self.identity.manifest_file();
         let outcome = replace_small(&self.host, &*self.disk, &name, &manifest).await;

@@ -11,7 +11,7 @@ mod requests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use holes::Holes;
@@ -113,6 +113,7 @@ impl Node {
         headers: BTreeMap<Lsn, BatchHeader>,
     ) -> Self {
         let position = store.ring.lock().position();
+        store.orders_generation.store(orders.generation, SeqCst);
         Self {
             boot: Boot { number: boot, position },
             orders,

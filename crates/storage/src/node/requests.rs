@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use ledgerline_host::Link;
@@ -153,6 +153,7 @@ impl Node {
                 return false;
             }
         }
+        store.orders_generation.store(self.orders.generation, SeqCst);
         true
     }
 

@@ -265,6 +265,27 @@ fn orders_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
 }
 
 #[test]
+fn orders_that_the_manifest_rests_on_cannot_be_lost_unnoticed() {
+    simulate(16, 1, async |fleet| {
+        fleet.churn(20, &[0]).await;
+        fleet.fresh_ack(0).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        fleet.until_flushed(0).await;
+        fleet.machines[0].power_off();
+        let image = fleet.machines[0].drive().image();
+        let mut verdicts = 0;
+        for name in fleet.files(0, "orders") {
+            fleet.machines[0].drive().flip_bit(&name, 9, 0);
+            let disk = fleet.machines[0].start().disk();
+            verdicts += usize::from(inspect(&*disk, false).await.is_err());
+            fleet.machines[0].kill();
+            fleet.machines[0].drive().restore(&image);
+        }
+        assert_eq!(verdicts, 1, "only the older file may be bad");
+    });
+}
+
+#[test]
 fn a_node_whose_journal_is_removed_from_under_it_halts() {
     simulate(12, 1, async |fleet| {
         let machine = fleet.machines[0].clone();
