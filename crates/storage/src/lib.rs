@@ -7,6 +7,7 @@
 mod background;
 mod boot;
 mod changes;
+mod claims;
 mod config;
 mod door;
 mod files;

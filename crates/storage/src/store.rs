@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Limits;
+use crate::claims::Claims;
 use crate::files::{Identity, Manifest, StoredLayer, replace_small, synced};
 use crate::journal::{Place, Ring};
 use crate::layer::{Access, Cache, Layer};
@@ -93,6 +94,7 @@ pub struct Store {
     pub urgent_copies: Throughput,
     pub layer_writes: Throughput,
     pub short_of_room: AtomicBool,
+    pub claims: Claims,
     /// The journal or some tail has grown past its share.
     pub flush_wanted: Notify,
     pub journal_freed: Notify,
@@ -146,6 +148,7 @@ impl Store {
             urgent_copies: Throughput::default(),
             layer_writes: Throughput::default(),
             short_of_room: AtomicBool::new(false),
+            claims: Claims::default(),
             flush_wanted: Notify::new(),
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),

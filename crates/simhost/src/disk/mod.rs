@@ -22,6 +22,8 @@ pub struct DiskConditions {
     pub sync_latency: Range<Duration>,
     /// Files can neither be made nor grow.
     pub full: bool,
+    /// The files cannot grow beyond this many bytes together.
+    pub capacity: Option<u64>,
     /// As on Btrfs and ZFS, an overwrite needs room too.
     pub copy_on_write: bool,
     /// While this is set, every sync of a file fails.
@@ -44,6 +46,7 @@ impl Default for DiskConditions {
             latency: Duration::from_micros(5)..Duration::from_micros(60),
             sync_latency: Duration::from_micros(200)..Duration::from_millis(2),
             full: false,
+            capacity: None,
             copy_on_write: false,
             failed_sync: None,
         }

@@ -59,6 +59,12 @@ impl Mount {
 }
 
 impl State {
+    fn free_bytes(&self) -> u64 {
+        let used = || self.names.values().map(|inode| inode.lock().cached.size).sum();
+        let free = self.conditions.capacity.map_or(FREE_BYTES, |it| it.saturating_sub(used()));
+        if self.conditions.full { 0 } else { free }
+    }
+
     fn find(&self, name: &str) -> io::Result<Arc<Mutex<Inode>>> {
         Ok(self.names.get(name).ok_or(ErrorKind::NotFound)?.clone())
     }
@@ -113,7 +119,7 @@ impl Disk for Mount {
     }
 
     fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>> {
-        self.call(|state| Ok(if state.conditions.full { 0 } else { FREE_BYTES }))
+        self.call(|state| Ok(state.free_bytes()))
     }
 }
 
@@ -131,9 +137,10 @@ impl File for Handle {
 
     fn write_at<'a>(&'a self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
         self.mount.call(move |state| {
+            let free = state.free_bytes();
             let mut inode = self.inode.lock();
-            let grows = offset + bytes.len() as u64 > inode.cached.size;
-            if state.conditions.full && (grows || state.conditions.copy_on_write) {
+            let growth = (offset + bytes.len() as u64).saturating_sub(inode.cached.size);
+            if growth > free || (state.conditions.full && state.conditions.copy_on_write) {
                 // A write that finds the disk full may already have stored a part.
                 let stored = if state.rng.chance(0.2) { state.rng.below(bytes.len()) } else { 0 };
                 inode.write(offset, &bytes[..stored]);

@@ -144,6 +144,12 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
 
 /// Makes the first of `merges`, and more of them until the file is worth its fsyncs.
 async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<()> {
+    // Commits may be waiting for a copy, and none waits for a merge.
+    while !store.claims.is_empty()
+        && !store.claims.leave_room_for(merges[0].input_bytes(), store.disk.free_bytes().await?)
+    {
+        store.host.sleep(WRITE_RETRY).await;
+    }
     let (metrics, deepest) = (&store.metrics, merges[0].segment.clone());
     // One merge may last for many flushes.
     let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;

@@ -45,6 +45,12 @@ impl StripeShape {
         self.row_bytes() as u64 * u64::from(self.rows)
     }
 
+    /// About what a layer file of this size takes together with its parity file.
+    pub fn with_parity(&self, bytes: u64) -> u64 {
+        let record_bytes = Stripe::whole(*self, 0, 0).record_bytes() as u64;
+        bytes.saturating_add(self.stripes_of(0..bytes).end.saturating_mul(record_bytes))
+    }
+
     fn row_bytes(&self) -> usize {
         self.extent_bytes as usize * self.columns as usize
     }

@@ -143,7 +143,7 @@ fn a_source_never_passes_on_a_bad_block() {
 }
 
 #[test]
-fn a_copy_refuses_bad_blocks_that_its_source_takes_for_sound() {
+fn a_bad_block_that_parity_vouches_for_is_not_copied() {
     simulate(4, 3, async |fleet| {
         // The source's scrubber makes one pass, before there is anything to find.
         fleet.limits.scrub_pause = 3600 * SECOND;
@@ -165,4 +165,51 @@ fn a_copy_refuses_bad_blocks_that_its_source_takes_for_sound() {
         finish(fleet).await;
         assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
     });
+}
+
+#[test]
+fn a_copy_that_arrives_with_bad_blocks_is_not_installed() {
+    simulate(5, 2, async |fleet| {
+        let bytes = fill(fleet, &[1]).await;
+        copy_half(fleet, bytes).await;
+        let (drive, plans) = (fleet.machines[NEWCOMER].drive(), fleet.files(NEWCOMER, "copy"));
+        let is_arriving = |name: &str| plans.contains(&name.replace("layers", "copy"));
+        let mut files = drive.files();
+        files.retain(|(name, size)| name.contains("layers") && is_arriving(name) && *size > 1000);
+        assert!(!files.is_empty());
+        for (name, _) in files {
+            (0..1000).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 1));
+        }
+        finish(fleet).await;
+        assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+    });
+}
+
+#[test]
+fn copies_that_do_not_fit_the_disk_together_take_turns() {
+    for seed in 0..4 {
+        simulate(seed, 2, async |fleet| {
+            let sizes = async |fleet: &mut Fleet, node: usize| {
+                fleet.until_flushed(node).await;
+                fleet.sim.sleep(3 * SECOND).await;
+                let disk = fleet.machines[node].process().unwrap().disk();
+                let segments = inspect(&*disk, false).await.unwrap().segments;
+                segments.iter().map(|it| it.bytes).collect::<Vec<_>>()
+            };
+            fleet.churn(6000, &[0, 1]).await;
+            let held: u64 = sizes(fleet, 0).await.iter().sum();
+            // Long enough for the source to rewrite every segment.
+            fleet.churn(6000, &[1]).await;
+            let offered = sizes(fleet, 1).await;
+            let (all, largest) = (offered.iter().sum::<u64>(), offered.iter().max().unwrap());
+
+            let drive = fleet.machines[0].drive();
+            let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
+            let capacity = used + all.saturating_sub(held) + largest * 3 / 2;
+            drive.change_conditions(|disk| disk.capacity = Some(capacity));
+            fleet.until_caught_up(0, true).await;
+            let fetched = fleet.fresh_ack(0).await.health.copied_bytes;
+            assert!(fetched <= all, "seed {seed}: {fetched} bytes were fetched for {all}");
+        });
+    }
 }

@@ -25,6 +25,7 @@ use sources::{Drawing, Load, Offer};
 use transfer::Transfer;
 
 use super::{CopyStep, Offered, Peer};
+use crate::claims::Claim;
 use crate::layer::{Layer, Output};
 use crate::node::Event;
 use crate::queue::Queue;
@@ -40,6 +41,8 @@ const LARGE_STRIPES: u64 = 4;
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// How long a copy that has been taken up after a restart waits for its source.
 const RESUMED_PATIENCE: Duration = Duration::from_secs(5);
+/// How soon a copy that does not fit beside the others looks again.
+const ROOM_RETRY: Duration = Duration::from_millis(20);
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -81,8 +84,15 @@ struct Finished {
     /// Its source is the one that the layers were asked of in the end.
     job: CopyJob,
     layers: Result<Vec<Arc<Layer>>, CopyError>,
+    holdings: Holdings,
+}
+
+/// What a copy keeps until it has been installed, or has failed.
+#[derive(Default)]
+struct Holdings {
     /// The number of the file, if it has a saved plan.
     saved: Option<u64>,
+    room: Option<Claim>,
 }
 
 /// The journal's task bounds how many jobs run at once.
@@ -118,18 +128,18 @@ pub async fn run(store: Arc<Store>) {
 
 impl Copier {
     async fn copy(self: Arc<Self>, mut job: CopyJob, earlier: Option<Interrupted>) {
-        let mut saved = None;
+        let mut holdings = Holdings::default();
         let layers = match earlier {
-            Some(earlier) => self.resume(&mut job, earlier, &mut saved).await,
-            None => self.start(&mut job, &mut saved).await,
+            Some(earlier) => self.resume(&mut job, earlier, &mut holdings).await,
+            None => self.start(&mut job, &mut holdings).await,
         };
-        self.finished.push(Finished { job, layers, saved });
+        self.finished.push(Finished { job, layers, holdings });
     }
 
     async fn start(
         &self,
         job: &mut CopyJob,
-        saved: &mut Option<u64>,
+        holdings: &mut Holdings,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
         let store = &*self.store;
         self.budget.spend(store, &job.segment, OVERHEAD_STEPS * store.limits.step_bytes).await;
@@ -143,19 +153,19 @@ impl Copier {
         let plan = CopyPlan { segment: job.segment.id, source: job.source.id, pin, layers };
         // Which layers are damaged is forgotten at a restart, so a repair would not be taken up.
         if job.damaged.is_none() && self.is_large(&plan.layers) {
-            *saved = plan.save(store, output.number()).await.ok().map(|()| output.number());
+            holdings.saved = plan.save(store, output.number()).await.ok().map(|()| output.number());
         }
         let transfer = Transfer { copier: self, job, plan, output, invested: Duration::ZERO };
-        self.complete(transfer, Some(&job.source), true).await
+        self.complete(transfer, Some(&job.source), true, holdings).await
     }
 
     async fn resume(
         &self,
         job: &mut CopyJob,
         Interrupted { number, plan }: Interrupted,
-        saved: &mut Option<u64>,
+        holdings: &mut Holdings,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
-        *saved = Some(number);
+        holdings.saved = Some(number);
         let source = job.turn_to(plan.source).then(|| job.source.clone());
         let (job, _drawing) = (&*job, self.load.draw_on(plan.source));
         let mut output = self.output(job);
@@ -164,7 +174,7 @@ impl Copier {
             return Err(CopyError::Failed);
         }
         let transfer = Transfer { copier: self, job, plan, output, invested: RESUMED_PATIENCE };
-        self.complete(transfer, source.as_ref(), false).await
+        self.complete(transfer, source.as_ref(), false, holdings).await
     }
 
     fn output<'a>(&'a self, job: &'a CopyJob) -> Output<'a> {
@@ -176,12 +186,28 @@ impl Copier {
         &self,
         mut transfer: Transfer<'_>,
         source: Option<&Peer>,
-        pinned: bool,
+        mut pinned: bool,
+        holdings: &mut Holdings,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
-        if self.is_large(&transfer.plan.layers) {
-            transfer.output.make_resumable();
-        }
-        let layers = transfer.run(source, pinned).await;
+        let bytes = transfer.plan.bytes().saturating_sub(transfer.output.position());
+        let bytes = self.store.identity.stripe.with_parity(bytes);
+        let layers = loop {
+            let is_alone = self.store.claims.is_empty();
+            let free_bytes = self.store.disk.free_bytes().await.unwrap_or(u64::MAX);
+            holdings.room = self.store.claims.claim(bytes, free_bytes);
+            if holdings.room.is_some() {
+                if self.is_large(&transfer.plan.layers) {
+                    transfer.output.make_resumable();
+                }
+                break transfer.run(source, pinned).await;
+            }
+            if is_alone && self.store.claims.is_empty() {
+                break Err(self.refused(&std::io::ErrorKind::StorageFull.into()));
+            }
+            // The source may forget the copy meanwhile.
+            pinned = false;
+            self.store.host.sleep(ROOM_RETRY).await;
+        };
         if let Some(source) = source {
             sources::release(&self.store, source, transfer.plan.pin);
         }
@@ -270,12 +296,12 @@ impl Copier {
             true => Ok(()),
             false => store.install(additions, None).await.map_err(|error| self.refused(&error)),
         };
-        for Finished { job, layers, saved } in copies {
+        for Finished { job, layers, holdings } in copies {
             let outcome = layers.and(installed);
             store.metrics.copies.inc_by(outcome.is_ok().into());
             let (group, source) = (job.segment.group, job.source.id);
             store.events.push(Event::Copied { group, source, outcome });
-            if let Some(number) = saved {
+            if let Some(number) = holdings.saved {
                 CopyPlan::remove(store, number).await;
             }
         }
