@@ -93,6 +93,15 @@ impl Ring {
         first.map_or(self.next, |&(place, _)| place)
     }
 
+    /// The bytes that no flush can free: those from the first frame that is not `settled` on.
+    pub fn pinned(&self, settled: impl Fn(Lsn) -> bool) -> u64 {
+        match self.first_unsettled(settled) {
+            first if first == self.next => 0,
+            first if first.offset < self.next.offset => self.next.offset - first.offset,
+            first => self.capacity - first.offset + self.next.offset,
+        }
+    }
+
     pub fn needs_before(&self, place: Place) -> bool {
         self.frames.front().is_some_and(|(oldest, _)| oldest.position < place.position)
     }

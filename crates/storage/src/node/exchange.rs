@@ -27,8 +27,8 @@ impl Node {
                 peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
             }
             Ok(PeerAsk::Copy { call, step }) => {
-                if let CopyStep::Open { group, until, .. } = step {
-                    self.hasten_flush(group, until);
+                if let CopyStep::Open { group, after, until, .. } = step {
+                    self.hasten_flush(group, after, until);
                 }
                 store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
             }
@@ -36,12 +36,16 @@ impl Node {
         }
     }
 
-    /// A peer wants to replace a layer that ends at `until`, and ours may not reach there yet.
-    fn hasten_flush(&self, group: GroupId, until: Lsn) {
-        let ours = self.store.segment(group);
-        if ours.is_some_and(|it| it.stack().upto() < until && until <= it.complete()) {
+    /// A peer wants layers from `after`, either to replace one that ends at `until` or as far as
+    /// there are any, and ours may not reach there yet.
+    fn hasten_flush(&self, group: GroupId, after: Lsn, until: Lsn) {
+        let Some(ours) = self.store.segment(group) else { return };
+        let (flushed, complete) = (ours.stack().upto(), ours.complete());
+        if flushed < until && until <= complete {
             // Only what is durable is ever in a layer.
             self.raise_durable(until, Lsn::ZERO);
+            self.store.flush_wanted.notify_one();
+        } else if flushed <= after && after < complete {
             self.store.flush_wanted.notify_one();
         }
     }
@@ -103,6 +107,7 @@ impl Node {
             return;
         }
         let durable = self.raise_durable(pulled.durable, Lsn::ZERO);
+        self.intake.measure_room();
         let headers = pulled.headers.iter().map(|header| (header.lsn, *header)).collect();
         for (group, gift) in pulled.gifts {
             let result = match gift {
@@ -134,10 +139,16 @@ impl Node {
             let usable = lsn > previous
                 && (lsn <= durable || header.is_some())
                 && !self.orders.history.is_annulled(lsn);
-            if !usable
-                || self.intake.take(group, &Linked { lsn, previous, header, records })
-                    != Taken::Done
-            {
+            let slice = Linked { lsn, previous, header, records };
+            if !usable {
+                break;
+            }
+            if self.intake.take(group, &slice) != Taken::Done {
+                if matches!(result, Yield::Nothing) && self.intake.must_leave_room(&slice) {
+                    // A copy takes no room in the journal, and starts where our layers end.
+                    self.store.flush_wanted.notify_one();
+                    result = Yield::Flushed;
+                }
                 break;
             }
             self.store.metrics.pulled.inc();

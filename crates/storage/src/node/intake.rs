@@ -16,6 +16,10 @@ use crate::tail;
 
 /// A flush copies a tail under its lock, so one may not take all the memory.
 const TAIL_SHARE_OF_FLUSH: u64 = 8;
+/// A slice that is not yet durable pins its frame and all later ones in the ring, and may be waiting
+/// for this very node. So slices that are durable, which can come by a copy instead, may fill only
+/// this fraction of the ring behind it. The rest is well above the writer's window.
+const BACKFILL_SHARE_OF_JOURNAL: u64 = 2;
 
 pub struct Intake {
     store: Arc<Store>,
@@ -31,6 +35,9 @@ pub struct Intake {
     pub unsaved: bool,
     /// The most that the frame may hold.
     room: usize,
+    /// The same for a durable slice, and the durable point, as of the last [`Self::measure_room`].
+    backfill_room: usize,
+    durable: Lsn,
     held_bytes: usize,
     slices: u64,
     record_bytes: u64,
@@ -80,6 +87,8 @@ impl Intake {
             last_header: Lsn::ZERO,
             unsaved: false,
             room: 0,
+            backfill_room: 0,
+            durable: Lsn::ZERO,
             held_bytes: 0,
             slices: 0,
             record_bytes: 0,
@@ -110,8 +119,26 @@ impl Intake {
 
     /// How much more the frame can take. Room only grows until the frame is saved.
     pub fn measure_room(&mut self) -> usize {
-        self.room = self.store.ring.lock().room() as usize;
+        let known = self.store.known();
+        let ring = self.store.ring.lock();
+        let share = self.store.identity.journal_bytes / BACKFILL_SHARE_OF_JOURNAL;
+        // Finding what is pinned goes through the frames, so it is left until it could matter.
+        let pinned = match ring.used() {
+            used if used <= share * 7 / 8 => used,
+            _ => ring.pinned(|lsn| known.is_settled(lsn)),
+        };
+        self.room = ring.room() as usize;
+        (self.backfill_room, self.durable) = (share.saturating_sub(pinned) as usize, known.durable);
         self.room.saturating_sub(self.journal.frame.len())
+    }
+
+    /// Whether the slice is durable, and would take room that those which are not may need.
+    pub fn must_leave_room(&self, slice: &Linked<'_>) -> bool {
+        slice.lsn <= self.durable && self.frame_bytes_with(slice) > self.backfill_room
+    }
+
+    fn frame_bytes_with(&self, slice: &Linked<'_>) -> usize {
+        self.journal.frame.len() + slice.records.len() + ENTRY_OVERHEAD
     }
 
     /// Asks for the memory that taking the slice will touch. A batch has a few bytes for each of
@@ -142,6 +169,7 @@ impl Intake {
 
     #[inline]
     fn link(&mut self, at: usize, slice: &Linked<'_>) -> Taken {
+        let fits = self.frame_bytes_with(slice) <= self.room && !self.must_leave_room(slice);
         let slot = &mut self.slots[at];
         let mut contents = slot.segment.contents.lock();
         let end = contents.tail.end();
@@ -149,7 +177,7 @@ impl Intake {
             return Taken::Behind;
         }
         if slice.previous == end {
-            if self.journal.frame.len() + slice.records.len() + ENTRY_OVERHEAD > self.room {
+            if !fits {
                 self.store.metrics.dropped.inc();
                 return Taken::Behind;
             }

@@ -109,3 +109,22 @@ fn only_an_urgent_copy_ignores_the_budget() {
         fleet.until_caught_up(1, true).await;
     });
 }
+
+#[test]
+fn a_node_catches_up_past_its_journal_s_size_while_a_commit_waits_for_it() {
+    simulate(7, 2, async |fleet| {
+        // The peer has a far larger journal, and so still has all the slices in memory.
+        fleet.limits.journal_bytes = 64 << 20;
+        (fleet.limits.flush_bytes, fleet.limits.flush_age) = (32 << 20, Duration::from_secs(3600));
+        fleet.machines[0].power_off();
+        fleet.machines[0].drive().wipe();
+        fleet.start_and_admit(0).await;
+        fleet.assign(1).await;
+        fleet.commit(12_000, &[0]).await;
+        fleet.ship(1, &[0]).await;
+
+        fleet.until_caught_up(1, true).await;
+        let head = fleet.model.head();
+        fleet.check_pages(1, head).await;
+    });
+}
