@@ -160,6 +160,9 @@ impl Binder<'_> {
         let Some(at) = usize::try_from(number - 1).ok().filter(|at| *at < most) else {
             bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}");
         };
+        if let Some(variables) = self.variables {
+            variables.note_whole(at);
+        }
         let params = &mut self.found.params;
         params.resize(params.len().max(at + 1), None);
         Ok(Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown)))

@@ -250,14 +250,18 @@ impl Binder<'_> {
                     .with_typmod(variable.typmod),
             )
         };
-        match *parts {
+        let found = match *parts {
             [name] => find(None, name),
             [first, second] => find(None, first)
                 .and_then(|record| field_of(&record, second))
                 .or_else(|| find(Some(first), second)),
             [label, record, field] => field_of(&find(Some(label), record)?, field),
             _ => None,
+        }?;
+        if let Kind::Param(slot) = found.kind {
+            self.variables?.note_whole(slot);
         }
+        Some(found)
     }
 
     fn is_cursor(&self, variable: &Expr) -> bool {

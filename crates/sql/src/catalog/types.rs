@@ -1,5 +1,6 @@
 //! Types in the catalog: stored by oid, and held in memory with their labels and fields.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{self as value, CompositeType, Field, Result, SqlError, Type, bail, error};
@@ -126,6 +127,12 @@ impl Catalog {
             _ => return Type::from_oid(oid),
         };
         Some(if ty.oid() == oid { ty } else { ty.array() })
+    }
+
+    /// The type with the labels or fields that it has here. One that was dropped stays as it is.
+    pub(crate) fn renewed<'a>(&self, ty: &'a Type) -> Cow<'a, Type> {
+        let is_users = ty.oid() >= FIRST_USER_OID;
+        is_users.then(|| self.type_by_oid(ty.oid())).flatten().map_or(Cow::Borrowed(ty), Cow::Owned)
     }
 
     /// Gives every mention of a user's type its present labels or fields. Relations go first,

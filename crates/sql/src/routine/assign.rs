@@ -1,5 +1,6 @@
 //! Putting values into variables, with PL/pgSQL's conversions.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{
@@ -7,20 +8,27 @@ use ledgerline_value::{
 };
 
 use super::extra_checks;
+use super::fragment::Slot;
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
+use super::row_types::{self, conform, fields_of, same_fields, shape_of};
+use crate::catalog::Catalog;
 use crate::expr::set_json_path;
 use crate::{Context, ResultColumn};
 
 /// An assignment cast if there is one, and otherwise by way of text.
 #[inline]
 pub fn convert(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
-    if from == to || value.is_null() { Ok(value) } else { convert_other(cx, value, from, to) }
+    if value.is_null() || from == to && shape_of(to).is_none() {
+        return Ok(value);
+    }
+    convert_other(cx, value, from, to)
 }
 
 fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
     match (value, to) {
         (value @ Value::Record(_), Type::Record) => Ok(value),
+        (value, _) if is_same_row_type(from, to) => conform(&cx.catalog, value, to),
         (Value::Record(record), Type::Composite(shape)) => {
             let Record { fields, values } = Arc::unwrap_or_clone(record);
             let typed = values.into_iter().zip(fields.iter().map(|field| &field.ty));
@@ -29,11 +37,21 @@ fn convert_other(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<V
         (_, Type::Record) => {
             bail!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
         }
-        (value, _) => match Cast::find(from, to, Coercion::Assignment) {
-            Some(cast) => cast.apply(&cx.env, value),
-            None => wire::parse_text(&cx.env, to, &wire::to_text(&cx.env, &value)),
-        },
+        (value, _) => {
+            // An enum may have gained a label since the routine began.
+            let to =
+                if shape_of(to).is_some() { Cow::Borrowed(to) } else { cx.catalog.renewed(to) };
+            match Cast::find(from, &to, Coercion::Assignment) {
+                Some(cast) => cast.apply(&cx.env, value),
+                None => wire::parse_text(&cx.env, &to, &wire::to_text(&cx.env, &value)),
+            }
+        }
     }
+}
+
+/// Whether both are versions of one table's row type, or of its array.
+fn is_same_row_type(a: &Type, b: &Type) -> bool {
+    shape_of(b).is_some() && a.oid() == b.oid()
 }
 
 /// Converts by position. Surplus values are dropped and missing ones are null.
@@ -60,7 +78,17 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 
-impl Frame<'_> {
+impl<'a> Frame<'a> {
+    /// A variable's type as the session's catalog now has it.
+    #[inline]
+    fn type_of(&self, cx: &Context, slot: Slot) -> Cow<'a, Type> {
+        let declared = &self.routine.program.namespace.variables[slot].ty;
+        match self.routine.scope == Some(cx.scope()) {
+            true => Cow::Borrowed(declared),
+            false => cx.catalog.renewed(declared),
+        }
+    }
+
     pub fn assign(
         &mut self,
         cx: &Context,
@@ -73,7 +101,15 @@ impl Frame<'_> {
         if target.field.is_some() || !target.subscripts.is_empty() {
             return self.assign_part(cx, target, value, from);
         }
-        let mut value = convert(cx, value, from, &variable.ty)?;
+        let mut value = match (shape_of(&variable.ty), fields_of(&value)) {
+            (None, _) => convert(cx, value, from, &variable.ty)?,
+            _ if is_same_row_type(from, &variable.ty) => value,
+            // A record that was read before the table changed must not be poured into its new columns.
+            (Some(declared), Some(fields)) if same_fields(fields, &declared.fields) => {
+                convert(cx, value, from, &variable.ty)?
+            }
+            _ => convert(cx, value, from, &self.type_of(cx, target.slot))?,
+        };
         if variable.typmod != NO_TYPMOD {
             value = apply_typmod(value, &variable.ty, variable.typmod, false)?;
         }
@@ -98,8 +134,9 @@ impl Frame<'_> {
         let variable = &self.routine.program.namespace.variables[target.slot];
         let subscripts: Vec<_> =
             target.subscripts.iter().map(|&slot| self.values[slot].clone()).collect();
+        let whole = self.type_of(cx, target.slot);
         let (mut place, mut ty, mut typmod) =
-            (&mut self.values[target.slot], &variable.ty, variable.typmod);
+            (&mut self.values[target.slot], &*whole, variable.typmod);
         if let Some(name) = &target.field {
             if let (Value::Null, Type::Composite(shape)) = (&*place, ty) {
                 *place = Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()]);
@@ -136,6 +173,9 @@ impl Frame<'_> {
             bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
         };
         let value = apply_typmod(convert(cx, value, from, element)?, element, typmod, false)?;
+        if row_types::other_version(ty, place).is_some() {
+            *place = conform(&cx.catalog, place.clone(), ty)?;
+        }
         match place {
             Value::Array(array) => Arc::make_mut(array).set(&subscripts, value),
             _ => {
@@ -145,24 +185,35 @@ impl Frame<'_> {
         }
     }
 
-    /// `INTO`: one row variable takes it all, or each target takes a column.
+    /// `INTO`: one row variable takes it all, or each target takes a column. For `planned_in`, see
+    /// [`Frame::planned_in`].
     pub fn assign_row(
         &mut self,
         cx: &mut Context,
         targets: &[Target],
         columns: &[ResultColumn],
         row: Option<&mut [Value]>,
+        planned_in: Option<&Catalog>,
     ) -> Result<()> {
-        if let Some(width) = self.width_of(targets).filter(|_| row.is_some()) {
+        let whole = match targets {
+            [only] if self.takes_row(only) => Some(self.row_type(only.slot, columns, planned_in)?),
+            _ => None,
+        };
+        // A `record` takes any number of columns.
+        let width = match whole.as_deref() {
+            Some(Type::Composite(shape)) => Some(shape.fields.len()),
+            Some(_) => None,
+            None => Some(targets.len()),
+        };
+        if let Some(width) = width.filter(|_| row.is_some()) {
             extra_checks::check_widths(cx, columns.len(), width)?;
         }
         let mut values =
             row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
-        if let [only] = targets
-            && self.takes_row(only)
-        {
+        if let Some(ty) = whole {
             let record = record_of_row(columns, values.take(columns.len()).collect())?;
-            return self.assign(cx, only, record, &Type::Unknown);
+            let row = convert(cx, record, &Type::Unknown, &ty)?;
+            return self.assign(cx, &targets[0], row, &ty);
         }
         for (index, target) in targets.iter().enumerate() {
             let ty = columns.get(index).map_or(&Type::Unknown, |column| &column.ty);
@@ -171,16 +222,29 @@ impl Frame<'_> {
         Ok(())
     }
 
-    /// How many columns the targets take; `None` for a `record`, which takes any number.
-    fn width_of(&self, targets: &[Target]) -> Option<usize> {
-        match targets {
-            [only] if self.takes_row(only) => {
-                match &self.routine.program.namespace.variables[only.slot].ty {
-                    Type::Composite(shape) => Some(shape.fields.len()),
-                    _ => None,
-                }
-            }
-            _ => Some(targets.len()),
+    /// The type that a row variable has for a query with these columns.
+    fn row_type(
+        &self,
+        slot: Slot,
+        columns: &[ResultColumn],
+        planned_in: Option<&Catalog>,
+    ) -> Result<Cow<'a, Type>> {
+        let declared = &self.routine.program.namespace.variables[slot].ty;
+        let (Some(catalog), Some(was)) = (planned_in, shape_of(declared)) else {
+            return Ok(Cow::Borrowed(declared));
+        };
+        let ty = catalog.renewed(declared);
+        // If the table has given its name to another, the query reads that one.
+        let has_its_name = catalog.type_definition(was.oid).is_some()
+            && shape_of(&ty).is_some_and(|is| is.name == was.name);
+        let has_these_columns = shape_of(&ty).is_some_and(|is| {
+            let fields = is.fields.iter().map(|it| (&it.name, &it.ty, it.typmod));
+            fields.eq(columns.iter().map(|it| (&it.name, &it.ty, it.typmod)))
+        });
+        if has_its_name || has_these_columns {
+            Ok(ty)
+        } else {
+            Err(row_types::changed(catalog, was))
         }
     }
 

@@ -45,6 +45,9 @@ pub struct Routine {
     /// Whether control may reach the end without `RETURN`.
     pub may_fall_off: bool,
     pub habits: Habits,
+    /// Where its variables' types are as they were declared. `None` if it was compiled from an
+    /// outdated definition.
+    pub scope: Option<Scope>,
 }
 
 /// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
@@ -70,7 +73,9 @@ impl Routine {
             cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
                 && table
                     .is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
-        let routine = Arc::new(Routine::compile(cx, function, table.map(Relation::row_type))?);
+        let mut routine = Routine::compile(cx, function, table.map(Relation::row_type))?;
+        routine.scope.take_if(|_| !is_current);
+        let routine = Arc::new(routine);
         if is_current {
             CACHE.with_borrow_mut(|cache| {
                 if cache.len() >= MAX_CACHED_ROUTINES {
@@ -135,19 +140,20 @@ impl Routine {
             result,
             may_fall_off: returning != Returning::Value,
             habits: Habits::default(),
+            scope: Some(cx.scope()),
         })
     }
 
     /// Checks the names and types in a SQL function. Privileges are its callers' business.
     pub fn bind_statements(&self, cx: &Context) -> Result<()> {
         let Program { namespace, steps, .. } = &self.program;
-        let frame = vec![Value::Null; namespace.variables.len()];
+        let mut frame = vec![Value::Null; namespace.variables.len()];
         for step in steps {
             if let Op::ReturnFirst(fragment)
             | Op::ReturnVoid(fragment)
             | Op::ReturnQuery(Query::Static(fragment))
             | Op::Run { query: Query::Static(fragment), .. } = &step.op
-                && let Err(error) = fragment.variant(cx, namespace, &frame)
+                && let Err(error) = fragment.variant(cx, namespace, &mut frame)
                 && error.state != state::INSUFFICIENT_PRIVILEGE
             {
                 return Err(in_body(error, self.title.clone()));
@@ -170,6 +176,7 @@ impl Routine {
             result: Type::Void,
             may_fall_off: true,
             habits: Habits::default(),
+            scope: Some(cx.scope()),
         })
     }
 }

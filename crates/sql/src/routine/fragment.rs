@@ -3,14 +3,15 @@
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_value::{NO_TYPMOD, Result, Type, Value, bail};
+use ledgerline_value::{Field, NO_TYPMOD, Result, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
 use super::program::Iteration;
+use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
 use crate::bind::Binder;
-use crate::catalog::Oid;
+use crate::catalog::{Catalog, Oid};
 use crate::panics::Mutex;
 use crate::parse::{Mode, parse_with};
 use crate::session::Scope;
@@ -26,6 +27,7 @@ pub type Slot = usize;
 #[derive(Clone)]
 pub struct Variable {
     pub name: String,
+    /// As it was declared. A user's type may have changed since: see `row_types.rs`.
     pub ty: Type,
     pub typmod: i32,
     pub constant: bool,
@@ -84,9 +86,16 @@ pub struct Fragment {
 
 pub struct Variant {
     scope: Scope,
-    /// The `record` variables that it reads, with the shapes that they had.
-    shapes: Vec<(Slot, Type)>,
+    shapes: Shapes,
     pub form: Form,
+}
+
+/// The variables that a fragment reads whose fields can differ from run to run, as they were.
+#[derive(Default)]
+struct Shapes {
+    records: Vec<(Slot, Type)>,
+    /// Those of a table's row type, or of an array of it.
+    rows: Vec<(Slot, Arc<[Field]>)>,
 }
 
 pub enum Form {
@@ -176,7 +185,7 @@ impl Fragment {
         &self,
         cx: &Context,
         names: &Namespace,
-        frame: &[Value],
+        frame: &mut [Value],
     ) -> Result<VariantRef<'_>> {
         match self.first.get() {
             Some(first) if first.fits(cx, frame) => Ok(VariantRef::First(first)),
@@ -194,15 +203,22 @@ impl Fragment {
         &self,
         cx: &Context,
         names: &Namespace,
-        frame: &[Value],
+        frame: &mut [Value],
     ) -> Result<VariantRef<'_>> {
         if let Some(known) = self.others.lock().iter().find(|variant| variant.fits(cx, frame)) {
             return Ok(VariantRef::Other(known.clone()));
         }
-        let view = self.view(names, frame);
-        let form = self.compile(cx, &view)?;
-        let variant =
-            Box::new(Variant { scope: cx.scope(), shapes: view.shapes.into_inner(), form });
+        let view = self.view(cx, names, frame);
+        let form = self.compile(cx, &view);
+        let (shapes, outdated) = (view.shapes.into_inner(), view.outdated.into_inner());
+        if !outdated.is_empty() {
+            for slot in outdated {
+                let ty = cx.catalog.renewed(&names.variables[slot].ty);
+                frame[slot] = conform(&cx.catalog, frame[slot].clone(), &ty)?;
+            }
+            return self.variant(cx, names, frame);
+        }
+        let variant = Box::new(Variant { scope: cx.scope(), shapes, form: form? });
         let Err(variant) = self.first.set(variant) else {
             return Ok(VariantRef::First(self.first.wait()));
         };
@@ -212,8 +228,16 @@ impl Fragment {
         Ok(VariantRef::Other(variant))
     }
 
-    pub fn view<'a>(&self, names: &'a Namespace, frame: &'a [Value]) -> View<'a> {
-        View { names, visible: self.visible, frame, shapes: Mutex::default() }
+    pub fn view<'a>(&self, cx: &Context, names: &'a Namespace, frame: &'a [Value]) -> View<'a> {
+        let (catalog, visible) = (cx.catalog.clone(), self.visible);
+        View {
+            catalog,
+            names,
+            visible,
+            frame,
+            shapes: Mutex::default(),
+            outdated: Mutex::default(),
+        }
     }
 
     fn compile(&self, cx: &Context, view: &View) -> Result<Form> {
@@ -278,12 +302,15 @@ impl Variant {
     fn fits(&self, cx: &Context, frame: &[Value]) -> bool {
         let same = |(slot, ty): &(Slot, Type)| match (ty, &frame[*slot]) {
             (Type::Composite(shape), Value::Record(record)) => {
-                let mut pairs = shape.fields.iter().zip(&*record.fields);
-                shape.fields == record.fields && pairs.all(|(a, b)| a.typmod == b.typmod)
+                same_fields(&shape.fields, &record.fields)
             }
             (ty, value) => *ty == Type::Record && value.is_null(),
         };
-        self.scope == cx.scope() && self.shapes.iter().all(same)
+        let same_row = |(slot, fields): &(Slot, Arc<[Field]>)| {
+            fields_of(&frame[*slot]).is_none_or(|held| same_fields(held, fields))
+        };
+        let Shapes { records, rows } = &self.shapes;
+        self.scope == cx.scope() && records.iter().all(same) && rows.iter().all(same_row)
     }
 }
 
@@ -301,34 +328,58 @@ impl Deref for VariantRef<'_> {
 
 /// The variables as one fragment sees them now.
 pub struct View<'a> {
+    catalog: Arc<Catalog>,
     names: &'a Namespace,
     visible: Option<usize>,
     frame: &'a [Value],
-    shapes: Mutex<Vec<(Slot, Type)>>,
+    shapes: Mutex<Shapes>,
+    /// Those that are used whole, and hold rows with other columns than their table now has.
+    outdated: Mutex<Vec<Slot>>,
 }
 
 impl View<'_> {
     pub fn parameter_types(&self) -> Vec<Option<Type>> {
-        let parameters = self.names.variables[..self.names.parameters].iter();
-        parameters.map(|parameter| Some(parameter.ty.clone())).collect()
+        (0..self.names.parameters).map(|slot| Some(self.type_of(slot))).collect()
+    }
+
+    /// That of the value that the variable holds.
+    fn type_of(&self, slot: Slot) -> Type {
+        let ty = self.catalog.renewed(&self.names.variables[slot].ty);
+        other_version(&ty, &self.frame[slot]).unwrap_or_else(|| ty.into_owned())
+    }
+
+    fn note_row(&self, slot: Slot, ty: &Type) {
+        let rows = &mut self.shapes.lock().rows;
+        if let Some(shape) = shape_of(ty).filter(|_| rows.iter().all(|(known, _)| *known != slot)) {
+            rows.push((slot, shape.fields.clone()));
+        }
     }
 }
 
 impl Variables for View<'_> {
     fn find(&self, label: Option<&str>, name: &str) -> Option<crate::Variable> {
         let slot = self.names.look_up(self.visible, label, name)?;
-        let mut ty = self.names.variables[slot].ty.clone();
+        let mut ty = self.type_of(slot);
+        self.note_row(slot, &ty);
         if ty == Type::Record {
             if let Value::Record(record) = &self.frame[slot] {
                 ty = Type::record_of(record.fields.clone());
             }
-            self.shapes.lock().push((slot, ty.clone()));
+            self.shapes.lock().records.push((slot, ty.clone()));
         }
         Some(crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
     }
 
     fn is_cursor(&self, slot: Slot) -> bool {
         self.names.is_cursor(slot)
+    }
+
+    fn note_whole(&self, slot: usize) {
+        let ty = self.catalog.renewed(&self.names.variables[slot].ty);
+        match other_version(&ty, &self.frame[slot]) {
+            Some(_) => self.outdated.lock().push(slot),
+            None => self.note_row(slot, &ty),
+        }
     }
 
     fn yields_to_columns(&self) -> bool {

@@ -11,9 +11,10 @@ use super::compiled::{Routine, in_body};
 use super::fragment::{Form, Fragment, Slot, VariantRef};
 use super::habits::Steps;
 use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
+use super::row_types::conform;
 use super::sets::ReturnedSet;
 use crate::Context;
-use crate::catalog::{Language, altered_concurrently};
+use crate::catalog::{Catalog, Language, altered_concurrently};
 use crate::session::{Savepoint, Stream};
 
 /// What a call needs on the heap. The session keeps the last call's for the next.
@@ -35,6 +36,8 @@ pub struct Frame<'a> {
     pub values: Vec<Value>,
     /// For the statement that is running.
     pub stream: Stream,
+    /// The catalog that it was planned in, unless the variables' types are there as declared.
+    pub planned_in: Option<Arc<Catalog>>,
     pub iterations: Vec<Option<Iterating>>,
     /// How many loops and cursors the call has started.
     started: u64,
@@ -74,6 +77,8 @@ enum Items {
     Rows {
         stream: Stream,
         ahead: usize,
+        /// See [`Frame::planned_in`]. The rows may outlast a commit, and the DDL that follows it.
+        planned_in: Option<Arc<Catalog>>,
     },
 }
 
@@ -119,6 +124,7 @@ impl<'a> Frame<'a> {
             routine,
             values,
             stream,
+            planned_in: None,
             iterations: (0..program.iterations).map(|_| None).collect(),
             started: 0,
             named: Vec::new(),
@@ -205,7 +211,7 @@ impl<'a> Frame<'a> {
                     "control reached end of function without RETURN"
                 )
             }
-            Op::Return(None) | Op::End => return Ok(Flow::Return(self.outputs())),
+            Op::Return(None) | Op::End => return self.outputs(cx).map(Flow::Return),
             Op::EnterProtected { handlers, state, message } => {
                 let (savepoint, handling) = (cx.savepoint(), self.handling.len());
                 self.protected.push(Protected {
@@ -257,7 +263,7 @@ impl<'a> Frame<'a> {
                 self.set_found(found);
             }
             Op::Close(iteration) => drop(self.take_open(cx, *iteration)?),
-            Op::ReturnNext(None) => self.return_next(self.outputs())?,
+            Op::ReturnNext(None) => self.return_next(self.outputs(cx)?)?,
             Op::ReturnNext(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
                 self.return_next(self.result(cx, value, &ty)?)?;
@@ -289,7 +295,8 @@ impl<'a> Frame<'a> {
         cx: &mut Context,
         fragment: &Fragment,
     ) -> Result<(Value, Type)> {
-        let variant = match fragment.variant(cx, &self.routine.program.namespace, &self.values) {
+        let variant = match fragment.variant(cx, &self.routine.program.namespace, &mut self.values)
+        {
             Ok(variant) => variant,
             Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
         };
@@ -313,15 +320,17 @@ impl<'a> Frame<'a> {
     ) -> Result<VariantRef<'f>> {
         let generation = cx.catalog.generation();
         cx.refresh_catalog().await?;
-        let compile =
-            |cx: &Context| fragment.variant(cx, &self.routine.program.namespace, &self.values);
-        let compiled = if cx.catalog.generation() == generation { Err(error) } else { compile(cx) };
+        let names = &self.routine.program.namespace;
+        let compiled = match cx.catalog.generation() == generation {
+            true => Err(error),
+            false => fragment.variant(cx, names, &mut self.values),
+        };
         if compiled.is_err()
             && let Some(newest) = cx.catalog.superseded_by().cloned()
         {
             let amended = std::mem::replace(&mut cx.catalog, newest);
             cx.resolve_path();
-            let would_compile = compile(cx).is_ok();
+            let would_compile = fragment.variant(cx, names, &mut self.values.clone()).is_ok();
             cx.catalog = amended;
             cx.resolve_path();
             if would_compile {
@@ -361,18 +370,23 @@ impl<'a> Frame<'a> {
         convert(cx, value, from, &self.routine.result)
     }
 
-    fn outputs(&self) -> Value {
-        let Routine { outputs, result, is_procedure, .. } = self.routine;
-        match (&outputs[..], result) {
+    fn outputs(&self, cx: &Context) -> Result<Value> {
+        let Routine { outputs, result, is_procedure, program, .. } = self.routine;
+        // The statement that called a function reads its result by the declared types.
+        let output = |&slot: &Slot| match (self.values[slot].clone(), is_procedure) {
+            (value, true) => Ok(value),
+            (value, false) => conform(&cx.catalog, value, &program.namespace.variables[slot].ty),
+        };
+        Ok(match (&outputs[..], result) {
             ([], _) if self.routine.language == Language::Sql => Value::Null,
             ([], _) => Value::VOID,
-            (&[only], _) if !is_procedure => self.values[only].clone(),
-            (_, Type::Composite(shape)) => {
-                let values = outputs.iter().map(|&slot| self.values[slot].clone());
-                Value::record(shape.fields.clone(), values.collect())
-            }
+            ([only], _) if !is_procedure => output(only)?,
+            (_, Type::Composite(shape)) => Value::record(
+                shape.fields.clone(),
+                outputs.iter().map(output).collect::<Result<_>>()?,
+            ),
             _ => Value::Null,
-        }
+        })
     }
 
     /// Checks that a cursor may be opened, and gives its portal's name if it has one.
@@ -451,7 +465,9 @@ impl<'a> Frame<'a> {
                     );
                 }
                 self.stream.keep_tables(cx);
-                Ok(Items::Rows { stream: std::mem::take(&mut self.stream), ahead })
+                let (stream, planned_in) =
+                    (std::mem::take(&mut self.stream), self.planned_in.take());
+                Ok(Items::Rows { stream, ahead, planned_in })
             }
         }
     }
@@ -482,12 +498,12 @@ impl<'a> Frame<'a> {
                 }
                 item.is_some()
             }
-            Items::Rows { stream, ahead } => {
+            Items::Rows { stream, ahead, planned_in } => {
                 let found = stream.advance(cx, *ahead).await?;
                 // A loop that ran leaves its last row in the variables.
                 if found || fetch || iterating.passed == 0 {
                     let (columns, row) = stream.current();
-                    self.assign_row(cx, targets, columns, row)?;
+                    self.assign_row(cx, targets, columns, row, planned_in.as_deref())?;
                 }
                 found
             }

@@ -12,6 +12,7 @@ mod procedure;
 mod program;
 mod queries;
 mod raise;
+mod row_types;
 mod sets;
 
 use std::future::poll_fn;
@@ -182,7 +183,14 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
                 Box::pin(cx.set_setting(name, Some(value), true)).await?;
             }
             let routine = Routine::cached(cx, function, table)?;
-            run(cx, &routine, args, set, may_commit && plain).await
+            let result = run(cx, &routine, args, set, may_commit && plain).await;
+            // This comes after the function's own handlers, and in place of any error that the change
+            // caused. A PL/pgSQL procedure may have committed, and its outputs are passed on as they are.
+            if !function.is_procedure || function.language == Language::Sql {
+                row_types::confirm_result(&cx.catalog, function)
+                    .map_err(|error| cx.session.check_interrupt().err().unwrap_or(error))?;
+            }
+            result
         };
         let result = result.await;
         // The role goes back first, so that no failure below can leave the caller with the owner's.

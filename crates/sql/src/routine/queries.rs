@@ -31,6 +31,11 @@ impl Frame<'_> {
         }
     }
 
+    #[inline]
+    fn note_planned(&mut self, cx: &Context) {
+        self.planned_in = (self.routine.scope != Some(cx.scope())).then(|| cx.catalog.clone());
+    }
+
     async fn open_static(
         &mut self,
         cx: &mut Context,
@@ -38,13 +43,14 @@ impl Frame<'_> {
         first: usize,
     ) -> Result<()> {
         loop {
-            let variant = match fragment.variant(cx, &self.routine.program.namespace, &self.values)
-            {
-                Ok(variant) => variant,
-                Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
-            };
+            let variant =
+                match fragment.variant(cx, &self.routine.program.namespace, &mut self.values) {
+                    Ok(variant) => variant,
+                    Err(error) => Box::pin(self.compile_again(cx, fragment, error)).await?,
+                };
             match &variant.form {
                 Form::Plan(plan) => {
+                    self.note_planned(cx);
                     if self.stream.start(cx, plan, &self.values, first).await? {
                         return Ok(());
                     }
@@ -55,7 +61,7 @@ impl Frame<'_> {
                 }
                 Form::Utility => {
                     self.stream.close();
-                    let view = fragment.view(&self.routine.program.namespace, &self.values);
+                    let view = fragment.view(cx, &self.routine.program.namespace, &self.values);
                     let types = &view.parameter_types();
                     let arguments =
                         Arguments { types, values: &self.values, variables: Some(&view) };
@@ -99,6 +105,7 @@ impl Frame<'_> {
                 node if Plan::accepts(node) => loop {
                     cx.refresh_catalog().await?;
                     let plan = Arc::new(compile(cx, node, &types, None)?);
+                    self.note_planned(cx);
                     if plan.param_types.len() > params.len() {
                         bail!(
                             UNDEFINED_PARAMETER,
@@ -161,7 +168,14 @@ impl Frame<'_> {
                     bail!(NO_DATA_FOUND, "query returned no rows");
                 }
                 let (mut row, columns) = (row, columns_of.columns.as_deref().unwrap_or_default());
-                self.assign_row(cx, &into.targets, columns, row.as_deref_mut())?;
+                let planned_in = self.planned_in.take();
+                self.assign_row(
+                    cx,
+                    &into.targets,
+                    columns,
+                    row.as_deref_mut(),
+                    planned_in.as_deref(),
+                )?;
                 row.is_some().into()
             }
         };
@@ -213,7 +227,8 @@ impl Frame<'_> {
         statement: &Fragment,
         targets: &[Option<Target>],
     ) -> Result<()> {
-        let variant = match statement.variant(cx, &self.routine.program.namespace, &self.values) {
+        let variant = match statement.variant(cx, &self.routine.program.namespace, &mut self.values)
+        {
             Ok(variant) => variant,
             Err(error) => Box::pin(self.compile_again(cx, statement, error)).await?,
         };
@@ -237,7 +252,7 @@ impl Frame<'_> {
     }
 
     pub async fn return_first(&mut self, cx: &mut Context, query: &Fragment) -> Result<Value> {
-        let variant = query.variant(cx, &self.routine.program.namespace, &self.values)?;
+        let variant = query.variant(cx, &self.routine.program.namespace, &mut self.values)?;
         if let Form::Scalar(scalar) = &variant.form {
             let (name, ty) = (String::new(), scalar.ty.clone());
             let columns = [ResultColumn { name, ty, typmod: -1, origin: (0, 0) }];

@@ -31,6 +31,8 @@ pub trait Variables: Sync {
     fn is_cursor(&self, _slot: usize) -> bool {
         false
     }
+    /// Told of each variable that is used as one value, and not only for a field that is named.
+    fn note_whole(&self, _slot: usize) {}
     /// True for SQL functions, and under `#variable_conflict use_column`.
     fn yields_to_columns(&self) -> bool {
         false

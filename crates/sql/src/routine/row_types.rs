@@ -1,0 +1,113 @@
+//! Tables' row types that change while a routine runs.
+//!
+//! A call may wait behind a migration, commit beside one, or alter a table itself. So the type that a
+//! variable was declared with only says which table it follows:
+//!
+//! - A new row takes the columns that the table has in the catalog that its query was planned in.
+//! - A row that a variable holds keeps its fields, as in PostgreSQL, and statements that read them are
+//!   compiled for those. Before it is used as a whole, it is [`conform`]ed to the table.
+//! - The statement that called a function cannot be planned again, so the call fails if its result's
+//!   type has changed.
+
+use std::sync::Arc;
+
+use ledgerline_value::{CompositeType, Field, Result, SqlError, Type, Value, apply_typmod};
+
+use crate::catalog::{Catalog, FIRST_USER_OID, Function, Object, altered_concurrently};
+
+/// The row type, if this is a user's one or an array of it.
+pub fn shape_of(ty: &Type) -> Option<&CompositeType> {
+    match ty.element().unwrap_or(ty) {
+        Type::Composite(shape) if shape.oid >= FIRST_USER_OID => Some(shape),
+        _ => None,
+    }
+}
+
+/// Those of a row, or of the rows in an array, which are all alike.
+pub fn fields_of(value: &Value) -> Option<&Arc<[Field]>> {
+    match value {
+        Value::Record(record) => Some(&record.fields),
+        Value::Array(array) => array.items().iter().find_map(fields_of),
+        _ => None,
+    }
+}
+
+/// Unlike `==`, this compares modifiers too.
+pub fn same_fields(a: &Arc<[Field]>, b: &Arc<[Field]>) -> bool {
+    Arc::ptr_eq(a, b) || a == b && a.iter().zip(&**b).all(|(a, b)| a.typmod == b.typmod)
+}
+
+/// The type that `value` has, if that is another version of `ty`.
+pub fn other_version(ty: &Type, value: &Value) -> Option<Type> {
+    let shape = shape_of(ty)?;
+    let fields = fields_of(value).filter(|fields| !same_fields(fields, &shape.fields))?.clone();
+    let (oid, array_oid, name) = (shape.oid, shape.array_oid, shape.name.clone());
+    let row = Type::Composite(Arc::new(CompositeType { oid, array_oid, name, fields }));
+    Some(if ty.element().is_some() { row.array() } else { row })
+}
+
+/// Makes a value of `ty` from one of another version of that type. It fails unless it is plain
+/// which column is which, and those have kept their types. An added column is null.
+pub fn conform(catalog: &Catalog, value: Value, ty: &Type) -> Result<Value> {
+    let (Some(shape), Some(old)) = (shape_of(ty), fields_of(&value)) else { return Ok(value) };
+    if same_fields(old, &shape.fields) {
+        return Ok(value);
+    }
+    let kept = kept_fields(catalog, old, shape).ok_or_else(|| changed(catalog, shape))?;
+    let conform_row = |row: &Value| {
+        let Value::Record(row) = row else { return Ok(Value::Null) };
+        let values = shape.fields.iter().enumerate().map(|(position, field)| {
+            let value = kept.get(position).and_then(|&at| row.values.get(at));
+            apply_typmod(value.cloned().unwrap_or_default(), &field.ty, field.typmod, false)
+        });
+        Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
+    };
+    match &value {
+        Value::Array(array) => array.map(conform_row).map(Value::from),
+        row => conform_row(row),
+    }
+}
+
+/// For each of the first fields of `new`, where it is in `old`. The others were added, which is only
+/// ever done at the end.
+fn kept_fields(catalog: &Catalog, old: &[Field], new: &CompositeType) -> Option<Vec<usize>> {
+    let has_lost_none = matches!(
+        catalog.type_definition(new.oid),
+        Some(Object::Relation(table)) if table.columns.len() == old.len()
+    );
+    let kept: Vec<usize> = if has_lost_none && new.fields.len() == old.len() {
+        (0..old.len()).collect()
+    } else {
+        let is_kept = |field: &Field| new.fields.iter().any(|it| it.name == field.name);
+        let kept: Vec<_> = (0..old.len()).filter(|&at| is_kept(&old[at])).collect();
+        let may_be_renamed = kept.len() < old.len() && kept.len() < new.fields.len();
+        let is_in_order = kept.iter().zip(&*new.fields).all(|(&at, it)| old[at].name == it.name);
+        (is_in_order && !may_be_renamed).then_some(kept)?
+    };
+    kept.iter().zip(&*new.fields).all(|(&at, it)| old[at].ty == it.ty).then_some(kept)
+}
+
+/// Fails if a table whose rows `function` returns has other columns than its caller expects.
+pub fn confirm_result(catalog: &Catalog, function: &Function) -> Result<()> {
+    let types = function.outputs().map(|output| &output.ty).chain([&function.returns]);
+    for shape in types.filter_map(shape_of) {
+        let Some(Object::Relation(table)) = catalog.type_definition(shape.oid) else { continue };
+        let columns = table.live_columns().map(|(_, it)| (&it.name, &it.ty, it.typmod));
+        if !columns.eq(shape.fields.iter().map(|it| (&it.name, &it.ty, it.typmod))) {
+            return Err(changed(catalog, shape));
+        }
+    }
+    Ok(())
+}
+
+/// A retry helps only if the change was another transaction's.
+#[cold]
+pub fn changed(catalog: &Catalog, shape: &CompositeType) -> SqlError {
+    let name = &shape.name;
+    if catalog.is_changed() {
+        return SqlError::unsupported(format_args!(
+            "using a whole row of \"{name}\" across this change to its table"
+        ));
+    }
+    altered_concurrently().with_detail(format!("The row type \"{name}\" changed during the call."))
+}
